@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.lepanto</groupId>
+    <artifactId>lepanto</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>lepanto-cli</artifactId>
+  <description>The lepanto command.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.lepanto</groupId>
+      <artifactId>lepanto-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lepanto</groupId>
+      <artifactId>lepanto-workload</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+  </dependencies>
+</project>

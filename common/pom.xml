@@ -1,0 +1,11 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.lepanto</groupId>
+    <artifactId>lepanto</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>lepanto-common</artifactId>
+  <description>Types, column vectors, errors, and the injected clock, disk and network.</description>
+</project>

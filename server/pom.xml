@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.lepanto</groupId>
+    <artifactId>lepanto</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>lepanto-server</artifactId>
+  <description>PostgreSQL protocol, authentication, HTTP and node start-up.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.lepanto</groupId>
+      <artifactId>lepanto-execution</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.ongres.scram</groupId>
+      <artifactId>scram-common</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
