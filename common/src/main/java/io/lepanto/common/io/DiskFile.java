@@ -1,0 +1,26 @@
+package io.lepanto.common.io;
+
+import java.nio.ByteBuffer;
+
+/**
+ * An open file of a {@link Disk}, with positional blocking access. Thread-safe. Interrupting a
+ * thread does not close the file.
+ */
+public interface DiskFile extends AutoCloseable {
+  /** Fills the remainder of {@code destination}. Fails with XX001 if the file ends first. */
+  void read(long position, ByteBuffer destination, IoPriority priority);
+
+  /** Writes the remainder of {@code source}, extending the file if necessary. */
+  void write(long position, ByteBuffer source, IoPriority priority);
+
+  /** Makes earlier writes and the size durable. A failure must never be retried. */
+  void sync();
+
+  long getSize();
+
+  /** Shortens the file to {@code size} bytes. */
+  void truncate(long size);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,131 @@
+package io.lepanto.common.io;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A {@link Disk} in a directory of the local file system, with one limit for reads and writes. */
+public final class LocalDisk implements Disk {
+  private final Path root;
+  private final RateLimiter rateLimiter;
+
+  /**
+   * Opens {@code root}, creating it if necessary.
+   *
+   * @param bytesPerSecond the throttle, or {@link RateLimiter#UNLIMITED}
+   */
+  public LocalDisk(Path root, long bytesPerSecond) {
+    this.root = root.toAbsolutePath();
+    this.rateLimiter = new RateLimiter(SystemClock.INSTANCE, bytesPerSecond);
+    createDirectoryDurably(this.root);
+  }
+
+  @Override
+  public DiskFile createFile(String path) {
+    // Unlinking first keeps the old content intact for readers that still have it open.
+    deletePath(path);
+    return new LocalFile(
+        root.resolve(path),
+        rateLimiter,
+        StandardOpenOption.CREATE_NEW,
+        StandardOpenOption.READ,
+        StandardOpenOption.WRITE);
+  }
+
+  @Override
+  public DiskFile openFile(String path) {
+    return new LocalFile(
+        root.resolve(path), rateLimiter, StandardOpenOption.READ, StandardOpenOption.WRITE);
+  }
+
+  @Override
+  public boolean exists(String path) {
+    return Files.exists(root.resolve(path));
+  }
+
+  @Override
+  public List<String> listDirectory(String path) {
+    Path directory = root.resolve(path);
+    if (!Files.isDirectory(directory)) {
+      return List.of();
+    }
+    try (Stream<Path> children = Files.list(directory)) {
+      return children.map(child -> child.getFileName().toString()).sorted().toList();
+    } catch (IOException | UncheckedIOException failure) {
+      throw createIoError("list", directory, failure);
+    }
+  }
+
+  @Override
+  public void createDirectories(String path) {
+    createDirectoryDurably(root.resolve(path));
+  }
+
+  @Override
+  public void renameFile(String sourcePath, String targetPath) {
+    Path source = root.resolve(sourcePath);
+    try {
+      Files.move(source, root.resolve(targetPath), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException failure) {
+      throw createIoError("rename", source, failure);
+    }
+  }
+
+  @Override
+  public void deletePath(String path) {
+    for (String childName : listDirectory(path)) {
+      deletePath(path.isEmpty() ? childName : path + "/" + childName);
+    }
+    try {
+      Files.deleteIfExists(root.resolve(path));
+    } catch (IOException failure) {
+      throw createIoError("delete", root.resolve(path), failure);
+    }
+  }
+
+  @Override
+  public void syncDirectory(String path) {
+    syncDirectoryAt(root.resolve(path));
+  }
+
+  @Override
+  public long getAvailableBytes() {
+    return root.toFile().getUsableSpace();
+  }
+
+  private void createDirectoryDurably(Path directory) {
+    Path parent = directory.getParent();
+    if (parent == null || Files.isDirectory(directory)) {
+      return;
+    }
+    createDirectoryDurably(parent);
+    try {
+      Files.createDirectories(directory);
+    } catch (IOException failure) {
+      throw createIoError("create", directory, failure);
+    }
+    syncDirectoryAt(parent);
+  }
+
+  private void syncDirectoryAt(Path directory) {
+    try (LocalFile file = new LocalFile(directory, rateLimiter, StandardOpenOption.READ)) {
+      file.syncWithMetadata();
+    }
+  }
+
+  static DatabaseException createIoError(String operation, Path path, Throwable failure) {
+    String reason = failure.toString();
+    boolean isFull = reason.contains("No space left") || reason.contains("quota exceeded");
+    return new DatabaseException(
+        isFull ? SqlState.DISK_FULL : SqlState.IO_ERROR,
+        "could not %s \"%s\": %s".formatted(operation, path, reason),
+        failure);
+  }
+}

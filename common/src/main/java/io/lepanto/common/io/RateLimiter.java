@@ -1,0 +1,60 @@
+package io.lepanto.common.io;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A token bucket for bytes that never blocks: a reservation returns how long its caller must wait.
+ * Urgent reservations wait only for each other, and delay all later ordinary ones. Thread-safe.
+ */
+public final class RateLimiter {
+  /** The rate that disables a limiter. */
+  public static final long UNLIMITED = 0;
+
+  /** The idle time that can be saved up for a burst. */
+  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final Clock clock;
+  private volatile long bytesPerSecond;
+
+  /** The time at which all reserved bytes will have been paid for. */
+  private long totalPaidAtNanos;
+
+  private long urgentPaidAtNanos;
+
+  public RateLimiter(Clock clock, long bytesPerSecond) {
+    this.clock = clock;
+    this.bytesPerSecond = validateRate(bytesPerSecond);
+    totalPaidAtNanos = clock.getNanos() - BURST_NANOS;
+    urgentPaidAtNanos = totalPaidAtNanos;
+  }
+
+  /** Changes the rate of later reservations. */
+  public void setBytesPerSecond(long bytesPerSecond) {
+    this.bytesPerSecond = validateRate(bytesPerSecond);
+  }
+
+  /** Reserves {@code byteCount} bytes and returns the nanoseconds to wait before using them. */
+  public long reserveBytes(long byteCount, boolean isUrgent) {
+    long rate = bytesPerSecond;
+    if (rate == UNLIMITED) {
+      return 0;
+    }
+    long costNanos = (long) (byteCount * 1e9 / (double) rate);
+    long now = clock.getNanos();
+    synchronized (this) {
+      totalPaidAtNanos = Math.max(totalPaidAtNanos, now - BURST_NANOS) + costNanos;
+      if (!isUrgent) {
+        return Math.max(0, totalPaidAtNanos - now);
+      }
+      urgentPaidAtNanos = Math.max(urgentPaidAtNanos, now - BURST_NANOS) + costNanos;
+      return Math.max(0, urgentPaidAtNanos - now);
+    }
+  }
+
+  private static long validateRate(long bytesPerSecond) {
+    if (bytesPerSecond < 0) {
+      throw new IllegalArgumentException("negative rate: bytesPerSecond=" + bytesPerSecond);
+    }
+    return bytesPerSecond;
+  }
+}
