@@ -1,0 +1,137 @@
+package io.lepanto.server;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.io.Writer;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Properties;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The settings of one node, stored as a properties file. An unknown, missing or invalid setting
+ * throws {@link ConfigurationException}, which names it.
+ *
+ * @param rpcAddresses the unresolved RPC address of every node, indexed by node id
+ * @param listenAddress the local address of the client, HTTP and RPC ports
+ * @param secretFile holds the secret with which nodes authenticate each other
+ * @param passwordFile holds the password of the user {@code lepanto}
+ */
+public record NodeConfiguration(
+    int nodeId,
+    List<InetSocketAddress> rpcAddresses,
+    String listenAddress,
+    int clientPort,
+    int httpPort,
+    Path dataDirectory,
+    Path secretFile,
+    Path passwordFile,
+    ResourceLimits limits) {
+  public static final String LOOPBACK_ADDRESS = "127.0.0.1";
+
+  private static final int MAX_PORT = 65_535;
+  private static final int DEFAULT_CLIENT_PORT = 5432;
+  private static final int HTTP_PORT_OFFSET = 1000;
+  private static final int RPC_PORT_OFFSET = 500;
+
+  public NodeConfiguration {
+    rpcAddresses = List.copyOf(rpcAddresses);
+    if (rpcAddresses.size() < 2) {
+      throw new ConfigurationException(
+          "rpc_addresses must list at least 2 nodes, but lists " + rpcAddresses.size());
+    }
+    if (rpcAddresses.stream().distinct().count() < rpcAddresses.size()) {
+      throw new ConfigurationException("rpc_addresses lists an address twice: " + rpcAddresses);
+    }
+    ConfigurationException.checkRange("node_id", nodeId, 0, rpcAddresses.size() - 1);
+    ConfigurationException.checkRange("client_port", clientPort, 1, MAX_PORT);
+    ConfigurationException.checkRange("http_port", httpPort, 1, MAX_PORT);
+  }
+
+  /**
+   * Returns the settings of a node of a local cluster. Its data is in {@code
+   * clusterDirectory/node-I/data}, and the files {@code secret} and {@code password} are in {@code
+   * clusterDirectory}.
+   */
+  public static NodeConfiguration createLocal(
+      Path clusterDirectory, int nodeId, int nodeCount, int basePort, ResourceLimits limits) {
+    ConfigurationException.checkRange("node count", nodeCount, 2, HTTP_PORT_OFFSET);
+    int firstRpcPort =
+        basePort + (nodeCount > RPC_PORT_OFFSET ? 2 * HTTP_PORT_OFFSET : RPC_PORT_OFFSET);
+    int lastPort = Math.max(firstRpcPort, basePort + HTTP_PORT_OFFSET) + nodeCount - 1;
+    ConfigurationException.checkRange("base port", basePort, 1, MAX_PORT - (lastPort - basePort));
+    Path directory = clusterDirectory.toAbsolutePath();
+    return new NodeConfiguration(
+        nodeId,
+        IntStream.range(firstRpcPort, firstRpcPort + nodeCount)
+            .mapToObj(port -> InetSocketAddress.createUnresolved(LOOPBACK_ADDRESS, port))
+            .toList(),
+        LOOPBACK_ADDRESS,
+        basePort + nodeId,
+        basePort + HTTP_PORT_OFFSET + nodeId,
+        directory.resolve("node-" + nodeId).resolve("data"),
+        directory.resolve("secret"),
+        directory.resolve("password"),
+        limits);
+  }
+
+  /** Reads {@code file}. Relative paths in it are resolved against the file's directory. */
+  public static NodeConfiguration readFile(Path file) throws IOException {
+    Properties properties = new Properties();
+    try (Reader reader = Files.newBufferedReader(file)) {
+      properties.load(reader);
+    }
+    SettingReader settings = new SettingReader(properties, file.toAbsolutePath());
+    int clientPort = settings.readInt("client_port", DEFAULT_CLIENT_PORT);
+    NodeConfiguration configuration =
+        new NodeConfiguration(
+            settings.readInt("node_id"),
+            settings.readAddresses("rpc_addresses"),
+            settings.readString("listen_address", LOOPBACK_ADDRESS),
+            clientPort,
+            settings.readInt("http_port", clientPort + HTTP_PORT_OFFSET),
+            settings.readPath("data_directory"),
+            settings.readPath("secret_file"),
+            settings.readPath("password_file"),
+            new ResourceLimits(
+                settings.readInt("memory_mb", 0),
+                settings.readInt("disk_mb_per_second", 0),
+                settings.readInt("network_mb_per_second", 0),
+                settings.readInt("max_connections", ResourceLimits.DEFAULT_MAX_CONNECTIONS)));
+    settings.rejectUnreadSettings();
+    return configuration;
+  }
+
+  public void writeFile(Path file) throws IOException {
+    try (Writer writer = Files.newBufferedWriter(file)) {
+      writeSetting(writer, "node_id", nodeId);
+      writeSetting(
+          writer,
+          "rpc_addresses",
+          rpcAddresses.stream()
+              .map(address -> address.getHostString() + ":" + address.getPort())
+              .collect(Collectors.joining(",")));
+      writeSetting(writer, "listen_address", listenAddress);
+      writeSetting(writer, "client_port", clientPort);
+      writeSetting(writer, "http_port", httpPort);
+      writeSetting(writer, "data_directory", dataDirectory);
+      writeSetting(writer, "secret_file", secretFile);
+      writeSetting(writer, "password_file", passwordFile);
+      writeSetting(writer, "memory_mb", limits.memoryMegabytes());
+      writeSetting(writer, "disk_mb_per_second", limits.diskMegabytesPerSecond());
+      writeSetting(writer, "network_mb_per_second", limits.networkMegabytesPerSecond());
+      writeSetting(writer, "max_connections", limits.maxConnections());
+    }
+  }
+
+  public int getNodeCount() {
+    return rpcAddresses.size();
+  }
+
+  private static void writeSetting(Writer writer, String name, Object value) throws IOException {
+    writer.write(name + " = " + value.toString().replace("\\", "\\\\") + "\n");
+  }
+}

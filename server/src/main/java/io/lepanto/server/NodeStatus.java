@@ -1,0 +1,38 @@
+package io.lepanto.server;
+
+import com.google.gson.FieldNamingPolicy;
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import java.util.List;
+
+/**
+ * The body of {@code GET /status}, in JSON with snake-case keys.
+ *
+ * @param serving whether the node accepts statements; {@code /health} reports the same
+ * @param replicas the replicas that this node holds
+ */
+public record NodeStatus(
+    int nodeId, int nodeCount, boolean serving, int connectionCount, List<Replica> replicas) {
+  private static final Gson GSON =
+      new GsonBuilder()
+          .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
+          .setPrettyPrinting()
+          .create();
+
+  /**
+   * The state of one replica.
+   *
+   * @param role the replica's current role in lower case, such as {@code primary} or {@code backup}
+   * @param inSync whether both home copies of the fragment are current, as far as this node knows
+   * @param detail the progress of a recovery in one line, or empty
+   */
+  public record Replica(int fragment, String role, long epoch, boolean inSync, String detail) {}
+
+  public static NodeStatus parseJson(String json) {
+    return GSON.fromJson(json, NodeStatus.class);
+  }
+
+  public String formatJson() {
+    return GSON.toJson(this);
+  }
+}

@@ -1,0 +1,45 @@
+package io.lepanto.server;
+
+/**
+ * The resources that one node may use.
+ *
+ * @param memoryMegabytes the heap, in MiB, that the node divides among its components; 0 means the
+ *     JVM's maximum heap
+ * @param diskMegabytesPerSecond the disk throttle, in 10^6 bytes per second; 0 means none
+ * @param networkMegabytesPerSecond the throttle on traffic between nodes, in 10^6 bytes per second
+ *     each way; 0 means none
+ * @param maxConnections the number of client connections above which new ones fail with 53300
+ */
+public record ResourceLimits(
+    int memoryMegabytes,
+    int diskMegabytesPerSecond,
+    int networkMegabytesPerSecond,
+    int maxConnections) {
+  public static final int DEFAULT_MAX_CONNECTIONS = 50_000;
+  public static final ResourceLimits DEFAULT = new ResourceLimits(0, 0, 0, DEFAULT_MAX_CONNECTIONS);
+
+  private static final long BYTES_PER_MEGABYTE = 1_000_000;
+
+  public ResourceLimits {
+    int maximum = Integer.MAX_VALUE;
+    ConfigurationException.checkRange("memory_mb", memoryMegabytes, 0, maximum);
+    ConfigurationException.checkRange("disk_mb_per_second", diskMegabytesPerSecond, 0, maximum);
+    ConfigurationException.checkRange(
+        "network_mb_per_second", networkMegabytesPerSecond, 0, maximum);
+    ConfigurationException.checkRange("max_connections", maxConnections, 1, maximum);
+  }
+
+  /** Returns the memory budget, which never exceeds the maximum heap of this JVM. */
+  long getMemoryBytes() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    return memoryMegabytes == 0 ? heapBytes : Math.min(heapBytes, (long) memoryMegabytes << 20);
+  }
+
+  long getDiskBytesPerSecond() {
+    return diskMegabytesPerSecond * BYTES_PER_MEGABYTE;
+  }
+
+  long getNetworkBytesPerSecond() {
+    return networkMegabytesPerSecond * BYTES_PER_MEGABYTE;
+  }
+}
