@@ -1,0 +1,10 @@
+package io.lepanto.replication;
+
+/**
+ * The members of a fragment's latest known configuration.
+ *
+ * @param epoch grows with each change of members; 0 until the first is known
+ * @param isBackupComplete whether the backup holds the whole fragment and not only recent log
+ */
+public record FragmentPlacement(
+    long epoch, int primaryNodeId, int backupNodeId, boolean isBackupComplete) {}

@@ -1,0 +1,69 @@
+package io.lepanto.replication;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * An immutable view of where fragments are and which nodes are live. There are as many fragments as
+ * nodes, and the home nodes of fragment i are i and i + 1.
+ *
+ * @param fragments indexed by fragment id
+ * @param liveNodeIds sorted. A node leaves at once when its connection closes, and after about half
+ *     a second of silence, which is long after its fragments have failed over.
+ */
+public record Placement(List<FragmentPlacement> fragments, List<Integer> liveNodeIds) {
+  public Placement {
+    fragments = List.copyOf(fragments);
+    liveNodeIds = List.copyOf(liveNodeIds);
+  }
+
+  public int getNodeCount() {
+    return fragments.size();
+  }
+
+  public boolean isNodeLive(int nodeId) {
+    return Collections.binarySearch(liveNodeIds, nodeId) >= 0;
+  }
+
+  /** Returns the latest known primary. During a failover it is a node that has just failed. */
+  public int getPrimaryNodeId(int fragmentId) {
+    return fragments.get(fragmentId).primaryNodeId();
+  }
+
+  /**
+   * Returns the live nodes that can serve snapshot reads of the fragment, the primary first. If
+   * there is none, no failover can help, and a request should be refused without waiting.
+   */
+  public List<Integer> getReaderNodeIds(int fragmentId) {
+    FragmentPlacement fragment = fragments.get(fragmentId);
+    List<Integer> readerNodeIds = new ArrayList<>(2);
+    if (isNodeLive(fragment.primaryNodeId())) {
+      readerNodeIds.add(fragment.primaryNodeId());
+    }
+    if (fragment.isBackupComplete() && isNodeLive(fragment.backupNodeId())) {
+      readerNodeIds.add(fragment.backupNodeId());
+    }
+    return readerNodeIds;
+  }
+
+  /** Returns the 57P03 error that names the fragment and its home nodes. */
+  public DatabaseException createUnavailableError(int fragmentId) {
+    int nextNodeId = (fragmentId + 1) % getNodeCount();
+    return new DatabaseException(
+        SqlState.CANNOT_CONNECT_NOW,
+        "fragment %d is unavailable: node %d is %s, node %d is %s"
+            .formatted(
+                fragmentId,
+                fragmentId,
+                describeNode(fragmentId),
+                nextNodeId,
+                describeNode(nextNodeId)));
+  }
+
+  private String describeNode(int nodeId) {
+    return isNodeLive(nodeId) ? "up" : "down";
+  }
+}

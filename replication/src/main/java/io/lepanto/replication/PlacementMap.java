@@ -1,0 +1,18 @@
+package io.lepanto.replication;
+
+import java.util.function.Consumer;
+
+/**
+ * This node's view of the cluster. It is a routing hint that may lag; replicas refuse what they
+ * cannot serve. Thread-safe.
+ */
+public interface PlacementMap {
+  /** Returns the current view, which is immutable and cheap to get. */
+  Placement getPlacement();
+
+  /**
+   * Adds a permanent listener, which receives each new view on the event loop. A paused node closes
+   * no connection, so requests in flight must be redirected when their fragment's primary changes.
+   */
+  void addListener(Consumer<Placement> listener);
+}

@@ -1,0 +1,63 @@
+package io.lepanto.replication;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One copy of a fragment's state, which is a function of the fragment's log. Every method runs on
+ * the event loop and must not block. A method that throws is fatal to the node.
+ *
+ * <p>A state machine starts as a backup, and may become primary and step down many times. Any node
+ * may hold a copy of any fragment. When a copy is rebuilt, its state machine is closed and another
+ * is opened on the files of a peer's {@link Checkpoint}.
+ */
+public interface StateMachine {
+  /** Opens state machines. */
+  @FunctionalInterface
+  interface Factory {
+    /**
+     * Opens the latest checkpoint in {@code directory}, or an empty state if the existing directory
+     * is empty. Runs on the background executor, concurrently with the event loop, and may block.
+     * Throws a {@code DatabaseException} if the files are damaged; the copy is then rebuilt.
+     */
+    StateMachine openStateMachine(ReplicatedLog log, String directory);
+  }
+
+  /** Returns the index of the checkpoint that was opened, or 0 for an empty state. */
+  long getRecoveredIndex();
+
+  /** Runs once, before any other event. This is where the copy starts to receive requests. */
+  void start();
+
+  /**
+   * Applies an entry that is durable on two disks and will never be rolled back. Indexes increase,
+   * with gaps. After a restart, the entries that follow the checkpoint are applied again.
+   */
+  void applyEntry(long index, byte[] entry);
+
+  /** Returns false to delay {@link #applyEntry}, for example while a memtable is full. */
+  boolean canApplyEntries();
+
+  /**
+   * Reports that this copy is the primary, and has applied every entry of earlier primaries that
+   * will ever be applied. A replacement of the backup changes the epoch without any event.
+   */
+  void onBecomePrimary(long epoch);
+
+  /**
+   * Reports that this copy is no longer the primary. Its pending appends fail right after this
+   * call; their entries may still be applied later.
+   */
+  void onStepDown();
+
+  /**
+   * Captures the state during this call and makes it durable in the background, so that a restart
+   * recovers it and reports {@code appliedIndex}. At most one call is in progress. A failure, such
+   * as a full disk, is retried later. The future may complete on any thread.
+   */
+  CompletableFuture<Checkpoint> createCheckpoint(long appliedIndex);
+
+  /**
+   * Stops serving. The future completes, on any thread, once the directory is no longer written.
+   */
+  CompletableFuture<?> close();
+}
