@@ -1,0 +1,172 @@
+package io.lepanto.common.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lepanto.common.type.ByteString;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.math.BigDecimal;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A growable little-endian output buffer. {@link BinaryReader} reads what it writes. */
+public final class BinaryWriter {
+  static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  static final int NULL_TAG = 0;
+  static final int LONG_TAG = 1;
+  static final int DECIMAL_TAG = 2;
+  static final int BYTES_TAG = 3;
+
+  private static final int MAX_VAR_LONG_BYTES = 10;
+
+  private byte[] buffer;
+  private int size;
+
+  public BinaryWriter() {
+    this(128);
+  }
+
+  public BinaryWriter(int initialCapacity) {
+    buffer = new byte[initialCapacity];
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  /** Returns the backing array, whose first {@link #getSize} bytes are the output. */
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(buffer, size);
+  }
+
+  /** Discards the output after its first {@code newSize} bytes, keeping the capacity. */
+  public void truncate(int newSize) {
+    size = newSize;
+  }
+
+  /**
+   * Extends the output by {@code byteCount} unspecified bytes and returns their offset. It may
+   * replace the array that {@link #getBuffer} returns.
+   */
+  public int reserveBytes(int byteCount) {
+    int offset = size;
+    size = Math.addExact(offset, byteCount);
+    if (size > buffer.length) {
+      buffer = Arrays.copyOf(buffer, Math.max(size, buffer.length * 2));
+    }
+    return offset;
+  }
+
+  public void writeByte(int value) {
+    int offset = reserveBytes(1);
+    buffer[offset] = (byte) value;
+  }
+
+  public void writeBoolean(boolean value) {
+    writeByte(value ? 1 : 0);
+  }
+
+  public void writeInt(int value) {
+    int offset = reserveBytes(Integer.BYTES);
+    INT.set(buffer, offset, value);
+  }
+
+  /** Overwrites four bytes that were written or reserved at {@code offset}. */
+  public void overwriteInt(int offset, int value) {
+    INT.set(buffer, offset, value);
+  }
+
+  public void writeLong(long value) {
+    int offset = reserveBytes(Long.BYTES);
+    LONG.set(buffer, offset, value);
+  }
+
+  /** Writes a signed value in 1 to 10 bytes; small magnitudes are the shortest. */
+  public void writeVarLong(long value) {
+    long remaining = (value << 1) ^ (value >> 63);
+    int offset = reserveBytes(MAX_VAR_LONG_BYTES);
+    while ((remaining & ~0x7fL) != 0) {
+      buffer[offset++] = (byte) (remaining | 0x80);
+      remaining >>>= 7;
+    }
+    buffer[offset] = (byte) remaining;
+    size = offset + 1;
+  }
+
+  public void writeVarInt(int value) {
+    writeVarLong(value);
+  }
+
+  /** Writes bytes without their length. */
+  public void writeRawBytes(byte[] source, int offset, int length) {
+    int targetOffset = reserveBytes(length);
+    System.arraycopy(source, offset, buffer, targetOffset, length);
+  }
+
+  /** Writes the length of {@code bytes} and then the bytes. */
+  public void writeBytes(byte[] bytes) {
+    writeVarInt(bytes.length);
+    writeRawBytes(bytes, 0, bytes.length);
+  }
+
+  public void writeString(String text) {
+    writeBytes(text.getBytes(UTF_8));
+  }
+
+  public void writeDecimal(BigDecimal value) {
+    writeVarInt(value.scale());
+    writeBytes(value.unscaledValue().toByteArray());
+  }
+
+  /** Writes a scalar of any representation, or NULL, behind a one-byte tag. */
+  public void writeValue(@Nullable Object value) {
+    switch (value) {
+      case null -> writeByte(NULL_TAG);
+      case Long number -> {
+        writeByte(LONG_TAG);
+        writeVarLong(number);
+      }
+      case BigDecimal decimal -> {
+        writeByte(DECIMAL_TAG);
+        writeDecimal(decimal);
+      }
+      case ByteString string -> {
+        writeByte(BYTES_TAG);
+        writeBytes(string.getBytes());
+      }
+      default -> throw new IllegalArgumentException("not a scalar: " + value.getClass());
+    }
+  }
+
+  /**
+   * Writes {@code values[0, count)} as offsets from their minimum, each in as many whole bytes as
+   * the largest needs. This costs little CPU, which suits exchanges and spills.
+   */
+  public void writeLongs(long[] values, int count) {
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    for (int index = 0; index < count; index++) {
+      minimum = Math.min(minimum, values[index]);
+      maximum = Math.max(maximum, values[index]);
+    }
+    int width = (Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum) + 7) / 8;
+    writeVarLong(minimum);
+    writeByte(width);
+    if (width > 0) {
+      // Each store writes eight bytes, and the next one overwrites the excess.
+      int offset = reserveBytes(count * width + Long.BYTES);
+      for (int index = 0; index < count; index++) {
+        LONG.set(buffer, offset + index * width, values[index] - minimum);
+      }
+      size -= Long.BYTES;
+    }
+  }
+}

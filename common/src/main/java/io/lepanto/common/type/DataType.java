@@ -1,0 +1,64 @@
+package io.lepanto.common.type;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A SQL type with its modifiers.
+ *
+ * @param precision the digits of a numeric or the length of a string, or {@link #UNSPECIFIED}
+ * @param scale the fractional digits of a numeric, or {@link #UNSPECIFIED}
+ * @param elementType the element type of an array, and otherwise null
+ */
+public record DataType(TypeKind kind, int precision, int scale, @Nullable DataType elementType) {
+  public static final int UNSPECIFIED = -1;
+
+  public static final DataType UNKNOWN = of(TypeKind.UNKNOWN);
+  public static final DataType BOOLEAN = of(TypeKind.BOOLEAN);
+  public static final DataType SMALLINT = of(TypeKind.SMALLINT);
+  public static final DataType INTEGER = of(TypeKind.INTEGER);
+  public static final DataType BIGINT = of(TypeKind.BIGINT);
+  public static final DataType NUMERIC = of(TypeKind.NUMERIC);
+  public static final DataType REAL = of(TypeKind.REAL);
+  public static final DataType DOUBLE = of(TypeKind.DOUBLE);
+  public static final DataType TEXT = of(TypeKind.TEXT);
+  public static final DataType BYTEA = of(TypeKind.BYTEA);
+  public static final DataType UUID = of(TypeKind.UUID);
+  public static final DataType DATE = of(TypeKind.DATE);
+  public static final DataType TIMESTAMP = of(TypeKind.TIMESTAMP);
+  public static final DataType TIMESTAMPTZ = of(TypeKind.TIMESTAMPTZ);
+  public static final DataType INTERVAL = of(TypeKind.INTERVAL);
+
+  /** Returns the type of {@code kind} without modifiers. */
+  public static DataType of(TypeKind kind) {
+    return new DataType(kind, UNSPECIFIED, UNSPECIFIED, null);
+  }
+
+  public static DataType createNumeric(int precision, int scale) {
+    return new DataType(TypeKind.NUMERIC, precision, scale, null);
+  }
+
+  /** Returns {@code varchar(length)} or {@code char(length)}, according to {@code kind}. */
+  public static DataType createString(TypeKind kind, int length) {
+    return new DataType(kind, length, UNSPECIFIED, null);
+  }
+
+  public static DataType createArray(DataType elementType) {
+    return new DataType(TypeKind.ARRAY, UNSPECIFIED, UNSPECIFIED, elementType);
+  }
+
+  public Representation getRepresentation() {
+    return kind.getRepresentation();
+  }
+
+  /** Returns the SQL spelling, such as {@code numeric(12,2)}. */
+  @Override
+  public String toString() {
+    if (elementType != null) {
+      return elementType + "[]";
+    }
+    if (precision == UNSPECIFIED) {
+      return kind.getSqlName();
+    }
+    return kind.getSqlName() + "(" + precision + (scale == UNSPECIFIED ? "" : "," + scale) + ")";
+  }
+}

@@ -1,0 +1,45 @@
+package io.lepanto.sql.plan;
+
+import io.lepanto.sql.function.FunctionSignature;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A window function, or an aggregate over a frame.
+ *
+ * @param filter a boolean column; an aggregate skips the rows in which it is not true
+ */
+public record WindowCall(
+    Column output,
+    FunctionSignature function,
+    List<Column> arguments,
+    @Nullable Column filter,
+    Frame frame) {
+
+  /** The rows of its partition that a call sees. */
+  public record Frame(FrameUnit unit, Bound start, Bound end) {}
+
+  /** What the offset of a bound counts. */
+  public enum FrameUnit {
+    ROWS,
+    RANGE,
+    GROUPS
+  }
+
+  /**
+   * One end of a frame.
+   *
+   * @param operand for PRECEDING and FOLLOWING: with ROWS and GROUPS the bigint offset, and with
+   *     RANGE the sort key after the offset has been added or subtracted
+   */
+  public record Bound(BoundKind kind, @Nullable Column operand) {}
+
+  /** The position of a bound relative to the current row. */
+  public enum BoundKind {
+    UNBOUNDED_PRECEDING,
+    PRECEDING,
+    CURRENT_ROW,
+    FOLLOWING,
+    UNBOUNDED_FOLLOWING
+  }
+}
