@@ -1,0 +1,76 @@
+package io.lepanto.sql.ast;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that changes the catalog or empties tables. */
+public sealed interface DefinitionStatement extends Statement {
+  /** {@code CREATE TABLE}. Column constraints other than NOT NULL are in {@code constraints}. */
+  record CreateTable(
+      RelationName name,
+      boolean ifNotExists,
+      List<ColumnDefinition> columns,
+      List<Constraint> constraints,
+      @Nullable Distribution distribution)
+      implements DefinitionStatement {}
+
+  /** {@code CREATE TABLE AS}. {@code hasData} is false for {@code WITH NO DATA}. */
+  record CreateTableAs(
+      RelationName name,
+      boolean ifNotExists,
+      List<Identifier> columns,
+      Query query,
+      boolean hasData,
+      @Nullable Distribution distribution)
+      implements DefinitionStatement {}
+
+  /** {@code CREATE [OR REPLACE] VIEW}. {@code queryText} is the source text of {@code query}. */
+  record CreateView(
+      RelationName name, boolean orReplace, List<Identifier> columns, Query query, String queryText)
+      implements DefinitionStatement {}
+
+  /** {@code DROP TABLE} or {@code DROP VIEW}. */
+  record Drop(boolean isView, List<RelationName> names, boolean ifExists, boolean isCascade)
+      implements DefinitionStatement {}
+
+  /** {@code TRUNCATE}. */
+  record Truncate(List<RelationName> names) implements DefinitionStatement {}
+
+  /** {@code ALTER TABLE}. */
+  record AlterTable(RelationName name, boolean ifExists, List<Alteration> alterations)
+      implements DefinitionStatement {}
+
+  /** One action of {@code ALTER TABLE}. */
+  sealed interface Alteration {}
+
+  /** {@code ADD COLUMN}. */
+  record AddColumn(ColumnDefinition column, List<Constraint> constraints, boolean ifNotExists)
+      implements Alteration {}
+
+  /** {@code DROP COLUMN}. */
+  record DropColumn(Identifier column, boolean ifExists, boolean isCascade) implements Alteration {}
+
+  /** {@code ADD} with a table constraint. */
+  record AddConstraint(Constraint constraint) implements Alteration {}
+
+  /** A column of a new table. */
+  record ColumnDefinition(
+      Identifier name, TypeName type, boolean isNotNull, @Nullable SourceExpression defaultValue) {}
+
+  /** An expression together with its source text. */
+  record SourceExpression(ValueExpression expression, String text) {}
+
+  /** A table constraint. {@code name} is null unless the statement names the constraint. */
+  sealed interface Constraint {}
+
+  /** {@code PRIMARY KEY} or {@code UNIQUE}. */
+  record KeyConstraint(
+      @Nullable String name, boolean isPrimary, List<Identifier> columns, int position)
+      implements Constraint {}
+
+  /** {@code CHECK}. */
+  record CheckConstraint(@Nullable String name, SourceExpression condition) implements Constraint {}
+
+  /** A {@code DISTRIBUTED} clause. {@code columns} is empty unless it is {@code DISTRIBUTED BY}. */
+  record Distribution(boolean isReplicated, List<Identifier> columns, int position) {}
+}
