@@ -25,6 +25,8 @@ public final class BytesVector extends ColumnVector {
   /** Either {@code ownedData} or an array that this vector must not modify. */
   private byte[] data = ownedData;
 
+  private boolean isShared;
+
   @Override
   public Representation getRepresentation() {
     return Representation.BYTES;
@@ -49,6 +51,7 @@ public final class BytesVector extends ColumnVector {
   public void resetShared(int newSize, byte[] sharedData) {
     reset(newSize);
     data = sharedData;
+    isShared = true;
   }
 
   /**
@@ -56,7 +59,7 @@ public final class BytesVector extends ColumnVector {
    * and returns its start. It may replace the array that {@link #getData} returns.
    */
   public int allocateValue(int index, int length) {
-    if (data != ownedData) {
+    if (isShared) {
       throw new IllegalStateException("a BytesVector that shares its data is read-only");
     }
     long requiredBytes = (long) ownedSize + length;
@@ -143,6 +146,7 @@ public final class BytesVector extends ColumnVector {
   @Override
   void discardValues() {
     data = ownedData;
+    isShared = false;
     ownedSize = 0;
   }
 
@@ -188,6 +192,7 @@ public final class BytesVector extends ColumnVector {
   @Override
   void readValues(BinaryReader reader) {
     data = reader.getBuffer();
+    isShared = true;
     for (int index = 0; index < size; index++) {
       lengths[index] = nulls[index] ? 0 : reader.readVarInt();
       starts[index] = reader.skipBytes(lengths[index]);
