@@ -1,0 +1,288 @@
+package io.lepanto.sql.parser;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.sql.ast.DefinitionStatement;
+import io.lepanto.sql.ast.DefinitionStatement.AddColumn;
+import io.lepanto.sql.ast.DefinitionStatement.AddConstraint;
+import io.lepanto.sql.ast.DefinitionStatement.Alteration;
+import io.lepanto.sql.ast.DefinitionStatement.CheckConstraint;
+import io.lepanto.sql.ast.DefinitionStatement.ColumnDefinition;
+import io.lepanto.sql.ast.DefinitionStatement.Constraint;
+import io.lepanto.sql.ast.DefinitionStatement.Distribution;
+import io.lepanto.sql.ast.DefinitionStatement.DropColumn;
+import io.lepanto.sql.ast.DefinitionStatement.KeyConstraint;
+import io.lepanto.sql.ast.DefinitionStatement.SourceExpression;
+import io.lepanto.sql.ast.Identifier;
+import io.lepanto.sql.ast.Option;
+import io.lepanto.sql.ast.Query;
+import io.lepanto.sql.ast.RelationName;
+import io.lepanto.sql.ast.TypeName;
+import io.lepanto.sql.ast.ValueExpression;
+import io.lepanto.sql.parser.Token.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Parses CREATE, ALTER, DROP and TRUNCATE. */
+final class DefinitionParser {
+  private static final Set<String> OTHER_OBJECT_KEYWORDS =
+      Identifiers.splitWords(
+          """
+          access aggregate cast collation constraint conversion database default domain event
+          extension foreign function global group index language large local materialized operator
+          owned policy procedure publication recursive role routine rule schema sequence server
+          statistics subscription system tablespace temp temporary text transform trigger type
+          unique unlogged user view""");
+  private static final Set<String> OTHER_TABLE_KEYWORDS =
+      Identifiers.splitWords(
+          """
+          alter attach cluster collate compression constraint deferrable detach disable enable
+          exclude force foreign generated include inherit inherits initially like no not nulls of
+          on owner partition references rename replica reset set storage tablespace using validate
+          with without""");
+  private static final Set<String> CONSTRAINT_KEYWORDS =
+      Identifiers.splitWords("constraint primary unique check foreign like");
+
+  private final TokenStream tokens;
+  private final QueryParser queries;
+  private final ExpressionParser expressions;
+
+  DefinitionParser(TokenStream tokens, QueryParser queries) {
+    this.tokens = tokens;
+    this.queries = queries;
+    expressions = queries.getExpressionParser();
+  }
+
+  /** Distinguishes a DISTRIBUTED clause after a query from an alias of that name. */
+  static boolean isAtDistribution(TokenStream tokens) {
+    return tokens.isAt("distributed", "by")
+        || tokens.isAt("distributed", "replicated")
+        || tokens.isAt("distributed", "randomly");
+  }
+
+  DefinitionStatement parseDefinition() {
+    String verb = tokens.expectAny("create", "alter", "drop", "truncate");
+    if (verb.equals("truncate")) {
+      tokens.acceptTokens("table");
+      List<RelationName> names = tokens.parseList(tokens::readRelationName);
+      // There are no sequences or foreign keys for these options to act on.
+      if (tokens.acceptAny("restart", "continue")) {
+        tokens.expectTokens("identity");
+      }
+      parseCascade();
+      return new DefinitionStatement.Truncate(names);
+    }
+    boolean orReplace = verb.equals("create") && tokens.acceptTokens("or", "replace");
+    boolean isView = !verb.equals("alter") && tokens.acceptTokens("view");
+    if (!isView && (orReplace || !tokens.acceptTokens("table"))) {
+      throw createKeywordError(OTHER_OBJECT_KEYWORDS, verb + " %s");
+    }
+    return switch (verb) {
+      case "create" -> isView ? parseCreateView(orReplace) : parseCreateTable();
+      case "alter" -> parseAlterTable();
+      default -> {
+        boolean ifExists = tokens.acceptTokens("if", "exists");
+        List<RelationName> names = tokens.parseList(tokens::readRelationName);
+        yield new DefinitionStatement.Drop(isView, names, ifExists, parseCascade());
+      }
+    };
+  }
+
+  /** Returns 0A000 if the next token is one of {@code keywords}, and otherwise a syntax error. */
+  private DatabaseException createKeywordError(Set<String> keywords, String featurePattern) {
+    if (!tokens.isAtAny(keywords)) {
+      return tokens.createSyntaxError();
+    }
+    String keyword = tokens.isAt("unique", "index") ? "unique index" : tokens.peekToken().value();
+    return tokens.createUnsupported(featurePattern.replace("%s", keyword).toUpperCase(Locale.ROOT));
+  }
+
+  private void refuseOtherTableClauses() {
+    if (tokens.isAtAny(OTHER_TABLE_KEYWORDS)) {
+      throw createTableClauseError();
+    }
+  }
+
+  private DatabaseException createTableClauseError() {
+    return createKeywordError(OTHER_TABLE_KEYWORDS, "table ... %s");
+  }
+
+  private boolean parseCascade() {
+    return !tokens.acceptTokens("restrict") && tokens.acceptTokens("cascade");
+  }
+
+  private DefinitionStatement parseCreateView(boolean orReplace) {
+    RelationName name = tokens.readRelationName();
+    List<Identifier> columns = tokens.readOptionalIdentifierList();
+    tokens.refuseFeature(tokens.isAt("with"), "a view option");
+    tokens.expectTokens("as");
+    Token first = tokens.peekToken();
+    Query query = queries.parseQuery();
+    tokens.refuseFeature(tokens.isAt("with"), "WITH CHECK OPTION");
+    return new DefinitionStatement.CreateView(
+        name, orReplace, columns, query, tokens.getSourceSince(first));
+  }
+
+  private DefinitionStatement parseCreateTable() {
+    boolean ifNotExists = tokens.acceptTokens("if", "not", "exists");
+    RelationName name = tokens.readRelationName();
+    Token afterFirstName = tokens.peekToken(2);
+    if (!tokens.isAt("(") || afterFirstName.matchesText(",") || afterFirstName.matchesText(")")) {
+      return parseCreateTableAs(name, ifNotExists);
+    }
+    tokens.expectTokens("(");
+    tokens.refuseFeature(tokens.isAt(")"), "a table without columns");
+    List<ColumnDefinition> columns = new ArrayList<>();
+    List<Constraint> constraints = new ArrayList<>();
+    do {
+      if (isAtTableConstraint()) {
+        constraints.add(parseTableConstraint());
+      } else {
+        columns.add(parseColumn(name, constraints));
+      }
+    } while (tokens.acceptTokens(","));
+    tokens.expectTokens(")");
+    parseStorageParameters();
+    return new DefinitionStatement.CreateTable(
+        name, ifNotExists, List.copyOf(columns), List.copyOf(constraints), parseDistribution());
+  }
+
+  private DefinitionStatement parseCreateTableAs(RelationName name, boolean ifNotExists) {
+    List<Identifier> columns = tokens.readOptionalIdentifierList();
+    parseStorageParameters();
+    tokens.expectTokens("as");
+    Query query = queries.parseQuery();
+    boolean hasData =
+        tokens.acceptTokens("with", "data") || !tokens.acceptTokens("with", "no", "data");
+    return new DefinitionStatement.CreateTableAs(
+        name, ifNotExists, columns, query, hasData, parseDistribution());
+  }
+
+  /** Accepts only {@code fillfactor=100}, which describes how segments are always written. */
+  private void parseStorageParameters() {
+    if (tokens.acceptTokens("with")) {
+      for (Option option : OptionParser.parseOptionList(tokens)) {
+        if (!option.name().equals("fillfactor") || !option.values().equals(List.of("100"))) {
+          throw OptionParser.createUnsupported("storage", option);
+        }
+      }
+    }
+    refuseOtherTableClauses();
+  }
+
+  private @Nullable Distribution parseDistribution() {
+    int position = tokens.getPosition();
+    if (!tokens.acceptTokens("distributed")) {
+      return null;
+    }
+    String method = tokens.expectAny("by", "replicated", "randomly");
+    List<Identifier> columns =
+        method.equals("by") ? tokens.parseParenthesizedList(tokens::readIdentifier) : List.of();
+    return new Distribution(method.equals("replicated"), columns, position);
+  }
+
+  private boolean isAtTableConstraint() {
+    return tokens.isAtAny(CONSTRAINT_KEYWORDS)
+        || tokens.isAt("exclude", "using")
+        || tokens.isAt("exclude", "(");
+  }
+
+  private Constraint parseTableConstraint() {
+    int position = tokens.getPosition();
+    Constraint constraint =
+        parseConstraint(
+            parseConstraintName(),
+            () -> tokens.parseParenthesizedList(tokens::readIdentifier),
+            position);
+    refuseOtherTableClauses();
+    return constraint;
+  }
+
+  private @Nullable String parseConstraintName() {
+    return tokens.acceptTokens("constraint") ? tokens.readIdentifier().name() : null;
+  }
+
+  private Constraint parseConstraint(
+      @Nullable String name, Supplier<List<Identifier>> keyColumns, int position) {
+    if (tokens.acceptTokens("check")) {
+      return new CheckConstraint(
+          name, tokens.parseParenthesized(() -> parseWithSource(expressions::parseExpression)));
+    }
+    boolean isPrimary = tokens.acceptTokens("primary");
+    if (isPrimary) {
+      tokens.expectTokens("key");
+    } else if (!tokens.acceptTokens("unique") || tokens.isAt("nulls")) {
+      throw createTableClauseError();
+    }
+    return new KeyConstraint(name, isPrimary, keyColumns.get(), position);
+  }
+
+  private SourceExpression parseWithSource(Supplier<ValueExpression> expressionParser) {
+    Token first = tokens.peekToken();
+    return new SourceExpression(expressionParser.get(), tokens.getSourceSince(first));
+  }
+
+  /** Parses a column, and adds its key and check constraints to {@code constraints}. */
+  private ColumnDefinition parseColumn(RelationName table, List<Constraint> constraints) {
+    Identifier column = tokens.readIdentifier();
+    TypeName type = new TypeNameParser(tokens).parseTypeName();
+    String subject = "column \"%s\" of table \"%s\"".formatted(column.name(), table.name());
+    Boolean isNotNull = null;
+    SourceExpression defaultValue = null;
+    while (tokens.isAtKind(Kind.WORD)) {
+      int position = tokens.getPosition();
+      String constraintName = parseConstraintName();
+      boolean declaresNotNull = tokens.acceptTokens("not", "null");
+      if (declaresNotNull || tokens.acceptTokens("null")) {
+        if (isNotNull != null && isNotNull != declaresNotNull) {
+          throw TokenStream.createSyntaxError(
+              "conflicting NULL/NOT NULL declarations for " + subject, position);
+        }
+        isNotNull = declaresNotNull;
+      } else if (tokens.acceptTokens("default")) {
+        if (defaultValue != null) {
+          throw TokenStream.createSyntaxError(
+              "multiple default values specified for " + subject, position);
+        }
+        defaultValue = parseWithSource(expressions::parseRestrictedExpression);
+      } else if (tokens.isAt("collate") && tokens.peekToken(1).value().equals("C")) {
+        tokens.expectTokens("collate");
+        tokens.readLabel();
+      } else {
+        constraints.add(parseConstraint(constraintName, () -> List.of(column), position));
+      }
+    }
+    return new ColumnDefinition(column, type, Boolean.TRUE.equals(isNotNull), defaultValue);
+  }
+
+  private DefinitionStatement parseAlterTable() {
+    boolean ifExists = tokens.acceptTokens("if", "exists");
+    tokens.acceptTokens("only");
+    RelationName name = tokens.readRelationName();
+    return new DefinitionStatement.AlterTable(
+        name, ifExists, tokens.parseList(() -> parseAlteration(name)));
+  }
+
+  private Alteration parseAlteration(RelationName table) {
+    if (tokens.acceptTokens("add")) {
+      if (isAtTableConstraint()) {
+        return new AddConstraint(parseTableConstraint());
+      }
+      tokens.acceptTokens("column");
+      boolean ifNotExists = tokens.acceptTokens("if", "not", "exists");
+      List<Constraint> constraints = new ArrayList<>();
+      ColumnDefinition column = parseColumn(table, constraints);
+      return new AddColumn(column, List.copyOf(constraints), ifNotExists);
+    }
+    tokens.refuseKeywords("drop", "constraint");
+    if (!tokens.acceptTokens("drop")) {
+      throw createKeywordError(OTHER_TABLE_KEYWORDS, "alter table ... %s");
+    }
+    tokens.acceptTokens("column");
+    boolean ifExists = tokens.acceptTokens("if", "exists");
+    return new DropColumn(tokens.readIdentifier(), ifExists, parseCascade());
+  }
+}

@@ -1,0 +1,76 @@
+package io.lepanto.sql.parser;
+
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** PostgreSQL's rules for identifiers: reserved words, truncation and quoting. */
+public final class Identifiers {
+  private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_]*");
+
+  /** Words that are never a name unless they are quoted or follow AS or a period. */
+  private static final Set<String> RESERVED_WORDS =
+      splitWords(
+          """
+          all analyse analyze and any array as asc asymmetric both case cast check collate column
+          constraint create current_catalog current_date current_role current_time
+          current_timestamp current_user default deferrable desc distinct do else end except false
+          fetch for foreign from grant group having in initially intersect into lateral leading
+          limit localtime localtimestamp not null offset on only or order placing primary
+          references returning select session_user some symmetric table then to trailing true union
+          unique user using variadic when where window with""");
+
+  /** Words that may name a function or a type, but not a table or a column. */
+  private static final Set<String> FUNCTION_ONLY_WORDS =
+      splitWords(
+          """
+          authorization binary collation concurrently cross current_schema freeze full ilike inner
+          is isnull join left like natural notnull outer overlaps right similar tablesample
+          verbose""");
+
+  /** Words that need AS to be the alias of a select item. */
+  private static final Set<String> NON_LABEL_WORDS =
+      splitWords(
+          """
+          array as char character create day except fetch filter for from grant group having hour
+          intersect into isnull limit minute month notnull offset on order over overlaps precision
+          returning second to union varying where window with within without year""");
+
+  private Identifiers() {}
+
+  static Set<String> splitWords(String words) {
+    return Set.of(words.split("\\s+"));
+  }
+
+  static boolean isColumnName(String word) {
+    return isFunctionName(word) && !FUNCTION_ONLY_WORDS.contains(word);
+  }
+
+  static boolean isFunctionName(String word) {
+    return !RESERVED_WORDS.contains(word);
+  }
+
+  static boolean isBareLabel(String word) {
+    return !NON_LABEL_WORDS.contains(word);
+  }
+
+  /** Returns SQL text that parses to {@code name}, with quotes only if they are needed. */
+  public static String quoteIdentifier(String name) {
+    if (PLAIN_IDENTIFIER.matcher(name).matches() && isColumnName(name)) {
+      return name;
+    }
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** Returns the longest prefix of {@code name} whose UTF-8 form fits in {@code maxBytes}. */
+  public static String truncateIdentifier(String name, int maxBytes) {
+    if (name.length() * 3 <= maxBytes) {
+      return name;
+    }
+    CharBuffer characters = CharBuffer.wrap(name);
+    StandardCharsets.UTF_8.newEncoder().encode(characters, ByteBuffer.allocate(maxBytes), true);
+    return name.substring(0, characters.position());
+  }
+}

@@ -1,0 +1,125 @@
+package io.lepanto.sql.parser;
+
+import io.lepanto.sql.ast.Option;
+import io.lepanto.sql.ast.Query;
+import io.lepanto.sql.ast.RelationName;
+import io.lepanto.sql.ast.Statement;
+import io.lepanto.sql.ast.ValueExpression;
+import io.lepanto.sql.parser.Token.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/**
+ * Parses PostgreSQL's dialect into a syntax tree, without consulting the catalog.
+ *
+ * <p>Malformed text fails with 42601, valid PostgreSQL syntax that Lepanto lacks with 0A000, and
+ * text beyond {@link SyntaxLimits} with 54000 or 54001.
+ */
+public final class Parser {
+  private static final Set<String> UNSUPPORTED_STATEMENTS =
+      Identifiers.splitWords(
+          """
+          call checkpoint close cluster comment declare do execute fetch grant import listen load
+          lock merge move notify prepare reassign refresh reindex release revoke savepoint security
+          unlisten""");
+
+  private final TokenStream tokens;
+  private final QueryParser queries;
+  private final DataStatementParser dataStatements;
+
+  private Parser(String sql) {
+    tokens = new TokenStream(sql);
+    queries = new QueryParser(tokens);
+    dataStatements = new DataStatementParser(tokens, queries);
+  }
+
+  /** Parses statements that semicolons separate. Empty statements are omitted from the result. */
+  public static List<Statement> parseStatements(String sql) {
+    Parser parser = new Parser(sql);
+    List<Statement> statements = new ArrayList<>();
+    while (!parser.tokens.isAtKind(Kind.END)) {
+      if (!parser.tokens.acceptTokens(";")) {
+        statements.add(parser.parseStatement());
+        if (!parser.tokens.isAtStatementEnd()) {
+          throw parser.tokens.createSyntaxError();
+        }
+      }
+    }
+    return List.copyOf(statements);
+  }
+
+  /** Parses text that consists of exactly one query. */
+  public static Query parseQuery(String sql) {
+    Parser parser = new Parser(sql);
+    return parser.requireEnd(parser.queries.parseQuery());
+  }
+
+  /** Parses text that consists of exactly one expression. */
+  public static ValueExpression parseExpression(String sql) {
+    Parser parser = new Parser(sql);
+    return parser.requireEnd(parser.queries.getExpressionParser().parseExpression());
+  }
+
+  private <T> T requireEnd(T result) {
+    if (!tokens.isAtKind(Kind.END)) {
+      throw tokens.createSyntaxError();
+    }
+    return result;
+  }
+
+  private Statement parseStatement() {
+    String keyword = tokens.peekToken().getBareText();
+    if (UNSUPPORTED_STATEMENTS.contains(keyword)) {
+      throw tokens.createUnsupported(keyword.toUpperCase(Locale.ROOT));
+    }
+    if (SessionStatementParser.KEYWORDS.contains(keyword)) {
+      return new SessionStatementParser(tokens).parseStatement();
+    }
+    return switch (keyword) {
+      case "create", "alter", "drop", "truncate" ->
+          new DefinitionParser(tokens, queries).parseDefinition();
+      case "copy" -> new CopyParser(tokens, dataStatements).parseCopy();
+      case "explain" -> parseExplain();
+      case "vacuum", "analyze", "analyse" -> parseMaintenance();
+      default -> dataStatements.parseDataStatement();
+    };
+  }
+
+  private Statement parseExplain() {
+    tokens.expectTokens("explain");
+    boolean isAnalyze = tokens.acceptAny("analyze", "analyse");
+    boolean isVerbose = tokens.acceptTokens("verbose");
+    boolean showsCosts = true;
+    if (tokens.isAt("(") && !tokens.isAtParenthesizedQuery() && !tokens.isAt("(", "(")) {
+      for (Option option : OptionParser.parseOptionList(tokens)) {
+        switch (option.name()) {
+          case "analyze", "analyse" -> isAnalyze = OptionParser.getBooleanValue(option);
+          case "verbose" -> isVerbose = OptionParser.getBooleanValue(option);
+          case "costs" -> showsCosts = OptionParser.getBooleanValue(option);
+          default -> {
+            if (!option.name().equals("format") || !option.values().equals(List.of("text"))) {
+              throw OptionParser.createUnsupported("EXPLAIN", option);
+            }
+          }
+        }
+      }
+    }
+    tokens.refuseFeature(tokens.isAt("create"), "EXPLAIN of CREATE");
+    return new Statement.Explain(
+        dataStatements.parseDataStatement(), isAnalyze, isVerbose, showsCosts);
+  }
+
+  private Statement parseMaintenance() {
+    boolean isVacuum = tokens.readToken().matchesText("vacuum");
+    if (isVacuum) {
+      tokens.acceptAny("analyze", "analyse");
+    }
+    List<RelationName> tables =
+        tokens.isAtIdentifier() ? tokens.parseList(tokens::readRelationName) : List.of();
+    tokens.refuseFeature(
+        !tokens.isAtStatementEnd(), "an option or column list in VACUUM or ANALYZE");
+    return new Statement.Maintenance(isVacuum, tables);
+  }
+}
