@@ -3,14 +3,16 @@ package io.lepanto.sql.catalog;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.DataType;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A table as the catalog knows it. Expressions are kept as SQL text, so stored descriptors do not
  * depend on the planner's classes.
  *
- * @param version increases with every change of the definition
+ * @param version a new, never reused id at every change of the definition
  * @param columns one for each column of {@code schema}, at the same index
+ * @param isIndex whether this is the hidden table of a {@link UniqueIndex}
  */
 public record TableDescriptor(
     String name,
@@ -18,7 +20,33 @@ public record TableDescriptor(
     TableSchema schema,
     List<ColumnDescriptor> columns,
     String primaryKeyName,
-    List<CheckConstraint> checks) {
+    List<CheckConstraint> checks,
+    List<UniqueIndex> uniqueIndexes,
+    boolean isIndex)
+    implements Relation {
+
+  /** Creates an ordinary table that has no UNIQUE constraint. */
+  public TableDescriptor(
+      String name,
+      long version,
+      TableSchema schema,
+      List<ColumnDescriptor> columns,
+      String primaryKeyName,
+      List<CheckConstraint> checks) {
+    this(name, version, schema, columns, primaryKeyName, checks, List.of(), false);
+  }
+
+  /** Returns whether the key was declared, and is not completed by a hidden row id. */
+  public boolean hasPrimaryKey() {
+    return schema.keyColumns().stream().noneMatch(index -> columns.get(index).isHidden());
+  }
+
+  @Override
+  public List<TableSchema> getStoredSchemas() {
+    return Stream.concat(
+            Stream.of(schema), uniqueIndexes.stream().map(index -> index.table().schema()))
+        .toList();
+  }
 
   /**
    * One column.
@@ -34,4 +62,13 @@ public record TableDescriptor(
 
   /** A CHECK constraint. */
   public record CheckConstraint(String name, String conditionSql) {}
+
+  /**
+   * A UNIQUE constraint.
+   *
+   * @param columns the indexes of the constrained columns
+   * @param table a hidden table that has one row for each row in which none of {@code columns} is
+   *     NULL. They form its primary key, whose name is the constraint's name.
+   */
+  public record UniqueIndex(List<Integer> columns, TableDescriptor table) {}
 }

@@ -8,8 +8,10 @@ import java.util.List;
  * implementation and injects the list into the analyzer, which casts arguments to these types.
  *
  * @param name lower case; an operator's name is its symbol
- * @param argumentTypes {@link DataType#UNKNOWN} accepts an argument of any type without a cast
- * @param resultType {@link DataType#UNKNOWN} means the type of the first such argument
+ * @param argumentTypes {@link DataType#UNKNOWN} accepts any type, and an array of it any array. If
+ *     the result or an argument is such an array, or the result is UNKNOWN, then the analyzer casts
+ *     these arguments to one common element type, and otherwise it casts none of them.
+ * @param resultType {@link DataType#UNKNOWN}, or an array of it, stands for that common type
  * @param isVariadic whether the last argument may repeat
  */
 public record FunctionSignature(

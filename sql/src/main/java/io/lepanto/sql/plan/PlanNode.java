@@ -221,6 +221,10 @@ public sealed interface PlanNode {
    * checking NOT NULL, {@code checks} and the primary key, and emits the input row for RETURNING.
    * An old row that occurs several times in the input is changed and emitted once.
    *
+   * <p>An old key that contains a NULL removes nothing and is never such a repetition, which lets
+   * ON CONFLICT mix inserts with updates. If {@code table} is an index, a new row whose key
+   * contains a NULL adds nothing. The input of a write to an index is the write to its table.
+   *
    * @param oldKey the primary key of the row to remove, in key order; empty for INSERT
    * @param newRow one column for each column of the table; empty for DELETE
    */

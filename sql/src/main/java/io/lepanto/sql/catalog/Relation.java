@@ -1,0 +1,17 @@
+package io.lepanto.sql.catalog;
+
+import io.lepanto.common.table.TableSchema;
+import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
+import java.util.List;
+
+/** Anything that a {@code FROM} clause can name. */
+public sealed interface Relation permits TableDescriptor, ViewDescriptor, SystemTable {
+  String name();
+
+  List<ColumnDescriptor> columns();
+
+  /** Returns the physical tables that hold this relation's rows and unique indexes. */
+  default List<TableSchema> getStoredSchemas() {
+    return List.of();
+  }
+}
