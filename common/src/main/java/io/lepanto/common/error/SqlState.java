@@ -2,6 +2,7 @@ package io.lepanto.common.error;
 
 /** The SQLSTATE codes that Lepanto reports, under PostgreSQL's condition names. */
 public enum SqlState {
+  SUCCESSFUL_COMPLETION("00000"),
   CONNECTION_FAILURE("08006"),
   PROTOCOL_VIOLATION("08P01"),
   FEATURE_NOT_SUPPORTED("0A000"),
@@ -42,6 +43,8 @@ public enum SqlState {
   INVALID_SCHEMA_NAME("3F000"),
   /** The transaction aborted and applied nothing; the client may retry it. */
   SERIALIZATION_FAILURE("40001"),
+  /** A serialization failure after which the statement needs a plan for the current catalog. */
+  STALE_PLAN("40001"),
   /** The transaction may have committed; the client must retry with the same key. */
   STATEMENT_COMPLETION_UNKNOWN("40003"),
   INSUFFICIENT_PRIVILEGE("42501"),

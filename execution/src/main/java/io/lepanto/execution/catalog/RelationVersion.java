@@ -1,0 +1,33 @@
+package io.lepanto.execution.catalog;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.ByteString;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table or view on which a plan depends. Plans come from a cache that may be stale, so every
+ * statement reads these rows of {@link CatalogTable} together with its data, and checks them.
+ *
+ * @param key the relation's key in {@link CatalogTable}
+ */
+public record RelationVersion(String name, ByteString key, long version) {
+  public RelationVersion(String name, long version) {
+    this(name, CatalogTable.encodeKey(name), version);
+  }
+
+  /**
+   * Throws {@link SqlState#STALE_PLAN} unless the relation is unchanged.
+   *
+   * @param storedVersion the scalar in {@link CatalogTable#VERSION_COLUMN}, or null if there is no
+   *     row with {@code key}
+   */
+  public void checkVersion(@Nullable Object storedVersion) {
+    if (!(storedVersion instanceof Long actualVersion && actualVersion == version)) {
+      throw new DatabaseException(
+          SqlState.STALE_PLAN,
+          "could not serialize access due to a concurrent change of relation \"%s\""
+              .formatted(name));
+    }
+  }
+}
