@@ -1,0 +1,61 @@
+package io.lepanto.execution.memory;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+
+/**
+ * The memory of one operator, shared by its drivers. Thread-safe.
+ *
+ * <p>Memory is never revoked. Instead an operator that can spill gets at most two thirds of what
+ * was free without it, which leaves a share for every operator that starts later.
+ */
+public final class MemoryReservation implements AutoCloseable {
+  private final MemoryAccount account;
+  private long reservedBytes;
+
+  MemoryReservation(MemoryAccount account) {
+    this.account = account;
+  }
+
+  /** Reserves memory for data that can spill; returns false if the caller must spill instead. */
+  public synchronized boolean tryReserve(long byteCount) {
+    if (byteCount > getGrantableBytes()) {
+      return false;
+    }
+    forceReserve(byteCount);
+    return true;
+  }
+
+  /** Returns the largest request that {@link #tryReserve} would now grant; it may be negative. */
+  public synchronized long getGrantableBytes() {
+    return (account.getAvailableBytes() + reservedBytes) / 3 * 2 - reservedBytes;
+  }
+
+  /** Reserves memory for data that cannot spill, or fails with 53200 and names {@code purpose}. */
+  public synchronized void reserve(long byteCount, String purpose) {
+    long availableBytes = account.getAvailableBytes();
+    if (byteCount > Math.max(availableBytes, 0)) {
+      throw new DatabaseException(
+          SqlState.OUT_OF_MEMORY,
+          "out of query memory for %s: requestedBytes=%d, availableBytes=%d, limitBytes=%d"
+              .formatted(purpose, byteCount, availableBytes, account.getLimitBytes()));
+    }
+    forceReserve(byteCount);
+  }
+
+  /** Reserves memory even beyond the limit, for the bounded working set that progress requires. */
+  public synchronized void forceReserve(long byteCount) {
+    reservedBytes += byteCount;
+    account.addReservedBytes(byteCount);
+  }
+
+  public void release(long byteCount) {
+    forceReserve(-byteCount);
+  }
+
+  /** Releases everything. The reservation remains usable. */
+  @Override
+  public synchronized void close() {
+    release(reservedBytes);
+  }
+}
