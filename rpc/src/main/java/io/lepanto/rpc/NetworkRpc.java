@@ -1,0 +1,200 @@
+package io.lepanto.rpc;
+
+import io.lepanto.common.codec.BinaryReader;
+import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.codec.RecordCodec;
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.ErrorReport;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.Network;
+import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.io.TrafficClass;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * {@link Rpc} over a node's {@link Network}. An envelope is a kind byte, the hash of the type's
+ * name (4 bytes), a request id (8 bytes), and the encoded value.
+ */
+public final class NetworkRpc implements Rpc {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NetworkRpc.class);
+  private static final Kind[] KINDS = Kind.values();
+
+  private enum Kind {
+    MESSAGE,
+    REQUEST,
+    RESPONSE,
+    FAILURE
+  }
+
+  @FunctionalInterface
+  private interface Receiver {
+    void receiveEnvelope(int sourceNodeId, long requestId, BinaryReader body);
+  }
+
+  private record Registration(String name, Receiver receiver) {}
+
+  private final NodeEnvironment environment;
+  private final PendingRequests pendingRequests;
+  private final Map<Integer, Registration> registrations = new ConcurrentHashMap<>();
+  private final List<ConnectionListener> connectionListeners = new CopyOnWriteArrayList<>();
+
+  public NetworkRpc(NodeEnvironment environment) {
+    this.environment = environment;
+    pendingRequests = new PendingRequests(environment);
+  }
+
+  /** Starts the network. Handlers registered later may miss messages. */
+  public void start() {
+    environment.network().start(new NetworkListener());
+  }
+
+  @Override
+  public <M> void registerMessageHandler(MessageType<M> type, MessageHandler<M> handler) {
+    var codec = RecordCodec.of(type.messageClass());
+    registerReceiver(
+        type.name(),
+        (sourceNodeId, _, body) -> handler.handleMessage(sourceNodeId, codec.read(body)));
+  }
+
+  @Override
+  public <Q, R> void registerRequestHandler(RequestType<Q, R> type, RequestHandler<Q, R> handler) {
+    var codec = RecordCodec.of(type.requestClass());
+    registerReceiver(
+        type.name(),
+        (sourceNodeId, requestId, body) -> {
+          CompletableFuture<R> response;
+          try {
+            response = handler.handleRequest(sourceNodeId, codec.read(body));
+          } catch (RuntimeException failure) {
+            response = CompletableFuture.failedFuture(failure);
+          }
+          sendResponse(sourceNodeId, type, requestId, response);
+        });
+  }
+
+  @Override
+  public void addConnectionListener(ConnectionListener listener) {
+    connectionListeners.add(listener);
+  }
+
+  @Override
+  public <M> void sendMessage(int destinationNodeId, MessageType<M> type, M message) {
+    byte[] envelope = encodeEnvelope(Kind.MESSAGE, type.name(), 0, type.messageClass(), message);
+    environment.network().sendMessage(destinationNodeId, type.trafficClass(), envelope);
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> sendRequest(
+      int destinationNodeId, RequestType<Q, R> type, Q request, Duration timeout) {
+    long requestId = pendingRequests.createRequestId();
+    byte[] envelope;
+    try {
+      envelope = encodeEnvelope(Kind.REQUEST, type.name(), requestId, type.requestClass(), request);
+    } catch (DatabaseException failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    CompletableFuture<R> response =
+        pendingRequests.addRequest(requestId, destinationNodeId, type, timeout);
+    environment.network().sendMessage(destinationNodeId, type.trafficClass(), envelope);
+    return response;
+  }
+
+  private void registerReceiver(String name, Receiver receiver) {
+    Registration previous =
+        registrations.putIfAbsent(name.hashCode(), new Registration(name, receiver));
+    if (previous != null) {
+      throw new IllegalStateException(
+          "type id is taken: name=%s, registeredName=%s".formatted(name, previous.name()));
+    }
+  }
+
+  private <R> void sendResponse(
+      int destinationNodeId, RequestType<?, R> type, long requestId, CompletableFuture<R> future) {
+    future
+        .thenApply(
+            response ->
+                encodeEnvelope(
+                    Kind.RESPONSE, type.name(), requestId, type.responseClass(), response))
+        .exceptionally(failure -> encodeFailure(type.name(), requestId, failure))
+        .thenAccept(
+            envelope ->
+                environment
+                    .network()
+                    .sendMessage(destinationNodeId, type.trafficClass(), envelope));
+  }
+
+  private static byte[] encodeFailure(String name, long requestId, Throwable failure) {
+    DatabaseException error = DatabaseException.fromThrowable(failure);
+    if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
+      LOGGER.error("Request handler failed: type={}", name, error);
+    }
+    return encodeEnvelope(Kind.FAILURE, name, requestId, ErrorReport.class, error.getReport());
+  }
+
+  private static <T> byte[] encodeEnvelope(
+      Kind kind, String name, long requestId, Class<T> valueClass, T value) {
+    BinaryWriter writer = new BinaryWriter();
+    writer.writeByte(kind.ordinal());
+    writer.writeInt(name.hashCode());
+    writer.writeLong(requestId);
+    RecordCodec.of(valueClass).write(writer, value);
+    if (writer.getSize() > Network.MAX_MESSAGE_BYTES) {
+      throw new DatabaseException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "message between nodes is too large: type=%s, bytes=%d, limitBytes=%d"
+              .formatted(name, writer.getSize(), Network.MAX_MESSAGE_BYTES));
+    }
+    return writer.toByteArray();
+  }
+
+  private final class NetworkListener implements Network.Listener {
+    @Override
+    public void onMessage(int sourceNodeId, TrafficClass trafficClass, byte[] message) {
+      try {
+        dispatchEnvelope(sourceNodeId, trafficClass, new BinaryReader(message));
+      } catch (RuntimeException failure) {
+        // A defect in one query is that query's problem. One in a protocol leaves unknown state.
+        if (trafficClass.isUrgent()) {
+          environment.fatalErrorHandler().accept(failure);
+        } else {
+          LOGGER.error("Message handler failed: sourceNodeId={}", sourceNodeId, failure);
+        }
+      }
+    }
+
+    @Override
+    public void onConnectionLost(int peerNodeId, TrafficClass trafficClass) {
+      connectionListeners.forEach(listener -> listener.onConnectionLost(peerNodeId, trafficClass));
+      pendingRequests.failRequests(peerNodeId, trafficClass);
+    }
+
+    private void dispatchEnvelope(int sourceNodeId, TrafficClass trafficClass, BinaryReader body) {
+      Kind kind = KINDS[body.readByte()];
+      int typeId = body.readInt();
+      long requestId = body.readLong();
+      if (kind == Kind.RESPONSE || kind == Kind.FAILURE) {
+        pendingRequests.completeRequest(requestId, kind == Kind.FAILURE, body);
+        return;
+      }
+      Registration registration = registrations.get(typeId);
+      if (registration != null) {
+        registration.receiver().receiveEnvelope(sourceNodeId, requestId, body);
+      } else if (kind == Kind.REQUEST) {
+        DatabaseException error =
+            new DatabaseException(
+                SqlState.CANNOT_CONNECT_NOW,
+                "node %d is starting up: typeId=%d".formatted(environment.nodeId(), typeId));
+        environment
+            .network()
+            .sendMessage(sourceNodeId, trafficClass, encodeFailure("", requestId, error));
+      }
+    }
+  }
+}

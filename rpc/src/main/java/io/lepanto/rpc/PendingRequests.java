@@ -1,0 +1,114 @@
+package io.lepanto.rpc;
+
+import io.lepanto.common.codec.BinaryReader;
+import io.lepanto.common.codec.RecordCodec;
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.ErrorReport;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.io.TrafficClass;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+
+/**
+ * The requests that await a response. One periodic sweep enforces all timeouts, so a request costs
+ * the event loop no timer. Thread-safe.
+ */
+final class PendingRequests {
+  private static final Duration SWEEP_INTERVAL = Duration.ofMillis(10);
+
+  private record Request<R>(
+      int destinationNodeId,
+      RequestType<?, R> type,
+      long deadlineNanos,
+      CompletableFuture<R> response) {
+    void readResponse(BinaryReader body) {
+      response.complete(RecordCodec.of(type.responseClass()).read(body));
+    }
+  }
+
+  private final NodeEnvironment environment;
+  private final Map<Long, Request<?>> requests = new ConcurrentHashMap<>();
+  private final AtomicBoolean isSweepScheduled = new AtomicBoolean();
+
+  /** Starts at random, so that a response to an earlier run of this node matches no request. */
+  private final AtomicLong nextRequestId;
+
+  PendingRequests(NodeEnvironment environment) {
+    this.environment = environment;
+    nextRequestId = new AtomicLong(environment.random().nextLong());
+  }
+
+  long createRequestId() {
+    return nextRequestId.getAndIncrement();
+  }
+
+  <R> CompletableFuture<R> addRequest(
+      long requestId, int destinationNodeId, RequestType<?, R> type, Duration timeout) {
+    CompletableFuture<R> response = new CompletableFuture<>();
+    long deadlineNanos = environment.clock().getNanos() + timeout.toNanos();
+    requests.put(requestId, new Request<>(destinationNodeId, type, deadlineNanos, response));
+    scheduleSweep();
+    return response;
+  }
+
+  void completeRequest(long requestId, boolean isFailure, BinaryReader body) {
+    Request<?> request = requests.remove(requestId);
+    if (request == null) {
+      return;
+    }
+    try {
+      if (isFailure) {
+        ErrorReport report = RecordCodec.of(ErrorReport.class).read(body);
+        request.response().completeExceptionally(new DatabaseException(report));
+      } else {
+        request.readResponse(body);
+      }
+    } catch (RuntimeException failure) {
+      request.response().completeExceptionally(failure);
+    }
+  }
+
+  void failRequests(int peerNodeId, TrafficClass trafficClass) {
+    failMatchingRequests(
+        "connection to node %d failed: request=%s",
+        request ->
+            request.destinationNodeId() == peerNodeId
+                && request.type().trafficClass() == trafficClass);
+  }
+
+  private void scheduleSweep() {
+    if (!isSweepScheduled.get() && isSweepScheduled.compareAndSet(false, true)) {
+      environment.eventLoop().schedule(SWEEP_INTERVAL, this::sweepRequests);
+    }
+  }
+
+  private void sweepRequests() {
+    isSweepScheduled.set(false);
+    long nowNanos = environment.clock().getNanos();
+    failMatchingRequests(
+        "node %d did not respond in time: request=%s",
+        request -> request.response().isDone() || nowNanos - request.deadlineNanos() >= 0);
+    if (!requests.isEmpty()) {
+      scheduleSweep();
+    }
+  }
+
+  /** Selects first and fails afterwards, because a callback may add a new matching request. */
+  private void failMatchingRequests(String format, Predicate<Request<?>> filter) {
+    for (var entry : requests.entrySet().stream().filter(e -> filter.test(e.getValue())).toList()) {
+      Request<?> request = requests.remove(entry.getKey());
+      if (request != null) {
+        String message = format.formatted(request.destinationNodeId(), request.type().name());
+        request
+            .response()
+            .completeExceptionally(new DatabaseException(SqlState.CONNECTION_FAILURE, message));
+      }
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package io.lepanto.rpc.netty;
+
+import io.lepanto.common.io.Network;
+import io.lepanto.common.io.RateLimiter;
+import io.lepanto.common.io.SystemClock;
+import io.lepanto.common.io.TrafficClass;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link Network} of a real node: one long-lived TCP connection for each direction, peer and
+ * traffic class, opened by the sender on first use. Connections are authenticated by {@link
+ * Handshake} and carry {@link Frames}; they are not encrypted. Closing the runtime closes them.
+ */
+public final class NettyNetwork implements Network {
+  private static final int CLASS_COUNT = TrafficClass.values().length;
+
+  private final NettyRuntime runtime;
+  private final int nodeId;
+  private final List<InetSocketAddress> addresses;
+  private final Handshake handshake;
+  private final RateLimiter sendLimiter;
+  private final RateLimiter receiveLimiter;
+  private final AtomicReferenceArray<@Nullable OutboundConnection> outboundConnections;
+  private final AtomicReferenceArray<@Nullable Channel> inboundChannels;
+  private volatile @Nullable Listener listener;
+
+  /**
+   * Creates the network of node {@code nodeId}, which will listen on its own address.
+   *
+   * @param addresses indexed by node id
+   * @param bytesPerSecond limits what the node sends and, separately, what it receives; or {@link
+   *     RateLimiter#UNLIMITED}
+   */
+  public NettyNetwork(
+      NettyRuntime runtime,
+      int nodeId,
+      List<InetSocketAddress> addresses,
+      byte[] secret,
+      long bytesPerSecond) {
+    this.runtime = runtime;
+    this.nodeId = nodeId;
+    this.addresses = List.copyOf(addresses);
+    handshake = new Handshake(secret, nodeId, addresses.size());
+    sendLimiter = new RateLimiter(SystemClock.INSTANCE, bytesPerSecond);
+    receiveLimiter = new RateLimiter(SystemClock.INSTANCE, bytesPerSecond);
+    outboundConnections = new AtomicReferenceArray<>(addresses.size() * CLASS_COUNT);
+    inboundChannels = new AtomicReferenceArray<>(addresses.size() * CLASS_COUNT);
+  }
+
+  /**
+   * Binds the node's port before returning, and throws the operating system's error if it fails.
+   */
+  @Override
+  public void start(Listener newListener) {
+    listener = newListener;
+    InetSocketAddress address = addresses.get(nodeId);
+    new ServerBootstrap()
+        .group(runtime.getTransportGroup(0))
+        .channel(runtime.getServerChannelClass())
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .childHandler(
+            new ChannelInitializer<Channel>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                channel.pipeline().addLast(new InboundConnection(NettyNetwork.this));
+              }
+            })
+        .bind(address.getHostString(), address.getPort())
+        .syncUninterruptibly();
+  }
+
+  @Override
+  public void sendMessage(int destinationNodeId, TrafficClass trafficClass, byte[] message) {
+    if (destinationNodeId == nodeId) {
+      runtime.submitTask(
+          getGroup(nodeId, trafficClass), () -> deliverMessage(nodeId, trafficClass, message));
+      return;
+    }
+    int slot = getSlot(destinationNodeId, trafficClass);
+    if (outboundConnections.get(slot) == null) {
+      outboundConnections.compareAndSet(
+          slot, null, new OutboundConnection(this, destinationNodeId, trafficClass));
+    }
+    Objects.requireNonNull(outboundConnections.get(slot)).addMessage(message);
+  }
+
+  int getNodeId() {
+    return nodeId;
+  }
+
+  int getNodeCount() {
+    return addresses.size();
+  }
+
+  InetSocketAddress getAddress(int peerNodeId) {
+    return addresses.get(peerNodeId);
+  }
+
+  NettyRuntime getRuntime() {
+    return runtime;
+  }
+
+  Handshake getHandshake() {
+    return handshake;
+  }
+
+  /** Returns the one-thread group of both connections with a peer in one class. */
+  EventLoopGroup getGroup(int peerNodeId, TrafficClass trafficClass) {
+    return trafficClass.isUrgent()
+        ? runtime.getEventLoopGroup()
+        : runtime.getTransportGroup(peerNodeId);
+  }
+
+  /** Returns the nanoseconds to wait before sending more. */
+  long reserveSentBytes(int byteCount, TrafficClass trafficClass) {
+    return reserveBytes(sendLimiter, byteCount, trafficClass);
+  }
+
+  /** Returns the nanoseconds to wait before reading more. */
+  long reserveReceivedBytes(int byteCount, TrafficClass trafficClass) {
+    return reserveBytes(receiveLimiter, byteCount, trafficClass);
+  }
+
+  /** Closes the peer's previous connection, whose messages would otherwise arrive out of order. */
+  void replaceInboundChannel(int peerNodeId, TrafficClass trafficClass, Channel channel) {
+    Channel previous = inboundChannels.getAndSet(getSlot(peerNodeId, trafficClass), channel);
+    if (previous != null) {
+      previous.close();
+      reportConnectionLost(peerNodeId, trafficClass);
+    }
+  }
+
+  void removeInboundChannel(int peerNodeId, TrafficClass trafficClass, Channel channel) {
+    if (inboundChannels.compareAndSet(getSlot(peerNodeId, trafficClass), channel, null)) {
+      reportConnectionLost(peerNodeId, trafficClass);
+    }
+  }
+
+  void deliverMessage(int sourceNodeId, TrafficClass trafficClass, byte[] message) {
+    Listener target = listener;
+    if (target != null) {
+      runtime.runTask(() -> target.onMessage(sourceNodeId, trafficClass, message));
+    }
+  }
+
+  void reportConnectionLost(int peerNodeId, TrafficClass trafficClass) {
+    Listener target = listener;
+    if (target != null) {
+      runtime.runTask(() -> target.onConnectionLost(peerNodeId, trafficClass));
+    }
+  }
+
+  /** Heartbeats are never delayed, or a saturated link would look like a dead node. */
+  private static long reserveBytes(RateLimiter limiter, int byteCount, TrafficClass trafficClass) {
+    long waitNanos = limiter.reserveBytes(byteCount, trafficClass.isUrgent());
+    return trafficClass == TrafficClass.CONTROL ? 0 : waitNanos;
+  }
+
+  private static int getSlot(int peerNodeId, TrafficClass trafficClass) {
+    return peerNodeId * CLASS_COUNT + trafficClass.ordinal();
+  }
+}

@@ -1,0 +1,176 @@
+package io.lepanto.rpc.netty;
+
+import io.lepanto.common.io.Disk;
+import io.lepanto.common.io.EventLoop;
+import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.io.SystemClock;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The threads of a real node: its event loop, the transport threads of query and bulk traffic, and
+ * the blocking executors. It uses epoll where that is available. After {@link #close}, new tasks
+ * are dropped, as they would be by a crash.
+ */
+public final class NettyRuntime implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyRuntime.class);
+  private static final int PROCESSORS_PER_TRANSPORT_THREAD = 4;
+  private static final int MAX_TRANSPORT_THREADS = 4;
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
+
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final EventLoopGroup mainGroup;
+  private final List<EventLoopGroup> transportGroups;
+  private final ExecutorService logThreads;
+  private final ExecutorService backgroundThreads;
+  private final EventLoop eventLoop = new MainEventLoop();
+  private volatile boolean isClosed;
+
+  /** Starts the threads. {@code fatalErrorHandler} receives whatever a task throws. */
+  public NettyRuntime(int nodeId, Consumer<Throwable> fatalErrorHandler) {
+    this.fatalErrorHandler = fatalErrorHandler;
+    String prefix = "node-" + nodeId + "-";
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    int transportThreadCount =
+        Math.clamp(processorCount / PROCESSORS_PER_TRANSPORT_THREAD, 1, MAX_TRANSPORT_THREADS);
+    mainGroup = createGroup(prefix + "event-loop");
+    transportGroups =
+        IntStream.range(0, transportThreadCount)
+            .mapToObj(_ -> createGroup(prefix + "transport"))
+            .toList();
+    logThreads = Executors.newCachedThreadPool(new DefaultThreadFactory(prefix + "log", true));
+    backgroundThreads =
+        Executors.newCachedThreadPool(new DefaultThreadFactory(prefix + "background", true));
+  }
+
+  /** Returns the environment of the node that {@code network} belongs to. */
+  public NodeEnvironment createEnvironment(NettyNetwork network, Disk disk) {
+    return new NodeEnvironment(
+        network.getNodeId(),
+        network.getNodeCount(),
+        SystemClock.INSTANCE,
+        eventLoop,
+        disk,
+        network,
+        task -> submitTask(logThreads, task),
+        task -> submitTask(backgroundThreads, task),
+        new Random(),
+        this::handleFatalError);
+  }
+
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  /**
+   * Returns the one-thread group behind {@link #getEventLoop}, for channels that should share it.
+   */
+  public EventLoopGroup getEventLoopGroup() {
+    return mainGroup;
+  }
+
+  /** Returns the class of listening channels that this runtime's groups accept. */
+  public Class<? extends ServerSocketChannel> getServerChannelClass() {
+    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  Class<? extends SocketChannel> getChannelClass() {
+    return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+  }
+
+  /** Returns the one-thread group that carries all query and bulk traffic of one peer. */
+  EventLoopGroup getTransportGroup(int peerNodeId) {
+    return transportGroups.get(peerNodeId % transportGroups.size());
+  }
+
+  /** Closes every channel and waits for running tasks. Must not be called from one of them. */
+  @Override
+  public void close() {
+    isClosed = true;
+    shutDownGroup(mainGroup);
+    transportGroups.forEach(NettyRuntime::shutDownGroup);
+    logThreads.close();
+    backgroundThreads.close();
+  }
+
+  void submitTask(Executor executor, Runnable task) {
+    try {
+      executor.execute(() -> runTask(task));
+    } catch (RejectedExecutionException rejection) {
+      LOGGER.trace("Dropped a task after shutdown", rejection);
+    }
+  }
+
+  void runTask(Runnable task) {
+    try {
+      if (!isClosed) {
+        task.run();
+      }
+    } catch (RuntimeException | Error failure) {
+      handleFatalError(failure);
+    }
+  }
+
+  private void handleFatalError(Throwable failure) {
+    if (!isClosed) {
+      fatalErrorHandler.accept(failure);
+    }
+  }
+
+  private static EventLoopGroup createGroup(String threadName) {
+    return new MultiThreadIoEventLoopGroup(
+        1,
+        new DefaultThreadFactory(threadName, true),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  private static void shutDownGroup(EventLoopGroup group) {
+    group.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private final class MainEventLoop implements EventLoop {
+    @Override
+    public void execute(Runnable task) {
+      submitTask(mainGroup, task);
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+      try {
+        Future<?> timer =
+            mainGroup.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+        return () -> timer.cancel(false);
+      } catch (RejectedExecutionException rejection) {
+        return () -> {};
+      }
+    }
+
+    @Override
+    public boolean isInEventLoop() {
+      return mainGroup.next().inEventLoop();
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package io.lepanto.rpc.netty;
+
+import io.lepanto.common.io.Network;
+import io.lepanto.common.io.TrafficClass;
+import io.lepanto.rpc.netty.Handshake.Side;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sending end of one peer and traffic class, across reconnections. Any thread adds messages.
+ * One task on the connection's thread then writes all that are queued with one system call.
+ */
+final class OutboundConnection {
+  private static final long MAX_QUEUED_BYTES = 2L * Network.MAX_MESSAGE_BYTES;
+  private static final int BATCH_BYTES = 64 << 10;
+  private static final WriteBufferWaterMark WATER_MARK =
+      new WriteBufferWaterMark(2 * BATCH_BYTES, 4 * BATCH_BYTES);
+  private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+  private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS = 10_000;
+  private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private final NettyNetwork network;
+  private final int peerNodeId;
+  private final TrafficClass trafficClass;
+  private final EventLoopGroup group;
+  private final Queue<byte[]> messages = new ConcurrentLinkedQueue<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
+
+  // Confined to the connection's thread.
+  private @Nullable Channel channel;
+  private boolean isReady;
+  private boolean isDelayed;
+
+  OutboundConnection(NettyNetwork network, int peerNodeId, TrafficClass trafficClass) {
+    this.network = network;
+    this.peerNodeId = peerNodeId;
+    this.trafficClass = trafficClass;
+    group = network.getGroup(peerNodeId, trafficClass);
+  }
+
+  void addMessage(byte[] message) {
+    queuedBytes.addAndGet(message.length);
+    messages.add(message);
+    scheduleFlush();
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled.get() && isFlushScheduled.compareAndSet(false, true)) {
+      network.getRuntime().submitTask(group, this::flushMessages);
+    }
+  }
+
+  private void flushMessages() {
+    isFlushScheduled.set(false);
+    Channel target = channel;
+    if (target != null && queuedBytes.get() > MAX_QUEUED_BYTES) {
+      target.close();
+    } else if (target == null) {
+      if (!isDelayed && !messages.isEmpty()) {
+        connect();
+      }
+    } else if (isReady) {
+      while (!isDelayed && target.isWritable() && !messages.isEmpty()) {
+        writeBatch(target);
+      }
+      target.flush();
+    }
+  }
+
+  private void writeBatch(Channel target) {
+    long expectedBytes = Math.min(queuedBytes.get(), BATCH_BYTES) + 8 * Frames.HEADER_BYTES;
+    ByteBuf batch = target.alloc().ioBuffer((int) expectedBytes);
+    while (batch.readableBytes() < BATCH_BYTES && !messages.isEmpty()) {
+      Frames.writeFrame(batch, removeMessage());
+    }
+    long waitNanos = network.reserveSentBytes(batch.readableBytes(), trafficClass);
+    target.write(batch, target.voidPromise());
+    if (waitNanos > 0) {
+      delayFlush(waitNanos);
+    }
+  }
+
+  private byte[] removeMessage() {
+    byte[] message = messages.remove();
+    queuedBytes.addAndGet(-message.length);
+    return message;
+  }
+
+  private void delayFlush(long delayNanos) {
+    isDelayed = true;
+    Runnable endDelay =
+        () -> {
+          isDelayed = false;
+          scheduleFlush();
+        };
+    if (!group.isShuttingDown()) {
+      group.schedule(endDelay, delayNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void connect() {
+    Bootstrap bootstrap =
+        new Bootstrap()
+            .group(group)
+            .channel(network.getRuntime().getChannelClass())
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.SO_KEEPALIVE, true)
+            // Keeps an ephemeral port from blocking a local node that later listens on it.
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
+            .handler(new DialerHandler());
+    if (Epoll.isAvailable()) {
+      bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS);
+    }
+    Channel newChannel =
+        bootstrap
+            .connect(network.getAddress(peerNodeId))
+            .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+            .channel();
+    channel = newChannel;
+    newChannel.closeFuture().addListener(_ -> handleClose());
+  }
+
+  private void handleClose() {
+    channel = null;
+    isReady = false;
+    while (!messages.isEmpty()) {
+      removeMessage();
+    }
+    delayFlush(RECONNECT_DELAY_NANOS);
+    network.reportConnectionLost(peerNodeId, trafficClass);
+  }
+
+  private final class DialerHandler extends ConnectionHandler {
+    private final byte[] hello = network.getHandshake().createHello(peerNodeId, trafficClass);
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      context.writeAndFlush(Unpooled.wrappedBuffer(hello));
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+      if (context.channel().isWritable()) {
+        scheduleFlush();
+      }
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+      if (isAuthenticated() || !context.channel().isOpen()) {
+        input.skipBytes(input.readableBytes());
+      } else if (input.readableBytes() >= Handshake.NONCE_BYTES + Handshake.PROOF_BYTES) {
+        Handshake handshake = network.getHandshake();
+        byte[] nonce = Frames.readBytes(input, Handshake.NONCE_BYTES);
+        handshake.verifyProof(
+            Side.ACCEPTOR, hello, nonce, Frames.readBytes(input, Handshake.PROOF_BYTES));
+        markAuthenticated();
+        context.write(Unpooled.wrappedBuffer(handshake.computeProof(Side.DIALER, hello, nonce)));
+        isReady = true;
+        scheduleFlush();
+      }
+    }
+  }
+}
