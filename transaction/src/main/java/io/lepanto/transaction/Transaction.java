@@ -1,0 +1,64 @@
+package io.lepanto.transaction;
+
+import io.lepanto.common.table.ScanConstraint;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * An open serializable transaction at its gateway. Methods may be called from any thread and take
+ * effect in call order; futures behave as those of {@link TransactionManager}. The caller runs one
+ * statement at a time, and calls {@link #rollback} after any error or failed result.
+ */
+public interface Transaction {
+  /** Returns the transaction's snapshot, which the first call takes. It is pinned until the end. */
+  CompletableFuture<Snapshot> getSnapshot();
+
+  /**
+   * Returns an identifier for {@link #importSnapshot} on any node. It stays valid while a
+   * transaction uses the snapshot and for 30 seconds afterwards, even if this gateway dies.
+   */
+  CompletableFuture<String> exportSnapshot();
+
+  /**
+   * Adopts an exported snapshot. Fails with 22023 for a malformed identifier, and with 25001 if the
+   * transaction has been used. Reads of an expired snapshot fail with 72000.
+   */
+  CompletableFuture<Void> importSnapshot(String identifier);
+
+  /**
+   * Runs {@code calls} in parallel under locks, at most one for each fragment, and returns their
+   * results in order. If the transaction has a snapshot, a locked read of a row that changed after
+   * it fails with 40001.
+   */
+  CompletableFuture<List<ProcedureResult>> execute(List<ProcedureCall> calls);
+
+  /** Runs read-only {@code calls} without locks, on the snapshot plus the transaction's writes. */
+  CompletableFuture<List<ProcedureResult>> readSnapshot(List<ProcedureCall> calls);
+
+  /**
+   * Records a scan of the snapshot. If the transaction also writes, it commits only if no matching
+   * row has changed since. For a replicated table, one fragment is enough.
+   */
+  void recordScan(long tableId, ScanConstraint constraint, Collection<Integer> fragmentIds);
+
+  /**
+   * Makes the primaries of {@code fragmentIds} participants, if they are not yet, so that {@link
+   * FragmentAccess#openWriter} works there. Takes the snapshot if there is none.
+   *
+   * @return the same as {@link #getHandle}
+   */
+  CompletableFuture<TransactionHandle> enlistFragments(Collection<Integer> fragmentIds);
+
+  /** Returns what other nodes need to scan for the next statement. Takes the snapshot if needed. */
+  CompletableFuture<TransactionHandle> getHandle();
+
+  /** Commits. Whatever the result, the transaction has ended. */
+  CompletableFuture<Void> commit();
+
+  /**
+   * Aborts at once, failing calls in progress with 57014. Does nothing once {@link #commit} has
+   * been called or the transaction has ended.
+   */
+  void rollback();
+}

@@ -1,0 +1,33 @@
+package io.lepanto.transaction;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A gateway's entry to transactions. Every method may be called from any thread and never blocks.
+ * Futures complete on the event loop, within a bounded time, and fail with a {@code
+ * DatabaseException}: 40001 and 57P03 mean that nothing was applied, 40003 that the outcome is
+ * unknown.
+ */
+public interface TransactionManager {
+  /** Opens a transaction, which costs nothing until it is used, and must then be ended. */
+  Transaction beginTransaction();
+
+  /** Opens a transaction with the priority of {@code aborted}, so that retries cannot starve. */
+  Transaction beginRetry(Transaction aborted);
+
+  /**
+   * Runs {@code calls}, at most one for each fragment, as one transaction. It commits unless a
+   * result is failed, and is retried here after conflicts and failovers.
+   *
+   * <p>The last call runs after the others have prepared, decides the outcome and holds its locks
+   * for the shortest time, so it should be the one most likely to be contended.
+   *
+   * @return a result for each call, in order, even if some are failed. A failed result rests on
+   *     durable, current rows.
+   */
+  CompletableFuture<List<ProcedureResult>> executeAndCommit(List<ProcedureCall> calls);
+
+  /** Runs a read-only call as a transaction of its own: linearizable, and without locks. */
+  CompletableFuture<ProcedureResult> readLatest(ProcedureCall call);
+}
