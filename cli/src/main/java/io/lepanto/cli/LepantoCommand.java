@@ -1,0 +1,57 @@
+package io.lepanto.cli;
+
+import io.lepanto.cli.cluster.ClusterException;
+import io.lepanto.server.ConfigurationException;
+import java.io.IOException;
+import java.sql.SQLException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code lepanto} command. It exits with 0 on success, 1 on failure and 2 on bad usage. */
+@Command(
+    name = "lepanto",
+    description = "A shared-nothing parallel SQL database.",
+    subcommands = {ClusterCommand.class, NodeCommand.class})
+public final class LepantoCommand {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean isHelpRequested;
+
+  private LepantoCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new LepantoCommand())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setUsageHelpWidth(100)
+        .setExecutionExceptionHandler(LepantoCommand::reportFailure);
+  }
+
+  /** Prints an expected failure as one message. Anything else is a defect and keeps its trace. */
+  private static int reportFailure(Exception error, CommandLine command, ParseResult arguments)
+      throws Exception {
+    boolean isUsageError =
+        error instanceof ConfigurationException || error instanceof IllegalArgumentException;
+    String message =
+        switch (error) {
+          case ClusterException _, ConfigurationException _, IllegalArgumentException _ ->
+              error.getMessage();
+          case SQLException sqlError ->
+              "%s (SQLSTATE %s)".formatted(sqlError.getMessage(), sqlError.getSQLState());
+          case IOException _ -> error.getClass().getSimpleName() + ": " + error.getMessage();
+          default -> throw error;
+        };
+    command.getErr().println("lepanto: " + message);
+    return isUsageError ? ExitCode.USAGE : ExitCode.SOFTWARE;
+  }
+}

@@ -1,0 +1,66 @@
+package io.lepanto.cli.cluster;
+
+import io.lepanto.server.NodeMain;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Builds the command that runs a node in a JVM of its own. */
+public final class NodeCommandLine {
+  /** Extra JVM options, separated by spaces. They follow the defaults and so override them. */
+  private static final String OPTIONS_VARIABLE = "LEPANTO_NODE_JAVA_OPTIONS";
+
+  /** Below this heap size, ZGC has too little headroom and its own footprint is too large. */
+  private static final int MIN_ZGC_HEAP_MEGABYTES = 256;
+
+  private static final Pattern CLIENT_ONLY_JAR =
+      Pattern.compile("(duckdb_jdbc|postgresql|sql-logic-test)-.*\\.jar");
+
+  private NodeCommandLine() {}
+
+  /**
+   * Returns the command and its arguments.
+   *
+   * @param heapMegabytes the maximum heap, or 0 for half of the machine's memory
+   */
+  public static List<String> buildCommand(
+      Path configurationFile, int heapMegabytes, int processorCount) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(buildIdentityOption(configurationFile));
+    command.add(heapMegabytes == 0 ? "-XX:MaxRAMPercentage=50" : "-Xmx" + heapMegabytes + "m");
+    boolean isSmallHeap = heapMegabytes != 0 && heapMegabytes < MIN_ZGC_HEAP_MEGABYTES;
+    command.add(isSmallHeap ? "-XX:+UseSerialGC" : "-XX:+UseZGC");
+    command.add("-XX:+UseCompactObjectHeaders");
+    command.add("-XX:ActiveProcessorCount=" + processorCount);
+    command.add("-XX:+ExitOnOutOfMemoryError");
+    // Writes to the memory-mapped statistics file can stall a safepoint while the disk is busy.
+    command.add("-XX:+PerfDisableSharedMem");
+    command.add("--enable-native-access=ALL-UNNAMED");
+    command.add("--sun-misc-unsafe-memory-access=allow");
+    Pattern.compile("\\s+")
+        .splitAsStream(System.getenv().getOrDefault(OPTIONS_VARIABLE, ""))
+        .filter(option -> !option.isEmpty())
+        .forEach(command::add);
+    command.addAll(
+        List.of("-cp", buildClassPath(), NodeMain.class.getName(), configurationFile.toString()));
+    return command;
+  }
+
+  /** Returns the option that identifies a node's process, early enough not to be truncated. */
+  static String buildIdentityOption(Path configurationFile) {
+    return "-Dlepanto.node=" + configurationFile;
+  }
+
+  private static String buildClassPath() {
+    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath().normalize())
+        .filter(entry -> !CLIENT_ONLY_JAR.matcher(entry.getFileName().toString()).matches())
+        .map(Path::toString)
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+}

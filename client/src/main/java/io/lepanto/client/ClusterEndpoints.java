@@ -1,0 +1,79 @@
+package io.lepanto.client;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.postgresql.Driver;
+
+/** The nodes of a cluster, each reachable by its index, and the pgjdbc properties to use. */
+public final class ClusterEndpoints {
+  private static final String URL_PREFIX = "jdbc:postgresql://";
+  private static final Pattern URL_PATTERN = Pattern.compile(URL_PREFIX + "([^/?]+)(/.*)");
+  private static final Driver DRIVER = new Driver();
+
+  private final List<String> nodeUrls;
+  private final Map<String, String> properties;
+
+  private ClusterEndpoints(List<String> nodeUrls, Map<String, String> properties) {
+    this.nodeUrls = nodeUrls;
+    this.properties = properties;
+  }
+
+  /**
+   * Parses a URL such as {@code jdbc:postgresql://host0:5432,host1:5432/database?user=name}.
+   *
+   * @throws IllegalArgumentException if {@code url} does not have that form
+   */
+  public static ClusterEndpoints parseUrl(String url) {
+    Matcher matcher = URL_PATTERN.matcher(url);
+    if (!matcher.matches()) {
+      // The query string may hold a password.
+      throw new IllegalArgumentException(
+          "url=%s does not have the form %sHOST:PORT[,HOST:PORT...]/DATABASE"
+              .formatted(url.replaceFirst("\\?.*", ""), URL_PREFIX));
+    }
+    String suffix = matcher.group(2);
+    List<String> nodeUrls =
+        Arrays.stream(matcher.group(1).split(",")).map(host -> URL_PREFIX + host + suffix).toList();
+    // Statements are prepared on first use, because a terminal repeats a few of them.
+    return new ClusterEndpoints(nodeUrls, Map.of("prepareThreshold", "1"));
+  }
+
+  /** Returns a copy with one more pgjdbc property. A parameter in the URL takes precedence. */
+  public ClusterEndpoints withProperty(String name, String value) {
+    Map<String, String> newProperties = new HashMap<>(properties);
+    newProperties.put(name, value);
+    return new ClusterEndpoints(nodeUrls, Map.copyOf(newProperties));
+  }
+
+  public int getNodeCount() {
+    return nodeUrls.size();
+  }
+
+  /**
+   * Opens a connection in autocommit mode.
+   *
+   * @param connectTimeout the limit on each network wait of the handshake, rounded up to seconds
+   * @param responseTimeout the limit on each later wait for the node; zero means none
+   */
+  public Connection openConnection(int nodeIndex, Duration connectTimeout, Duration responseTimeout)
+      throws SQLException {
+    String connectSeconds = Long.toString(Math.ceilDiv(connectTimeout.toMillis(), 1000));
+    Properties driverProperties = new Properties();
+    driverProperties.setProperty("connectTimeout", connectSeconds);
+    driverProperties.setProperty("socketTimeout", connectSeconds);
+    properties.forEach(driverProperties::setProperty);
+    Connection connection =
+        Objects.requireNonNull(DRIVER.connect(nodeUrls.get(nodeIndex), driverProperties));
+    connection.setNetworkTimeout(Runnable::run, Math.toIntExact(responseTimeout.toMillis()));
+    return connection;
+  }
+}

@@ -1,0 +1,101 @@
+package io.lepanto.client;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One of a terminal's connections, which moves to another node when its own fails. Only the thread
+ * that has acquired the slot may open, use or discard the connection.
+ */
+final class ConnectionSlot {
+  private static final Duration MAX_CONNECT_TIMEOUT = Duration.ofSeconds(10);
+
+  private final ClusterEndpoints endpoints;
+  private final Duration attemptTimeout;
+  private final AtomicBoolean isAcquired = new AtomicBoolean();
+  private volatile int nodeIndex;
+  private volatile @Nullable Connection connection;
+  private volatile boolean isClosed;
+
+  ConnectionSlot(ClusterEndpoints endpoints, int nodeIndex, Duration attemptTimeout) {
+    this.endpoints = endpoints;
+    this.nodeIndex = nodeIndex;
+    this.attemptTimeout = attemptTimeout;
+  }
+
+  /**
+   * Returns a random node other than the two given, so that the terminals of a failed node spread
+   * over all the others. If there is none, returns any node but {@code failedIndex}, or that one.
+   */
+  static int chooseOtherNode(int nodeCount, int failedIndex, int occupiedIndex) {
+    if (nodeCount <= 2) {
+      return (failedIndex + 1) % nodeCount;
+    }
+    while (true) {
+      int candidateIndex = ThreadLocalRandom.current().nextInt(nodeCount);
+      if (candidateIndex != failedIndex && candidateIndex != occupiedIndex) {
+        return candidateIndex;
+      }
+    }
+  }
+
+  boolean tryAcquire() {
+    return isAcquired.compareAndSet(false, true);
+  }
+
+  void releaseSlot() {
+    isAcquired.set(false);
+  }
+
+  int getNodeIndex() {
+    return nodeIndex;
+  }
+
+  boolean isConnected() {
+    return connection != null;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  Connection getOrOpenConnection() throws SQLException {
+    Connection current = connection;
+    if (current == null) {
+      Duration connectTimeout =
+          attemptTimeout.compareTo(MAX_CONNECT_TIMEOUT) < 0 ? attemptTimeout : MAX_CONNECT_TIMEOUT;
+      current = endpoints.openConnection(nodeIndex, connectTimeout, attemptTimeout);
+      connection = current;
+      if (isClosed) {
+        Connections.abortConnection(current);
+      }
+    }
+    return current;
+  }
+
+  /** Discards the connection. The next one avoids this node and {@code occupiedIndex}. */
+  void moveToOtherNode(int occupiedIndex) {
+    Connections.abortConnection(connection);
+    connection = null;
+    nodeIndex = chooseOtherNode(endpoints.getNodeCount(), nodeIndex, occupiedIndex);
+  }
+
+  /** May be called by any thread. Fails the attempt in progress, if there is one. */
+  void closeSlot() {
+    isClosed = true;
+    Connection current = connection;
+    if (current != null && tryAcquire()) {
+      try {
+        current.close();
+        return;
+      } catch (SQLException _) {
+        // The orderly shutdown failed, so the socket is closed below.
+      }
+    }
+    Connections.abortConnection(current);
+  }
+}

@@ -1,0 +1,29 @@
+package io.lepanto.client;
+
+import java.sql.SQLException;
+
+/** What a SQLSTATE says about the transaction that failed with it. */
+enum ErrorClass {
+  /** Aborted by a conflict; a retry on the same node may succeed. */
+  CONFLICT,
+  /** Not applied, because the node or a fragment cannot serve now. */
+  UNAVAILABLE,
+  /** The transaction may or may not have committed. */
+  OUTCOME_UNKNOWN,
+  /** Not applied, and a retry would fail in the same way. */
+  REJECTION;
+
+  static ErrorClass classifyError(SQLException error) {
+    String sqlState = error.getSQLState();
+    if (sqlState == null || sqlState.length() != 5) {
+      return OUTCOME_UNKNOWN;
+    }
+    return switch (sqlState) {
+      case "40001", "40P01" -> CONFLICT;
+      case "57P03", "53300" -> UNAVAILABLE;
+      case "40003", "57P01", "57P02" -> OUTCOME_UNKNOWN;
+      case "08P01" -> REJECTION;
+      default -> sqlState.startsWith("08") ? OUTCOME_UNKNOWN : REJECTION;
+    };
+  }
+}

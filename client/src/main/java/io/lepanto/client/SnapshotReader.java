@@ -1,0 +1,156 @@
+package io.lepanto.client;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read-only transaction that outlives its gateway. It exports its snapshot at the start. When the
+ * gateway fails or stops answering probes on a second connection, it imports the snapshot through
+ * the next node and repeats the current query there. Not thread-safe.
+ */
+public final class SnapshotReader implements AutoCloseable {
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(50);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+
+  private final ClusterEndpoints endpoints;
+  private final Duration probeTimeout;
+  private final Duration recoveryTimeout;
+  private int nodeIndex;
+  private @Nullable Gateway gateway;
+  private @Nullable String snapshotId;
+  private int resumeCount;
+
+  /**
+   * Creates a reader, which takes its snapshot with the first query.
+   *
+   * @param probeTimeout how long the gateway may leave a probe unanswered
+   * @param recoveryTimeout how long after a query's first failure it may still be repeated
+   */
+  public SnapshotReader(
+      ClusterEndpoints endpoints, int nodeIndex, Duration probeTimeout, Duration recoveryTimeout) {
+    this.endpoints = endpoints;
+    this.nodeIndex = nodeIndex;
+    this.probeTimeout = probeTimeout;
+    this.recoveryTimeout = recoveryTimeout;
+  }
+
+  /**
+   * Runs {@code query} on the snapshot. It may run more than once, and an abandoned run may still
+   * be in progress, so it must return its rows instead of publishing them.
+   *
+   * @throws SQLException if the query is rejected, the snapshot is no longer available, or the
+   *     recovery timeout passes
+   */
+  public <T> T runQuery(ConnectionTask<T> query) throws SQLException, InterruptedException {
+    long deadlineNanos = 0;
+    for (int failureCount = 0; ; failureCount++) {
+      try {
+        Gateway current = gateway == null || failureCount > 0 ? replaceGateway() : gateway;
+        return current.runWhileResponsive(query);
+      } catch (SQLException error) {
+        if (failureCount == 0) {
+          deadlineNanos = System.nanoTime() + recoveryTimeout.toNanos();
+        }
+        if (ErrorClass.classifyError(error) == ErrorClass.REJECTION
+            || System.nanoTime() - deadlineNanos >= 0) {
+          throw error;
+        }
+        if (failureCount > 0) {
+          Thread.sleep(RETRY_DELAY);
+        }
+        nodeIndex = (nodeIndex + 1) % endpoints.getNodeCount();
+      }
+    }
+  }
+
+  /** Returns how often the snapshot has been imported through another node. */
+  public int getResumeCount() {
+    return resumeCount;
+  }
+
+  @Override
+  public void close() {
+    if (gateway != null) {
+      gateway.closeGateway();
+    }
+  }
+
+  /** Keeps the old gateway's transaction, which pins the snapshot, until the new one has it. */
+  private Gateway replaceGateway() throws SQLException, InterruptedException {
+    Gateway newGateway = openGateway();
+    try {
+      String previousId = snapshotId;
+      snapshotId = newGateway.runWhileResponsive(session -> beginSnapshot(session, previousId));
+    } catch (SQLException | InterruptedException error) {
+      newGateway.closeGateway();
+      throw error;
+    }
+    if (gateway != null) {
+      gateway.closeGateway();
+      resumeCount++;
+    }
+    gateway = newGateway;
+    return newGateway;
+  }
+
+  private Gateway openGateway() throws SQLException {
+    Connection probe = endpoints.openConnection(nodeIndex, CONNECT_TIMEOUT, probeTimeout);
+    try {
+      return new Gateway(
+          nodeIndex, endpoints.openConnection(nodeIndex, CONNECT_TIMEOUT, Duration.ZERO), probe);
+    } catch (SQLException error) {
+      Connections.abortConnection(probe);
+      throw error;
+    }
+  }
+
+  private static String beginSnapshot(Connection session, @Nullable String importedId)
+      throws SQLException {
+    try (Statement statement = session.createStatement()) {
+      statement.execute("BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY");
+      if (importedId != null) {
+        statement.execute("SET TRANSACTION SNAPSHOT '" + importedId.replace("'", "''") + "'");
+      }
+      try (ResultSet rows = statement.executeQuery("SELECT pg_export_snapshot()")) {
+        rows.next();
+        return rows.getString(1);
+      }
+    }
+  }
+
+  private record Gateway(int nodeIndex, Connection session, Connection probe) {
+    <T> T runWhileResponsive(ConnectionTask<T> task) throws SQLException, InterruptedException {
+      FutureTask<T> result = new FutureTask<>(() -> task.runTask(session));
+      Thread.startVirtualThread(result);
+      while (true) {
+        try {
+          return result.get(PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException timeout) {
+          if (!probe.isValid(0)) {
+            throw new SQLException(
+                "the gateway did not answer a probe: nodeIndex=" + nodeIndex, "08006", timeout);
+          }
+        } catch (ExecutionException failure) {
+          if (failure.getCause() instanceof SQLException error) {
+            throw error;
+          }
+          throw new IllegalStateException("the query failed: nodeIndex=" + nodeIndex, failure);
+        }
+      }
+    }
+
+    void closeGateway() {
+      Connections.abortConnection(session);
+      Connections.abortConnection(probe);
+    }
+  }
+}

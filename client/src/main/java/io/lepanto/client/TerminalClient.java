@@ -1,0 +1,274 @@
+package io.lepanto.client;
+
+import io.lepanto.client.Outcome.Status;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs idempotent transactions to a definite outcome while nodes fail.
+ *
+ * <p>An attempt that fails with a retryable error is repeated. One that stays unanswered for the
+ * hedge delay is repeated on the standby connection, and the first answer counts. If an attempt is
+ * rejected while another one is unanswered or has an unknown outcome, the other may have committed,
+ * so the client reads the outcome before it reports the rejection.
+ *
+ * <p>One thread at a time may run transactions. Any thread may close the client.
+ */
+public final class TerminalClient implements AutoCloseable {
+  private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long BUSY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** Spreads the logins of all terminals that lost the same node. */
+  private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(3);
+
+  private final ClusterEndpoints endpoints;
+  private final RetryPolicy policy;
+  private final List<ConnectionSlot> slots = new ArrayList<>(2);
+  private final AtomicBoolean isReconnecting = new AtomicBoolean();
+
+  private TerminalClient(ClusterEndpoints endpoints, int nodeIndex, RetryPolicy policy) {
+    this.endpoints = endpoints;
+    this.policy = policy;
+    slots.add(new ConnectionSlot(endpoints, nodeIndex, policy.attemptTimeout()));
+    int nodeCount = endpoints.getNodeCount();
+    if (policy.hasStandby() && nodeCount > 1) {
+      int standbyIndex = ConnectionSlot.chooseOtherNode(nodeCount, nodeIndex, nodeIndex);
+      slots.add(new ConnectionSlot(endpoints, standbyIndex, policy.attemptTimeout()));
+    }
+  }
+
+  /**
+   * Connects to node {@code clientIndex} modulo the node count, or to another if that one is down.
+   *
+   * @throws SQLException if the login is refused or no node accepts a connection
+   */
+  public static TerminalClient openClient(
+      ClusterEndpoints endpoints, int clientIndex, RetryPolicy policy) throws SQLException {
+    TerminalClient client =
+        new TerminalClient(endpoints, Math.floorMod(clientIndex, endpoints.getNodeCount()), policy);
+    try {
+      for (ConnectionSlot slot : client.slots) {
+        client.connectSlot(slot);
+      }
+    } catch (SQLException error) {
+      client.close();
+      throw error;
+    }
+    return client;
+  }
+
+  /** Blocks until the outcome is definite or the policy's transaction timeout has passed. */
+  public Outcome runTransaction(IdempotentTransaction transaction) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + policy.transactionTimeout().toNanos();
+    HedgedCall write = new HedgedCall(transaction::applyChanges, deadlineNanos);
+    Response response = write.awaitAnswer();
+    if (response == null) {
+      Status status = write.isInDoubt() ? Status.UNKNOWN : Status.UNAVAILABLE;
+      return new Outcome(status, write.lastError, write.attemptCount);
+    }
+    if (response.result()) {
+      return new Outcome(Status.COMMITTED, null, write.attemptCount);
+    }
+    if (!write.isInDoubt()) {
+      return new Outcome(Status.REJECTED, response.error(), write.attemptCount);
+    }
+    HedgedCall read = new HedgedCall(transaction::isCommitted, deadlineNanos);
+    Response resolution = read.awaitAnswer();
+    int attemptCount = write.attemptCount + read.attemptCount;
+    if (resolution == null || resolution.error() != null) {
+      return new Outcome(Status.UNKNOWN, read.lastError, attemptCount);
+    }
+    if (resolution.result()) {
+      return new Outcome(Status.COMMITTED, null, attemptCount);
+    }
+    Status status = response.bindsOtherAttempts() ? Status.REJECTED : Status.UNKNOWN;
+    return new Outcome(status, response.error(), attemptCount);
+  }
+
+  @Override
+  public void close() {
+    slots.forEach(ConnectionSlot::closeSlot);
+  }
+
+  private void connectSlot(ConnectionSlot slot) throws SQLException {
+    // Nodes are chosen at random, so this allows several attempts for each.
+    int remainingAttempts = 4 * endpoints.getNodeCount();
+    while (true) {
+      try {
+        slot.getOrOpenConnection();
+        return;
+      } catch (SQLException error) {
+        if (ErrorClass.classifyError(error) == ErrorClass.REJECTION || --remainingAttempts == 0) {
+          throw error;
+        }
+        moveSlot(slot);
+      }
+    }
+  }
+
+  private void moveSlot(ConnectionSlot slot) {
+    ConnectionSlot otherSlot = slot.equals(slots.getFirst()) ? slots.getLast() : slots.getFirst();
+    slot.moveToOtherNode(otherSlot.getNodeIndex());
+  }
+
+  /** Returns an idle slot, a connected one if possible, searching from {@code firstIndex}. */
+  private @Nullable ConnectionSlot acquireSlot(int firstIndex) {
+    for (int step = 0; step < 2 * slots.size(); step++) {
+      ConnectionSlot slot = slots.get((firstIndex + step) % slots.size());
+      if ((step >= slots.size() || slot.isConnected()) && slot.tryAcquire()) {
+        return slot;
+      }
+    }
+    return null;
+  }
+
+  private Response runAttempt(ConnectionSlot slot, ConnectionTask<Boolean> task) {
+    boolean isSent = false;
+    try {
+      Connection connection = slot.getOrOpenConnection();
+      isSent = true;
+      return new Response(task.runTask(connection), null, ErrorClass.REJECTION);
+    } catch (SQLException error) {
+      ErrorClass errorClass = ErrorClass.classifyError(error);
+      if (!isSent && errorClass == ErrorClass.OUTCOME_UNKNOWN) {
+        errorClass = ErrorClass.UNAVAILABLE;
+      }
+      boolean isOnlyRoute = errorClass == ErrorClass.UNAVAILABLE && slots.size() == 1;
+      if (!isSent || isOnlyRoute || errorClass == ErrorClass.OUTCOME_UNKNOWN) {
+        replaceConnection(slot);
+      }
+      return new Response(false, error, errorClass);
+    } catch (RuntimeException error) {
+      // The task may have left the connection in the middle of a transaction.
+      replaceConnection(slot);
+      return new Response(false, new SQLException(error), ErrorClass.OUTCOME_UNKNOWN);
+    } finally {
+      slot.releaseSlot();
+    }
+  }
+
+  private void replaceConnection(ConnectionSlot slot) {
+    moveSlot(slot);
+    // A single slot reconnects with the next attempt. A spare one would never be chosen again.
+    if (slots.size() > 1 && isReconnecting.compareAndSet(false, true)) {
+      Thread.startVirtualThread(this::reconnectSlots);
+    }
+  }
+
+  private void reconnectSlots() {
+    do {
+      try {
+        Thread.sleep(ThreadLocalRandom.current().nextLong(MAX_RECONNECT_DELAY.toMillis()));
+      } catch (InterruptedException _) {
+        return;
+      }
+      for (ConnectionSlot slot : slots) {
+        if (needsConnection(slot) && slot.tryAcquire()) {
+          runAttempt(slot, _ -> true);
+        }
+      }
+      isReconnecting.set(false);
+    } while (slots.stream().anyMatch(TerminalClient::needsConnection)
+        && isReconnecting.compareAndSet(false, true));
+  }
+
+  private static boolean needsConnection(ConnectionSlot slot) {
+    return !slot.isConnected() && !slot.isClosed();
+  }
+
+  /** The end of one attempt. {@code errorClass} is meaningful only if there is an error. */
+  private record Response(boolean result, @Nullable SQLException error, ErrorClass errorClass) {
+    boolean isAnswer() {
+      return error == null || errorClass == ErrorClass.REJECTION;
+    }
+
+    /** Whether the data caused this rejection, rather than one node's state, such as its memory. */
+    boolean bindsOtherAttempts() {
+      return error == null || error.getSQLState().matches("2[23]...");
+    }
+  }
+
+  /** The attempts of one task, each on a virtual thread so that a silent one can be abandoned. */
+  private final class HedgedCall {
+    private final ConnectionTask<Boolean> task;
+    private final long deadlineNanos;
+    private final BlockingQueue<Response> responses = new LinkedBlockingQueue<>();
+    private int attemptCount;
+    private int pendingCount;
+    private int firstSlotIndex;
+    private boolean hasUnknownOutcome;
+    private @Nullable SQLException lastError;
+
+    HedgedCall(ConnectionTask<Boolean> task, long deadlineNanos) {
+      this.task = task;
+      this.deadlineNanos = deadlineNanos;
+    }
+
+    /** Whether an attempt other than the answered one may have committed. */
+    boolean isInDoubt() {
+      return hasUnknownOutcome || pendingCount > 0;
+    }
+
+    /** Returns the first result or rejection, or null at the deadline or once closed. */
+    @Nullable Response awaitAnswer() throws InterruptedException {
+      long nextAttemptNanos = System.nanoTime();
+      while (!slots.getFirst().isClosed()) {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - deadlineNanos >= 0) {
+          break;
+        }
+        if (nowNanos - nextAttemptNanos >= 0) {
+          boolean isStarted = startAttempt();
+          nextAttemptNanos =
+              nowNanos + (isStarted ? policy.hedgeDelay().toNanos() : BUSY_POLL_NANOS);
+        }
+        long waitNanos = deadlineNanos - nowNanos;
+        if (pendingCount < slots.size()) {
+          waitNanos = Math.min(waitNanos, nextAttemptNanos - nowNanos);
+        }
+        Response response = responses.poll(waitNanos, TimeUnit.NANOSECONDS);
+        if (response == null) {
+          continue;
+        }
+        pendingCount--;
+        lastError = response.error();
+        if (response.isAnswer()) {
+          return response;
+        }
+        hasUnknownOutcome |= response.errorClass() == ErrorClass.OUTCOME_UNKNOWN;
+        if (response.errorClass() != ErrorClass.CONFLICT) {
+          firstSlotIndex++;
+        }
+        nextAttemptNanos = System.nanoTime() + chooseBackoffNanos();
+      }
+      return null;
+    }
+
+    private boolean startAttempt() {
+      ConnectionSlot slot = acquireSlot(firstSlotIndex);
+      if (slot == null) {
+        return false;
+      }
+      attemptCount++;
+      pendingCount++;
+      Thread.startVirtualThread(() -> responses.add(runAttempt(slot, task)));
+      return true;
+    }
+
+    /** Grows linearly, so that the retries stay dense through a failover of about 100 ms. */
+    private long chooseBackoffNanos() {
+      long limitNanos = Math.min(MAX_BACKOFF_NANOS, 2 * FIRST_BACKOFF_NANOS * attemptCount);
+      return ThreadLocalRandom.current().nextLong(limitNanos);
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package io.lepanto.workload.data;
+
+import java.time.LocalDate;
+
+/**
+ * Receives the rows of one table, field by field in the schema's column order. A failure is thrown
+ * as {@link java.io.UncheckedIOException}.
+ */
+public interface RowWriter {
+  void beginRow();
+
+  void writeNull();
+
+  void writeSmallint(int value);
+
+  void writeInteger(int value);
+
+  void writeBigint(long value);
+
+  void writeText(String value);
+
+  /** The caller may reuse {@code value} afterwards. */
+  void writeBytes(byte[] value);
+
+  void writeDate(LocalDate value);
+
+  void writeTimestamp(long epochMicros);
+
+  void endRow();
+}
