@@ -1,0 +1,86 @@
+package io.lepanto.common.format;
+
+import io.lepanto.common.codec.BinaryReader;
+import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.table.RowKeys;
+import io.lepanto.common.type.ByteString;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored form of a one-dimensional array, whose byte order is the order of its elements.
+ *
+ * <pre>
+ * array   = element*
+ * element = 01 key (LONG) | 02 key (BYTES) | 03 key value (DECIMAL) | 04 (NULL)
+ * </pre>
+ *
+ * A key is encoded as by {@link RowKeys}, and a value by {@link BinaryWriter#writeDecimal}.
+ */
+public final class ArrayValues {
+  private static final int LONG_TAG = 1;
+  private static final int BYTES_TAG = 2;
+  private static final int DECIMAL_TAG = 3;
+  private static final int NULL_TAG = 4;
+
+  private ArrayValues() {}
+
+  /** Returns the array of the scalars {@code elements}. */
+  public static ByteString encode(List<? extends @Nullable Object> elements) {
+    BinaryWriter output = new BinaryWriter();
+    for (Object element : elements) {
+      if (element == null) {
+        output.writeByte(NULL_TAG);
+        continue;
+      }
+      int tag =
+          element instanceof Long
+              ? LONG_TAG
+              : element instanceof ByteString ? BYTES_TAG : DECIMAL_TAG;
+      byte[] key = RowKeys.encodeKey(tag, List.of(element)).getBytes();
+      output.writeRawBytes(key, 0, key.length);
+      if (element instanceof BigDecimal decimal) {
+        output.writeDecimal(decimal);
+      }
+    }
+    return ByteString.wrap(output.toByteArray());
+  }
+
+  /** Returns the scalars of {@code array} in a list that the caller may modify. */
+  public static List<@Nullable Object> decode(ByteString array) {
+    List<@Nullable Object> elements = new ArrayList<>();
+    BinaryReader input = new BinaryReader(array.getBytes());
+    while (input.getRemainingBytes() > 0) {
+      switch (input.readByte()) {
+        case LONG_TAG -> elements.add(Long.reverseBytes(input.readLong()) ^ Long.MIN_VALUE);
+        case BYTES_TAG -> elements.add(readBytes(input));
+        case DECIMAL_TAG -> elements.add(readDecimal(input));
+        default -> elements.add(null);
+      }
+    }
+    return elements;
+  }
+
+  private static ByteString readBytes(BinaryReader input) {
+    BinaryWriter bytes = new BinaryWriter(16);
+    for (int next = input.readByte(); next != 0 || input.readByte() != 1; next = input.readByte()) {
+      bytes.writeByte(next);
+    }
+    return ByteString.wrap(bytes.toByteArray());
+  }
+
+  private static BigDecimal readDecimal(BinaryReader input) {
+    int signum = input.readByte() - 1;
+    if (signum != 0) {
+      input.skipBytes(Long.BYTES);
+      byte terminator = (byte) (signum > 0 ? 0 : -1);
+      byte next;
+      do {
+        next = (byte) input.readByte();
+      } while (next != terminator);
+    }
+    return input.readDecimal();
+  }
+}

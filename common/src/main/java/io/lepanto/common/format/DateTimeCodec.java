@@ -1,0 +1,160 @@
+package io.lepanto.common.format;
+
+import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.ErrorField;
+import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.DateTimes;
+import io.lepanto.common.type.Numerics;
+import io.lepanto.common.type.TypeKind;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.Locale;
+import java.util.Objects;
+
+/** The formats of date, timestamp and timestamptz, with DateStyle {@code ISO, MDY}. */
+final class DateTimeCodec extends LongCodec {
+  private static final long NOT_ISO = Long.MIN_VALUE;
+  private static final int DATE_LENGTH = "2000-01-01".length();
+  private static final int SECONDS_LENGTH = "2000-01-01 00:00:00".length();
+  private static final int FRACTION_DIGITS = 6;
+
+  private final ZoneId timeZone;
+  private final boolean isDate;
+  private final long infinity;
+
+  DateTimeCodec(DataType type, ZoneId timeZone) {
+    super(type);
+    this.timeZone = timeZone;
+    isDate = type.kind() == TypeKind.DATE;
+    infinity = isDate ? DateTimes.INFINITE_DATE : DateTimes.INFINITE_TIMESTAMP;
+  }
+
+  @Override
+  long parseLong(byte[] source, int offset, int length) {
+    long local = parseIso(source, offset, length);
+    if (local != NOT_ISO) {
+      return isDate ? DateTimes.convertTimestampToDate(local) : finishTimestamp(local, timeZone);
+    }
+    String text = Formats.decodeText(source, offset, length);
+    return switch (text.trim().toLowerCase(Locale.ROOT)) {
+      case "infinity", "+infinity" -> infinity;
+      case "-infinity" -> ~infinity;
+      case "epoch" -> isDate ? -DateTimes.EPOCH_DAY : DateTimes.convertUnixMicros(0);
+      case "now", "today", "tomorrow", "yesterday" ->
+          throw DatabaseException.createUnsupported("the date and time input \"" + text + "\"")
+              .withField(ErrorField.HINT, "Use now() or current_date.");
+      default -> parseFields(text);
+    };
+  }
+
+  private long parseFields(String text) {
+    DateTimeParser.Fields fields = DateTimeParser.parse(text);
+    if (fields == null) {
+      throw createSyntaxError(text);
+    }
+    return isDate
+        ? DateTimes.checkDate(fields.date())
+        : finishTimestamp(
+            DateTimes.createTimestamp(fields.date(), fields.microseconds()),
+            Objects.requireNonNullElse(fields.zone(), timeZone));
+  }
+
+  private long finishTimestamp(long local, ZoneId zone) {
+    return DateTimes.applyPrecision(
+        type.kind() == TypeKind.TIMESTAMPTZ ? DateTimes.convertToInstant(local, zone) : local,
+        type);
+  }
+
+  /** Returns the timestamp of a valid {@code yyyy-mm-dd[ hh:mm:ss[.ffffff]]}, or NOT_ISO. */
+  private static long parseIso(byte[] source, int offset, int length) {
+    if (length < DATE_LENGTH || source[offset + 4] != '-' || source[offset + 7] != '-') {
+      return NOT_ISO;
+    }
+    int year = Formats.readDigits(source, offset, 4);
+    int month = Formats.readDigits(source, offset + 5, 2);
+    int day = Formats.readDigits(source, offset + 8, 2);
+    long time = length == DATE_LENGTH ? 0 : parseIsoTime(source, offset, length);
+    if (year < 1 || time < 0) {
+      return NOT_ISO;
+    }
+    try {
+      return DateTimes.encodeDate(LocalDate.of(year, month, day)) * DateTimes.MICROS_PER_DAY + time;
+    } catch (DateTimeException _) {
+      return NOT_ISO;
+    }
+  }
+
+  /** Returns the microseconds of the time that follows an ISO date, or -1. */
+  private static long parseIsoTime(byte[] source, int offset, int length) {
+    int fractionDigits = Math.max(0, length - SECONDS_LENGTH - 1);
+    if (length < SECONDS_LENGTH
+        || fractionDigits > FRACTION_DIGITS
+        || (source[offset + DATE_LENGTH] != ' ' && source[offset + DATE_LENGTH] != 'T')
+        || source[offset + 13] != ':'
+        || source[offset + 16] != ':'
+        || (length > SECONDS_LENGTH && source[offset + SECONDS_LENGTH] != '.')) {
+      return -1;
+    }
+    int hour = Formats.readDigits(source, offset + 11, 2);
+    int minute = Formats.readDigits(source, offset + 14, 2);
+    int second = Formats.readDigits(source, offset + 17, 2);
+    int fraction = Formats.readDigits(source, offset + SECONDS_LENGTH + 1, fractionDigits);
+    if ((hour | minute | second | fraction) < 0 || hour > 23 || minute > 59 || second > 59) {
+      return -1;
+    }
+    return ((hour * 60L + minute) * 60 + second) * DateTimes.MICROS_PER_SECOND
+        + fraction * Numerics.getPowerOfTen(FRACTION_DIGITS - fractionDigits);
+  }
+
+  @Override
+  void formatLong(long value, BinaryWriter output) {
+    if (value == infinity || value == ~infinity) {
+      Formats.writeAscii(value > 0 ? "infinity" : "-infinity", output);
+      return;
+    }
+    boolean hasZone = type.kind() == TypeKind.TIMESTAMPTZ;
+    int offsetSeconds = hasZone ? DateTimes.getOffsetSeconds(value, timeZone) : 0;
+    long local = value + offsetSeconds * DateTimes.MICROS_PER_SECOND;
+    LocalDate date = DateTimes.decodeDate(isDate ? value : DateTimes.convertTimestampToDate(local));
+    Formats.writeDigits(date.getYear() > 0 ? date.getYear() : 1L - date.getYear(), 4, output);
+    output.writeByte('-');
+    Formats.writeDigits(date.getMonthValue(), 2, output);
+    output.writeByte('-');
+    Formats.writeDigits(date.getDayOfMonth(), 2, output);
+    if (!isDate) {
+      output.writeByte(' ');
+      Formats.writeTime(Math.floorMod(local, DateTimes.MICROS_PER_DAY), output);
+    }
+    if (hasZone) {
+      writeOffset(offsetSeconds, output);
+    }
+    if (date.getYear() <= 0) {
+      Formats.writeAscii(" BC", output);
+    }
+  }
+
+  private static void writeOffset(int seconds, BinaryWriter output) {
+    output.writeByte(seconds < 0 ? '-' : '+');
+    Formats.writeDigits(seconds / 3600, 2, output);
+    if (seconds % 3600 != 0) {
+      output.writeByte(':');
+      Formats.writeDigits(seconds / 60 % 60, 2, output);
+    }
+    if (seconds % 60 != 0) {
+      output.writeByte(':');
+      Formats.writeDigits(seconds % 60, 2, output);
+    }
+  }
+
+  @Override
+  long decodeBinary(long bits) {
+    if (bits == infinity || bits == ~infinity) {
+      return bits;
+    }
+    return isDate
+        ? DateTimes.checkDate(bits)
+        : DateTimes.applyPrecision(DateTimes.checkTimestamp(bits), type);
+  }
+}

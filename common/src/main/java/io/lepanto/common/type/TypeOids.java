@@ -1,0 +1,87 @@
+package io.lepanto.common.type;
+
+import org.jspecify.annotations.Nullable;
+
+/** How PostgreSQL's protocol and catalog identify a {@link DataType}. */
+public final class TypeOids {
+  /** PostgreSQL adds the size of a length word to every modifier. */
+  private static final int MODIFIER_OFFSET = 4;
+
+  private static final int NAME_OID = 19;
+  private static final int OID_OID = 26;
+
+  private record Entry(String catalogName, int length, int arrayOid) {}
+
+  private TypeOids() {}
+
+  public static int getOid(DataType type) {
+    DataType elementType = type.elementType();
+    return elementType == null ? type.kind().getOid() : getEntry(elementType.kind()).arrayOid();
+  }
+
+  /** Returns the type of {@code oid} without modifiers, or null if it is not supported. */
+  public static @Nullable DataType findType(int oid) {
+    for (TypeKind kind : TypeKind.values()) {
+      if (kind != TypeKind.ARRAY && kind.getOid() == oid) {
+        return DataType.of(kind);
+      } else if (kind != TypeKind.ARRAY && getEntry(kind).arrayOid() == oid) {
+        return DataType.createArray(DataType.of(kind));
+      }
+    }
+    return switch (oid) {
+      case NAME_OID -> DataType.TEXT;
+      case OID_OID -> DataType.INTEGER;
+      default -> null;
+    };
+  }
+
+  /** Returns {@code atttypmod}, which is -1 for a type without modifiers. */
+  public static int getModifier(DataType type) {
+    if (type.elementType() != null) {
+      return getModifier(type.elementType());
+    } else if (type.precision() == DataType.UNSPECIFIED) {
+      return -1;
+    }
+    return switch (type.kind()) {
+      case NUMERIC -> (type.precision() << 16 | Math.max(type.scale(), 0)) + MODIFIER_OFFSET;
+      case VARCHAR, CHAR -> type.precision() + MODIFIER_OFFSET;
+      default -> type.precision();
+    };
+  }
+
+  /** Returns {@code typlen}: the size in bytes, or a negative number if it varies. */
+  public static int getLength(DataType type) {
+    return getEntry(type.kind()).length();
+  }
+
+  /** Returns {@code typname}, such as {@code int4} or {@code _text}. */
+  public static String getCatalogName(DataType type) {
+    DataType elementType = type.elementType();
+    return elementType == null
+        ? getEntry(type.kind()).catalogName()
+        : "_" + getCatalogName(elementType);
+  }
+
+  private static Entry getEntry(TypeKind kind) {
+    return switch (kind) {
+      case UNKNOWN -> new Entry("unknown", -2, TypeKind.ARRAY.getOid());
+      case BOOLEAN -> new Entry("bool", 1, 1000);
+      case SMALLINT -> new Entry("int2", 2, 1005);
+      case INTEGER -> new Entry("int4", 4, 1007);
+      case BIGINT -> new Entry("int8", 8, 1016);
+      case NUMERIC -> new Entry("numeric", -1, 1231);
+      case REAL -> new Entry("float4", 4, 1021);
+      case DOUBLE -> new Entry("float8", 8, 1022);
+      case TEXT -> new Entry("text", -1, 1009);
+      case VARCHAR -> new Entry("varchar", -1, 1015);
+      case CHAR -> new Entry("bpchar", -1, 1014);
+      case BYTEA -> new Entry("bytea", -1, 1001);
+      case UUID -> new Entry("uuid", 16, 2951);
+      case DATE -> new Entry("date", 4, 1182);
+      case TIMESTAMP -> new Entry("timestamp", 8, 1115);
+      case TIMESTAMPTZ -> new Entry("timestamptz", 8, 1185);
+      case INTERVAL -> new Entry("interval", 16, 1187);
+      case ARRAY -> new Entry("anyarray", -1, TypeKind.ARRAY.getOid());
+    };
+  }
+}
