@@ -1,5 +1,23 @@
 package io.lepanto.sql.analyzer;
 
+import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
+import java.util.ArrayList;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
+import io.lepanto.sql.ast.ValueExpression.ColumnName;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.analyzer.AnalyzedStatement.Command;
+import io.lepanto.sql.plan.Expression;
+import java.util.HashMap;
+import io.lepanto.sql.ast.Identifier;
+import java.util.Map;
+import java.util.Objects;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.ast.Query;
+import io.lepanto.sql.ast.RelationName;
+import io.lepanto.sql.ast.SelectItem;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.sql.ast.ValueExpression.Wildcard;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.ast.DataStatement;
@@ -15,10 +33,13 @@ import java.util.function.LongSupplier;
  * Resolves the names and types of a syntax tree by PostgreSQL's rules, and builds its logical plan.
  * An instance is immutable, so all sessions can share one.
  */
-@SuppressWarnings("DoNotCallSuggester") // The analysis is not connected yet.
 public final class Analyzer {
+  private final OverloadResolver overloads;
+
   /** Creates an analyzer that resolves functions and operators against {@code signatures}. */
-  public Analyzer(Collection<FunctionSignature> signatures) {}
+  public Analyzer(Collection<FunctionSignature> signatures) {
+    overloads = new OverloadResolver(signatures);
+  }
 
   /**
    * Analyzes a query or a write.
@@ -28,12 +49,65 @@ public final class Analyzer {
    */
   public AnalyzedStatement analyzeStatement(
       DataStatement statement, Catalog catalog, List<DataType> parameterTypes) {
-    throw DatabaseException.createUnsupported("this statement");
+    AnalysisContext context = new AnalysisContext(catalog, overloads, new Coercer(parameterTypes, true));
+    return analyzeStatement(statement, context);
+  }
+
+  private static AnalyzedStatement analyzeStatement(DataStatement statement, AnalysisContext context) {
+    QueryAnalyzer queries = new QueryAnalyzer(Scope.createRoot(context, null));
+    return switch (statement) {
+      case Query query -> context.createStatement(Command.SELECT, queries.analyzeQuery(query));
+      case DataStatement.Insert insert ->
+          context.createStatement(
+              Command.INSERT, queries.analyzeWith(insert.with(), scope -> new InsertAnalyzer(scope, insert).analyzeInsert()));
+      case DataStatement.Update update ->
+          context.createStatement(
+              Command.UPDATE, queries.analyzeWith(update.with(), scope -> UpdateAnalyzer.analyzeUpdate(scope, update)));
+      case DataStatement.Delete delete ->
+          context.createStatement(
+              Command.DELETE, queries.analyzeWith(delete.with(), scope -> UpdateAnalyzer.analyzeDelete(scope, delete)));
+    };
   }
 
   /** Analyzes the table, columns and query of a COPY, but not its options. */
   public AnalyzedCopy analyzeCopy(Statement.Copy copy, Catalog catalog) {
-    throw DatabaseException.createUnsupported("COPY");
+    AnalysisContext context = createUtilityContext(catalog);
+    RelationName table = copy.table();
+    if (table != null && copy.isFrom()) {
+      return analyzeCopyFrom(new WritePlanner(context, context.getWritableTable(table)), copy.columns(), context);
+    }
+    DataStatement query = table == null ? Objects.requireNonNull(copy.query()) : createCopyQuery(table, copy.columns());
+    AnalyzedStatement statement = analyzeStatement(query, context);
+    if (!statement.returnsRows()) {
+      throw createError(SqlState.FEATURE_NOT_SUPPORTED, "COPY query must have a RETURNING clause");
+    }
+    return new AnalyzedCopy(
+        statement, statement.columnNames(), statement.root().getOutputs().stream().map(Column::type).toList());
+  }
+
+  private static Query createCopyQuery(RelationName table, List<Identifier> columns) {
+    List<SelectItem> items =
+        columns.isEmpty()
+            ? List.of(new SelectItem(new Wildcard(List.of(), table.position()), null))
+            : columns.stream()
+                .map(column -> new SelectItem(new ColumnName(List.of(), column.name(), column.position()), null))
+                .toList();
+    return new Query(Query.Select.createTableQuery(items, table));
+  }
+
+  private static AnalyzedCopy analyzeCopyFrom(WritePlanner writes, List<Identifier> names, AnalysisContext context) {
+    List<Column> columns = new ArrayList<>();
+    Map<Integer, Expression> values = new HashMap<>();
+    for (int index : writes.resolveColumnList(names)) {
+      ColumnDescriptor target = writes.getTable().columns().get(index);
+      columns.add(context.createColumn(target.name(), target.type()));
+      values.put(index, new ColumnReference(columns.getLast()));
+    }
+    PlanNode input = new PlanNode.GatewayInput(AnalyzedCopy.INPUT_NAME, List.copyOf(columns));
+    return new AnalyzedCopy(
+        writes.createBulkInsert(input, values),
+        columns.stream().map(Column::name).toList(),
+        columns.stream().map(Column::type).toList());
   }
 
   /**
@@ -43,6 +117,10 @@ public final class Analyzer {
    */
   public AnalyzedDefinition analyzeDefinition(
       DefinitionStatement statement, Catalog catalog, LongSupplier idGenerator) {
-    throw DatabaseException.createUnsupported("DDL");
+    return new DefinitionAnalyzer(createUtilityContext(catalog), idGenerator).analyzeDefinition(statement);
+  }
+
+  private AnalysisContext createUtilityContext(Catalog catalog) {
+    return new AnalysisContext(catalog, overloads, new Coercer(List.of(), false));
   }
 }

@@ -35,7 +35,14 @@ public record Query(
       List<GroupingElement> groupBy,
       @Nullable ValueExpression having,
       List<NamedWindow> windows)
-      implements Body {}
+      implements Body {
+
+    /** Returns {@code SELECT items FROM table}. */
+    public static Select createTableQuery(List<SelectItem> items, RelationName table) {
+      List<FromItem> from = List.of(new FromItem.Table(table, null));
+      return new Select(false, List.of(), items, from, null, List.of(), null, List.of());
+    }
+  }
 
   /** A {@code VALUES} list. */
   public record Values(List<List<ValueExpression>> rows) implements Body {}

@@ -171,8 +171,7 @@ final class QueryParser {
 
   private static Select createSelectAll(RelationName table) {
     SelectItem wildcard = new SelectItem(new Wildcard(List.of(), table.position()), null);
-    List<FromItem> from = List.of(new FromItem.Table(table, null));
-    return new Select(false, List.of(), List.of(wildcard), from, null, List.of(), null, List.of());
+    return Select.createTableQuery(List.of(wildcard), table);
   }
 
   private Select parseSelect() {

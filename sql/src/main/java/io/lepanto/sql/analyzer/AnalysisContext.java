@@ -1,0 +1,156 @@
+package io.lepanto.sql.analyzer;
+
+import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
+import io.lepanto.sql.catalog.Catalog;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.analyzer.AnalyzedStatement.Command;
+import io.lepanto.common.type.DataType;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.ast.RelationName;
+import java.util.Set;
+import io.lepanto.common.error.SqlState;
+import java.util.function.Supplier;
+import io.lepanto.sql.parser.SyntaxLimits;
+import io.lepanto.sql.catalog.SystemTable;
+import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.catalog.ViewDescriptor;
+/** The state that all parts of the analysis of one statement share. */
+final class AnalysisContext {
+  /**
+   * Bounds the work for one statement. Views and predicates such as BETWEEN repeat their operands,
+   * so a short text can otherwise expand exponentially.
+   */
+  private static final int MAX_NODE_COUNT = 1_000_000;
+
+  private final Catalog catalog;
+  private final OverloadResolver overloads;
+  private final Coercer coercer;
+  private final Set<Relation> relations = new LinkedHashSet<>();
+  private final DependencyTracker dependencies = new DependencyTracker();
+  private int nextId;
+  private int nodeCount;
+  private int depth;
+  private boolean locksRows;
+
+  AnalysisContext(Catalog catalog, OverloadResolver overloads, Coercer coercer) {
+    this.catalog = catalog;
+    this.overloads = overloads;
+    this.coercer = coercer;
+  }
+
+  Catalog getCatalog() {
+    return catalog;
+  }
+
+  OverloadResolver getOverloads() {
+    return overloads;
+  }
+
+  Coercer getCoercer() {
+    return coercer;
+  }
+
+  DependencyTracker getDependencies() {
+    return dependencies;
+  }
+
+  int allocateId() {
+    countNodes(1);
+    return nextId++;
+  }
+
+  Column createColumn(String name, DataType type) {
+    return new Column(allocateId(), name, type);
+  }
+
+  /** Returns a new plan column for each column of {@code relation}, including hidden ones. */
+  List<Column> createColumns(Relation relation) {
+    return relation.columns().stream()
+        .map(column -> createColumn(column.name(), column.type()))
+        .toList();
+  }
+
+  /** Returns new columns that have the names and types of {@code columns}. */
+  List<Column> copyColumns(List<Column> columns) {
+    return columns.stream().map(column -> createColumn(column.name(), column.type())).toList();
+  }
+
+  PlanNode.Scan createScan(TableDescriptor table) {
+    List<Column> columns = createColumns(table);
+    return new PlanNode.Scan(table, columns, columns, null);
+  }
+
+  void countNodes(int count) {
+    nodeCount += count;
+    if (nodeCount > MAX_NODE_COUNT) {
+      throw createError(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "statement expands to too many expressions and columns: maxNodeCount=" + MAX_NODE_COUNT);
+    }
+  }
+
+  /** Runs one recursive step. Unlike the parser's limit, this one also counts expanded views. */
+  <T> T analyzeNested(Supplier<T> analysis) {
+    countNodes(1);
+    if (++depth > 2 * SyntaxLimits.MAX_DEPTH) {
+      throw SyntaxLimits.createDepthError();
+    }
+    T result = analysis.get();
+    depth--;
+    return result;
+  }
+
+  /** Searches the system schema and then the user schema, unless {@code name} is qualified. */
+  @Nullable Relation findRelation(RelationName name) {
+    String schema = name.schema();
+    Relation relation =
+        catalog.findRelation(schema == null ? Catalog.SYSTEM_SCHEMA : schema, name.name());
+    if (relation == null && schema == null) {
+      relation = catalog.findRelation(Catalog.USER_SCHEMA, name.name());
+    }
+    if (relation != null) {
+      relations.add(relation);
+    }
+    return relation;
+  }
+
+  Relation getRelation(RelationName name) {
+    Relation relation = findRelation(name);
+    if (relation == null) {
+      throw AnalysisErrors.createUndefinedRelation(name);
+    }
+    return relation;
+  }
+
+  /** Returns the table that a write names. */
+  TableDescriptor getWritableTable(RelationName name) {
+    return switch (getRelation(name)) {
+      case TableDescriptor table -> table;
+      case ViewDescriptor _ ->
+          throw AnalysisErrors.createUnsupported("writing to a view", name.position());
+      case SystemTable _ ->
+          throw createError(
+              SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for table " + name.name());
+    };
+  }
+
+  List<Relation> getRelations() {
+    return List.copyOf(relations);
+  }
+
+  void requestRowLocks() {
+    locksRows = true;
+  }
+
+  /** Completes the analysis of a statement that returns {@code result}. */
+  AnalyzedStatement createStatement(Command command, QueryResult result) {
+    PlanNode root = result.createPlan(this);
+    Trees.checkHeight(root);
+    return new AnalyzedStatement(
+        command, root, result.getNames(), coercer.getParameterTypes(), getRelations(), locksRows);
+  }
+}

@@ -1,0 +1,211 @@
+package io.lepanto.sql.analyzer;
+
+import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
+import java.util.ArrayList;
+import io.lepanto.common.type.ByteString;
+import io.lepanto.sql.plan.Expression.Case;
+import java.util.stream.Collectors;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.Expression.Comparison;
+import io.lepanto.sql.plan.Expression.ComparisonOperator;
+import io.lepanto.sql.plan.Expression.Constant;
+import io.lepanto.sql.ast.DataStatement;
+import io.lepanto.common.type.DataType;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.ast.Identifier;
+import java.util.stream.IntStream;
+import io.lepanto.sql.plan.Expression.IsNull;
+import io.lepanto.sql.plan.JoinType;
+import java.util.List;
+import java.util.Map;
+import io.lepanto.sql.plan.PlanNode;
+import java.util.Set;
+import io.lepanto.sql.plan.SortKey;
+import io.lepanto.common.error.SqlState;
+import java.util.stream.Stream;
+import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.plan.Expression.When;
+/**
+ * Lowers ON CONFLICT to joins of the proposed rows with the existing ones. Under serializable
+ * isolation that is exact: a concurrent insert of the same key makes one transaction retry.
+ */
+final class ConflictAnalyzer {
+  /** A unique key: {@code columns} of the target are the primary key of {@code keyTable}. */
+  private record Arbiter(List<Integer> columns, TableDescriptor keyTable) {}
+
+  private final Scope scope;
+  private final AnalysisContext context;
+  private final WritePlanner writes;
+  private final TableDescriptor table;
+  private final boolean isSingleRow;
+  private final List<Column> proposedRow;
+  private final List<Ordering> sourceOrder = new ArrayList<>();
+  private PlanNode plan;
+  private List<Column> oldRow = List.of();
+
+  ConflictAnalyzer(Scope scope, WritePlanner writes, QueryResult source, Map<Integer, Expression> values) {
+    this.scope = scope;
+    this.writes = writes;
+    context = scope.getContext();
+    table = writes.getTable();
+    isSingleRow = isSingleRow(source.input());
+    List<Output> sortOutputs =
+        source.ordering().stream()
+            .map(key -> new Output("sort_key", new ColumnReference(key.column()), AnalysisErrors.NO_POSITION))
+            .toList();
+    plan = writes.completeRow(source.input(), values, sortOutputs);
+    List<Column> columns = plan.getOutputs();
+    proposedRow = columns.subList(0, table.columns().size());
+    for (SortKey key : source.ordering()) {
+      Column column = columns.get(proposedRow.size() + sourceOrder.size());
+      sourceOrder.add(new Ordering(new ColumnReference(column), key.isDescending(), key.nullsFirst()));
+    }
+  }
+
+  private static boolean isSingleRow(PlanNode source) {
+    return switch (source) {
+      case PlanNode.Values values -> values.rows().size() == 1;
+      case PlanNode.Project project -> isSingleRow(project.input());
+      default -> false;
+    };
+  }
+
+  /** Returns the columns of the row that DO UPDATE replaces, and none for DO NOTHING. */
+  List<Column> getOldRow() {
+    return oldRow;
+  }
+
+  PlanNode.Write analyzeOnConflict(DataStatement.OnConflict clause, String targetName) {
+    List<Arbiter> arbiters = resolveArbiters(clause);
+    return clause.assignments().isEmpty()
+        ? planDoNothing(arbiters)
+        : planDoUpdate(clause, arbiters.getFirst(), targetName);
+  }
+
+  private List<Arbiter> resolveArbiters(DataStatement.OnConflict clause) {
+    List<Arbiter> arbiters = new ArrayList<>();
+    if (table.hasPrimaryKey()) {
+      arbiters.add(new Arbiter(table.schema().keyColumns(), table));
+    }
+    table.uniqueIndexes().forEach(index -> arbiters.add(new Arbiter(index.columns(), index.table())));
+    Identifier constraint = clause.constraint();
+    if (constraint != null) {
+      arbiters.removeIf(arbiter -> !arbiter.keyTable().primaryKeyName().equals(constraint.name()));
+      if (arbiters.isEmpty()) {
+        throw createError(
+            SqlState.UNDEFINED_OBJECT,
+            "constraint \"%s\" for table \"%s\" does not exist".formatted(constraint.name(), table.name()));
+      }
+    } else if (!clause.columns().isEmpty()) {
+      Set<Integer> columns = clause.columns().stream().map(writes::resolveColumn).collect(Collectors.toSet());
+      arbiters.removeIf(arbiter -> !Set.copyOf(arbiter.columns()).equals(columns));
+      if (arbiters.isEmpty()) {
+        throw createError(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+      }
+    } else if (!clause.assignments().isEmpty()) {
+      throw createError(
+          SqlState.SYNTAX_ERROR,
+          "ON CONFLICT DO UPDATE requires inference specification or constraint name",
+          clause.position());
+    }
+    return arbiters;
+  }
+
+  private PlanNode.Write planDoNothing(List<Arbiter> arbiters) {
+    for (Arbiter arbiter : arbiters) {
+      PlanNode.Scan scan = context.createScan(arbiter.keyTable());
+      joinExistingRows(JoinType.ANTI, scan, arbiter, arbiter.keyTable().schema().keyColumns());
+    }
+    // A row that displaced others under one key must not itself be displaced under a later key,
+    // because which of those rows then remain depends on processing the rows one at a time.
+    List<Expression> displacedNone = new ArrayList<>();
+    for (int index = 0; index < arbiters.size() && !isSingleRow; index++) {
+      Arbiter arbiter = arbiters.get(index);
+      Expression isKept = addCounterTest("row_number", arbiter, sourceOrder);
+      if (!displacedNone.isEmpty()) {
+        Expression refusal =
+            createFailure(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "ON CONFLICT DO NOTHING without a conflict target is not supported for proposed rows"
+                    + " that conflict with each other under several constraints");
+        List<When> branches =
+            List.of(
+                new When(isKept, Constant.TRUE),
+                new When(Predicates.combineOperands(true, displacedNone), Constant.FALSE));
+        isKept = new Case(branches, refusal, DataType.BOOLEAN);
+      }
+      if (index < arbiters.size() - 1) {
+        displacedNone.add(addCounterTest("count", arbiter, List.of()));
+      }
+      plan = new PlanNode.Filter(plan, isKept);
+    }
+    return writes.createWrite(plan, List.of(), proposedRow);
+  }
+
+  /** Returns whether a counter over the proposed rows with an equal key is 1, or the key is NULL. */
+  private Expression addCounterTest(String functionName, Arbiter arbiter, List<Ordering> order) {
+    List<Expression> key =
+        WritePlanner.selectByIndex(proposedRow, arbiter.columns()).stream().<Expression>map(ColumnReference::new).toList();
+    plan = WindowPlanner.addCounter(context, plan, functionName, new WindowUse.Definition(key, order));
+    List<Expression> alternatives = new ArrayList<>(key.stream().map(IsNull::new).toList());
+    alternatives.add(Predicates.createBigintEquality(plan.getOutputs().getLast(), 1));
+    return Predicates.combineOperands(false, alternatives);
+  }
+
+  private void joinExistingRows(JoinType type, PlanNode.Scan scan, Arbiter arbiter, List<Integer> scanKey) {
+    List<Expression> equalities = new ArrayList<>();
+    for (int index = 0; index < scanKey.size(); index++) {
+      equalities.add(
+          new Comparison(
+              ComparisonOperator.EQUAL,
+              new ColumnReference(proposedRow.get(arbiter.columns().get(index))),
+              new ColumnReference(scan.columns().get(scanKey.get(index)))));
+    }
+    plan = RowSource.createJoin(type, plan, scan, Predicates.combineOperands(true, equalities));
+  }
+
+  private PlanNode.Write planDoUpdate(DataStatement.OnConflict clause, Arbiter arbiter, String targetName) {
+    if (!isSingleRow) {
+      Expression isFirst = addCounterTest("row_number", arbiter, List.of());
+      Expression failure =
+          createFailure(SqlState.CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time");
+      plan = new PlanNode.Filter(plan, createChoice(isFirst, Constant.TRUE, failure));
+    }
+    PlanNode.Scan scan = context.createScan(table);
+    oldRow = scan.columns();
+    joinExistingRows(JoinType.LEFT, scan, arbiter, arbiter.columns());
+    Scope updateScope =
+        scope.withVariables(
+            RangeVariable.concatenate(
+                List.of(RangeVariable.createForRelation(targetName, table, oldRow)),
+                List.of(RangeVariable.createForRelation("excluded", table, proposedRow))));
+    List<Expression> updatedRow = writes.analyzeAssignments(updateScope, clause.assignments(), oldRow);
+    Expression isNew = new IsNull(new ColumnReference(oldRow.get(arbiter.columns().getFirst())));
+    if (clause.where() != null) {
+      Expression condition =
+          new ExpressionAnalyzer(updateScope.withClause(Clause.WHERE)).analyzeCondition(clause.where(), "WHERE");
+      plan = new PlanNode.Filter(plan, createChoice(isNew, Constant.TRUE, condition));
+    }
+    List<Expression> newValues =
+        IntStream.range(0, proposedRow.size())
+            .mapToObj(index -> createChoice(isNew, new ColumnReference(proposedRow.get(index)), updatedRow.get(index)))
+            .toList();
+    return writes.createUpdate(plan, oldRow, newValues);
+  }
+
+  private static Expression createChoice(Expression condition, Expression ifTrue, Expression otherwise) {
+    return new Case(List.of(new When(condition, ifTrue)), otherwise, ifTrue.type());
+  }
+
+  private Expression createFailure(SqlState sqlState, String message) {
+    List<Operand> arguments =
+        Stream.of(sqlState.getCode(), message)
+            .map(text -> new Operand(new Constant(DataType.TEXT, ByteString.encodeUtf8(text)), AnalysisErrors.NO_POSITION))
+            .toList();
+    return new FunctionAnalyzer(scope, new ExpressionAnalyzer(scope))
+        .resolveCall("raise_error", arguments, AnalysisErrors.NO_POSITION);
+  }
+}

@@ -1,0 +1,309 @@
+package io.lepanto.sql.analyzer;
+
+import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
+import io.lepanto.sql.ast.DefinitionStatement.AddColumn;
+import io.lepanto.sql.ast.DefinitionStatement.AddConstraint;
+import io.lepanto.sql.ast.DefinitionStatement.AlterTable;
+import io.lepanto.sql.ast.DefinitionStatement.Alteration;
+import java.util.ArrayList;
+import io.lepanto.sql.catalog.Catalog;
+import io.lepanto.sql.analyzer.AnalyzedDefinition.CatalogChange;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import java.util.Comparator;
+import io.lepanto.sql.ast.DefinitionStatement.CreateTable;
+import io.lepanto.sql.ast.DefinitionStatement.CreateTableAs;
+import io.lepanto.sql.ast.DefinitionStatement.CreateView;
+import io.lepanto.common.type.DataType;
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.sql.ast.DefinitionStatement;
+import io.lepanto.sql.catalog.ViewDescriptor.Dependency;
+import io.lepanto.sql.ast.DefinitionStatement.Drop;
+import io.lepanto.sql.ast.DefinitionStatement.DropColumn;
+import io.lepanto.common.error.ErrorField;
+import io.lepanto.sql.plan.Expression;
+import java.util.HashMap;
+import io.lepanto.sql.ast.Identifier;
+import io.lepanto.sql.ast.DefinitionStatement.KeyConstraint;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.LongSupplier;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.lepanto.sql.plan.PlanNode;
+import java.util.function.Predicate;
+import io.lepanto.sql.ast.Query;
+import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.ast.RelationName;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.sql.catalog.SystemTable;
+import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.ast.DefinitionStatement.Truncate;
+import io.lepanto.sql.catalog.ViewDescriptor;
+/** Turns one DDL statement into catalog changes. */
+final class DefinitionAnalyzer {
+  private final AnalysisContext context;
+  private final LongSupplier idGenerator;
+  private final Map<String, CatalogChange> changes = new LinkedHashMap<>();
+  private final List<String> notices = new ArrayList<>();
+  private @Nullable AnalyzedStatement load;
+
+  DefinitionAnalyzer(AnalysisContext context, LongSupplier idGenerator) {
+    this.context = context;
+    this.idGenerator = idGenerator;
+  }
+
+  AnalyzedDefinition analyzeDefinition(DefinitionStatement statement) {
+    String commandTag =
+        switch (statement) {
+          case CreateTable create -> createTable(create);
+          case CreateTableAs create -> createTableAs(create);
+          case CreateView create -> createView(create);
+          case Drop drop -> dropRelations(drop);
+          case Truncate truncate -> truncateTables(truncate);
+          case AlterTable alter -> alterTable(alter);
+        };
+    return new AnalyzedDefinition(
+        commandTag, List.copyOf(changes.values()), load, context.getRelations(), List.copyOf(notices));
+  }
+
+  private void addChange(String name, @Nullable Relation before, @Nullable Relation after) {
+    changes.put(name, new CatalogChange(name, before, after));
+  }
+
+  /** Returns the relation that already has the name of a new one, or null. */
+  private @Nullable Relation findExistingRelation(RelationName name) {
+    String schema = name.schema();
+    if (schema != null && !schema.equals(Catalog.USER_SCHEMA)) {
+      throw schema.equals(Catalog.SYSTEM_SCHEMA) || schema.equals("information_schema")
+          ? createError(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to create \"" + name + "\"")
+          : createError(SqlState.INVALID_SCHEMA_NAME, "schema \"" + schema + "\" does not exist", name.position());
+    }
+    return context.findRelation(new RelationName(Catalog.USER_SCHEMA, name.name(), name.position()));
+  }
+
+  /** Returns whether {@code name} is free. If it is not, only IF NOT EXISTS prevents an error. */
+  private boolean checkNameIsFree(RelationName name, boolean ifNotExists) {
+    if (findExistingRelation(name) == null) {
+      return true;
+    }
+    skipOrFail(ifNotExists, SqlState.DUPLICATE_TABLE, "relation \"" + name.name() + "\" already exists");
+    return false;
+  }
+
+  private void skipOrFail(boolean skips, SqlState sqlState, String message) {
+    if (!skips) {
+      throw createError(sqlState, message);
+    }
+    notices.add(message + ", skipping");
+  }
+
+  private static void checkKind(Relation relation, boolean expectsView) {
+    if (relation instanceof SystemTable) {
+      throw createError(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"" + relation.name() + "\" is a system catalog");
+    }
+    if (relation instanceof ViewDescriptor != expectsView) {
+      throw createError(
+          SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a %s".formatted(relation.name(), expectsView ? "view" : "table"));
+    }
+  }
+
+  private String createTable(CreateTable create) {
+    if (checkNameIsFree(create.name(), create.ifNotExists())) {
+      TableBuilder builder = new TableBuilder(context, create.name().name());
+      create.columns().forEach(builder::addColumn);
+      // The primary key comes first, so that a UNIQUE constraint on the same columns is redundant.
+      create.constraints().stream()
+          .sorted(Comparator.comparing(constraint -> !(constraint instanceof KeyConstraint key && key.isPrimary())))
+          .forEach(builder::addConstraint);
+      builder.setDistribution(create.distribution(), notices);
+      addChange(create.name().name(), null, builder.buildTable(idGenerator));
+    }
+    return "CREATE TABLE";
+  }
+
+  private String createTableAs(CreateTableAs create) {
+    QueryResult result = analyzeQuery(create.query());
+    PlanNode plan = result.createPlan(context);
+    if (!checkNameIsFree(create.name(), create.ifNotExists())) {
+      return "CREATE TABLE AS";
+    }
+    TableBuilder builder = new TableBuilder(context, create.name().name());
+    describeColumns(result, plan, create.columns()).forEach(column -> builder.addColumn(column, null));
+    builder.setDistribution(create.distribution(), notices);
+    TableDescriptor table = builder.buildTable(idGenerator);
+    addChange(table.name(), null, table);
+    if (!create.hasData()) {
+      return "CREATE TABLE AS";
+    }
+    planLoad(table, plan);
+    return "SELECT";
+  }
+
+  private QueryResult analyzeQuery(Query query) {
+    return new QueryAnalyzer(Scope.createRoot(context, null)).analyzeQuery(query);
+  }
+
+  private static List<ColumnDescriptor> describeColumns(QueryResult result, PlanNode plan, List<Identifier> aliases) {
+    if (aliases.size() > result.outputs().size()) {
+      throw createError(SqlState.SYNTAX_ERROR, "too many column names were specified");
+    }
+    if (result.outputs().isEmpty()) {
+      throw DatabaseException.createUnsupported("a relation without columns");
+    }
+    List<Column> outputs = plan.getOutputs();
+    Map<String, ColumnDescriptor> columns = new LinkedHashMap<>();
+    for (String name : FromClauseAnalyzer.renameColumns(result.getNames(), aliases, "query")) {
+      DataType type = outputs.get(columns.size()).type();
+      if (columns.put(name, new ColumnDescriptor(name, type, true, null, false)) != null) {
+        throw AnalysisErrors.createDuplicateColumn(name, AnalysisErrors.NO_POSITION);
+      }
+    }
+    return List.copyOf(columns.values());
+  }
+
+  /** Fills the leading columns of {@code table} from {@code source}, and the rest with defaults. */
+  private void planLoad(TableDescriptor table, PlanNode source) {
+    List<Column> sourceColumns = source.getOutputs();
+    Map<Integer, Expression> values = new HashMap<>();
+    for (int index = 0; index < sourceColumns.size(); index++) {
+      if (!table.columns().get(index).isHidden()) {
+        values.put(index, new ColumnReference(sourceColumns.get(index)));
+      }
+    }
+    load = new WritePlanner(context, table).createBulkInsert(source, values);
+  }
+
+  private String createView(CreateView create) {
+    QueryResult result = analyzeQuery(create.query());
+    List<ColumnDescriptor> columns = describeColumns(result, result.createPlan(context), create.columns());
+    String name = create.name().name();
+    Relation existing = findExistingRelation(create.name());
+    if (existing != null && create.orReplace()) {
+      checkKind(existing, true);
+      checkReplacementColumns(existing.columns(), columns);
+    } else {
+      checkNameIsFree(create.name(), false);
+    }
+    List<Dependency> dependencies = context.getDependencies().getDependencies();
+    addChange(name, existing, new ViewDescriptor(name, idGenerator.getAsLong(), columns, create.queryText(), dependencies));
+    return "CREATE VIEW";
+  }
+
+  private static void checkReplacementColumns(List<ColumnDescriptor> before, List<ColumnDescriptor> after) {
+    if (after.size() < before.size()) {
+      throw createError(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
+    }
+    for (int index = 0; index < before.size(); index++) {
+      ColumnDescriptor old = before.get(index);
+      if (!old.equals(after.get(index))) {
+        throw createError(
+            SqlState.INVALID_TABLE_DEFINITION,
+            "cannot change view column \"%s\" %s to \"%s\" %s"
+                .formatted(old.name(), old.type(), after.get(index).name(), after.get(index).type()));
+      }
+    }
+  }
+
+  private String dropRelations(Drop drop) {
+    String kind = drop.isView() ? "view" : "table";
+    List<String> droppedNames = new ArrayList<>();
+    for (RelationName name : drop.names()) {
+      Relation relation = context.findRelation(name);
+      if (relation == null) {
+        skipOrFail(drop.ifExists(), SqlState.UNDEFINED_TABLE, kind + " \"" + name.name() + "\" does not exist");
+      } else {
+        checkKind(relation, drop.isView());
+        addChange(relation.name(), relation, null);
+        droppedNames.add(relation.name());
+      }
+    }
+    for (String name : droppedNames) {
+      dropDependentViews(dependency -> dependency.relationName().equals(name), kind + " " + name, drop.isCascade());
+    }
+    return "DROP " + kind.toUpperCase(Locale.ROOT);
+  }
+
+  private void dropDependentViews(Predicate<Dependency> isAffected, String subject, boolean isCascade) {
+    for (Relation relation : context.getCatalog().listUserRelations()) {
+      if (relation instanceof ViewDescriptor view
+          && !changes.containsKey(view.name())
+          && view.dependencies().stream().anyMatch(isAffected)) {
+        if (!isCascade) {
+          throw createError(
+                  SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "cannot drop " + subject + " because other objects depend on it")
+              .withField(ErrorField.DETAIL, "view " + view.name() + " depends on " + subject)
+              .withField(ErrorField.HINT, "Use DROP ... CASCADE to drop the dependent objects too.");
+        }
+        notices.add("drop cascades to view " + view.name());
+        addChange(view.name(), view, null);
+        dropDependentViews(dependency -> dependency.relationName().equals(view.name()), subject, true);
+      }
+    }
+  }
+
+  private String truncateTables(Truncate truncate) {
+    for (RelationName name : truncate.names()) {
+      Relation relation = context.getRelation(name);
+      checkKind(relation, false);
+      TableBuilder builder = new TableBuilder(context, (TableDescriptor) relation);
+      builder.requestNewStorage();
+      addChange(relation.name(), relation, builder.buildTable(idGenerator));
+    }
+    return "TRUNCATE TABLE";
+  }
+
+  private String alterTable(AlterTable alter) {
+    Relation relation = context.findRelation(alter.name());
+    if (relation == null) {
+      skipOrFail(alter.ifExists(), SqlState.UNDEFINED_TABLE, "relation \"" + alter.name() + "\" does not exist");
+      return "ALTER TABLE";
+    }
+    checkKind(relation, false);
+    TableDescriptor before = (TableDescriptor) relation;
+    TableBuilder builder = new TableBuilder(context, before);
+    for (Alteration alteration : alter.alterations()) {
+      switch (alteration) {
+        case AddColumn add -> addColumn(builder, before, add);
+        case DropColumn drop -> dropColumn(builder, before, drop);
+        case AddConstraint add -> builder.addConstraint(add.constraint());
+      }
+    }
+    TableDescriptor after = builder.buildTable(idGenerator);
+    addChange(before.name(), before, after);
+    if (builder.needsNewStorage()) {
+      planLoad(after, context.createScan(before));
+    }
+    return "ALTER TABLE";
+  }
+
+  private static String describeColumn(Identifier column, Relation table) {
+    return "column \"%s\" of relation \"%s\"".formatted(column.name(), table.name());
+  }
+
+  private void addColumn(TableBuilder builder, Relation table, AddColumn add) {
+    Identifier name = add.column().name();
+    if (builder.findColumn(name.name()) >= 0) {
+      skipOrFail(add.ifNotExists(), SqlState.DUPLICATE_COLUMN, describeColumn(name, table) + " already exists");
+      return;
+    }
+    builder.addColumn(add.column());
+    add.constraints().forEach(builder::addConstraint);
+  }
+
+  private void dropColumn(TableBuilder builder, Relation table, DropColumn drop) {
+    int index = builder.findColumn(drop.column().name());
+    if (index < 0) {
+      skipOrFail(drop.ifExists(), SqlState.UNDEFINED_COLUMN, describeColumn(drop.column(), table) + " does not exist");
+      return;
+    }
+    dropDependentViews(
+        dependency -> dependency.relationName().equals(table.name()) && dependency.usedColumns().contains(index),
+        "column " + drop.column().name() + " of table " + table.name(),
+        drop.isCascade());
+    builder.dropColumn(index);
+  }
+}

@@ -1,0 +1,40 @@
+package io.lepanto.sql.analyzer;
+
+import java.util.ArrayList;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.catalog.ViewDescriptor.Dependency;
+import java.util.HashSet;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.lepanto.sql.catalog.Relation;
+import java.util.Set;
+/** Records which relations and columns a statement names directly, as a new view must store. */
+final class DependencyTracker {
+  private record RelationRead(String relationName, List<Column> columns) {}
+
+  private final List<RelationRead> reads = new ArrayList<>();
+  private final Set<Column> referencedColumns = new HashSet<>();
+
+  /** Records a read of {@code relation}, whose columns the plan calls {@code columns}. */
+  void addRead(Relation relation, List<Column> columns) {
+    reads.add(new RelationRead(relation.name(), columns));
+  }
+
+  void addReference(Column column) {
+    referencedColumns.add(column);
+  }
+
+  /** Returns one dependency for each read, so a relation can occur several times. */
+  List<Dependency> getDependencies() {
+    return reads.stream().map(this::createDependency).distinct().toList();
+  }
+
+  private Dependency createDependency(RelationRead read) {
+    List<Integer> usedColumns =
+        IntStream.range(0, read.columns().size())
+            .filter(index -> referencedColumns.contains(read.columns().get(index)))
+            .boxed()
+            .toList();
+    return new Dependency(read.relationName(), read.columns().size(), usedColumns);
+  }
+}

@@ -1,0 +1,15 @@
+package io.lepanto.sql.analyzer;
+
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.ast.SortItem;
+import java.util.function.UnaryOperator;
+/** A sort key whose expression has not been projected yet. */
+record Ordering(Expression expression, boolean isDescending, boolean isNullsFirst) {
+  static Ordering createForItem(SortItem item, Expression expression) {
+    return new Ordering(expression, item.isDescending(), item.isNullsFirst());
+  }
+
+  Ordering mapExpression(UnaryOperator<Expression> mapper) {
+    return new Ordering(mapper.apply(expression), isDescending, isNullsFirst);
+  }
+}

@@ -1,0 +1,73 @@
+package io.lepanto.sql.analyzer;
+
+import java.util.ArrayList;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.Expression;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.SortKey;
+/** Adds computed columns to a plan, for the nodes that take columns instead of expressions. */
+final class ProjectionBuilder {
+  private final AnalysisContext context;
+  private final PlanNode input;
+  private final List<Column> columns = new ArrayList<>();
+  private final List<Expression> expressions = new ArrayList<>();
+  private final Map<Expression, Column> columnsByExpression = new HashMap<>();
+  private final int inputColumnCount;
+
+  ProjectionBuilder(AnalysisContext context, PlanNode input) {
+    this.context = context;
+    this.input = input;
+    for (Column column : input.getOutputs()) {
+      appendColumn(column, new ColumnReference(column));
+    }
+    inputColumnCount = columns.size();
+    context.countNodes(inputColumnCount);
+  }
+
+  private void appendColumn(Column column, Expression expression) {
+    columns.add(column);
+    expressions.add(expression);
+    columnsByExpression.put(expression, column);
+  }
+
+  /** Returns a column that holds {@code expression}, which is an existing one if possible. */
+  Column addColumn(Expression expression, String name) {
+    Column column = columnsByExpression.get(expression);
+    if (column == null || Trees.isVolatile(expression)) {
+      column = context.createColumn(name, expression.type());
+      appendColumn(column, expression);
+    }
+    return column;
+  }
+
+  List<Column> addColumns(List<Expression> values, String name) {
+    return values.stream().map(value -> addColumn(value, name)).toList();
+  }
+
+  @Nullable Column addOptionalColumn(@Nullable Expression expression, String name) {
+    return expression == null ? null : addColumn(expression, name);
+  }
+
+  /** Returns the sort keys, without those that repeat an earlier column. */
+  List<SortKey> addSortKeys(List<Ordering> orderings) {
+    Map<Column, SortKey> keys = new LinkedHashMap<>();
+    for (Ordering ordering : orderings) {
+      Column column = addColumn(ordering.expression(), "sort_key");
+      keys.putIfAbsent(column, new SortKey(column, ordering.isDescending(), ordering.isNullsFirst()));
+    }
+    return List.copyOf(keys.values());
+  }
+
+  /** Returns a plan that emits all input columns and all added ones. */
+  PlanNode buildPlan() {
+    return columns.size() == inputColumnCount
+        ? input
+        : new PlanNode.Project(input, List.copyOf(columns), List.copyOf(expressions));
+  }
+}

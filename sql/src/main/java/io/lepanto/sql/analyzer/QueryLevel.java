@@ -1,0 +1,124 @@
+package io.lepanto.sql.analyzer;
+
+import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
+import java.util.ArrayList;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.function.FunctionSignature;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.sql.ast.WindowSpecification;
+/**
+ * What the expressions of one SELECT require from its plan. Aggregates, window functions and
+ * set-returning functions stand in expressions as references to the columns that are assigned here.
+ */
+final class QueryLevel {
+  /** A call of an aggregate function. */
+  record AggregateUse(
+      FunctionSignature function,
+      List<Expression> arguments,
+      boolean isDistinct,
+      @Nullable Expression filter,
+      List<Ordering> orderBy) {}
+
+  /** The kinds of column that an expression of this level can refer to. */
+  enum Origin {
+    INPUT,
+    AGGREGATE,
+    WINDOW,
+    SET_RETURNING
+  }
+
+  private final AnalysisContext context;
+  private final Map<Column, Origin> origins = new HashMap<>();
+  private final IdentityHashMap<Expression, Integer> positions = new IdentityHashMap<>();
+  private final Map<Object, Column> columnsByUse = new HashMap<>();
+  private final Map<Column, Object> usesByColumn = new LinkedHashMap<>();
+  private final Map<String, WindowSpecification> namedWindows = new HashMap<>();
+  private final List<PlanNode.Scan> scans = new ArrayList<>();
+
+  /** A call of GROUPING. */
+  record GroupingUse(List<Expression> arguments) {}
+
+  QueryLevel(AnalysisContext context) {
+    this.context = context;
+  }
+
+  AnalysisContext getContext() {
+    return context;
+  }
+
+  ColumnReference createInputReference(Column column, int position) {
+    return createReference(column, Origin.INPUT, position);
+  }
+
+  private ColumnReference createReference(Column column, Origin origin, int position) {
+    ColumnReference reference = new ColumnReference(column);
+    origins.put(column, origin);
+    positions.put(reference, position);
+    return reference;
+  }
+
+  /**
+   * Registers a call and returns a reference to its result.
+   *
+   * @param use an {@link AggregateUse}, {@link GroupingUse}, {@link WindowUse} or {@link Call}
+   * @param isVolatile whether the call must not share its result with an equal call
+   */
+  ColumnReference addUse(
+      Object use, Origin origin, Column output, boolean isVolatile, int position) {
+    Column column = isVolatile ? output : columnsByUse.computeIfAbsent(use, _ -> output);
+    usesByColumn.put(column, use);
+    return createReference(column, origin, position);
+  }
+
+  /** Returns the registered calls of one kind by their result columns, in order of appearance. */
+  <T> Map<Column, T> getUses(Class<T> useClass) {
+    Map<Column, T> uses = new LinkedHashMap<>();
+    usesByColumn.forEach(
+        (column, use) -> {
+          if (useClass.isInstance(use)) {
+            uses.put(column, useClass.cast(use));
+          }
+        });
+    return uses;
+  }
+
+  boolean hasColumns(Origin origin) {
+    return origins.containsValue(origin);
+  }
+
+  /** Returns the origin of a referenced column of this level, and null for any other column. */
+  @Nullable Origin getOrigin(Column column) {
+    return origins.get(column);
+  }
+
+  int getPosition(Expression reference) {
+    return positions.getOrDefault(reference, AnalysisErrors.NO_POSITION);
+  }
+
+  /** Fails with the given error if one of {@code expressions} uses a column of {@code origin}. */
+  void rejectOrigin(List<Expression> expressions, Origin origin, SqlState sqlState, String message) {
+    for (ColumnReference reference : Trees.listReferences(expressions)) {
+      if (origins.get(reference.column()) == origin) {
+        throw createError(sqlState, message, getPosition(reference));
+      }
+    }
+  }
+
+  Map<String, WindowSpecification> getNamedWindows() {
+    return namedWindows;
+  }
+
+  /** Returns the tables in FROM, whose primary keys determine their other columns. */
+  List<PlanNode.Scan> getScans() {
+    return scans;
+  }
+}

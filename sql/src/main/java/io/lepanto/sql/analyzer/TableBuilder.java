@@ -1,0 +1,307 @@
+package io.lepanto.sql.analyzer;
+
+import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
+import java.util.ArrayList;
+import io.lepanto.sql.catalog.TableDescriptor.CheckConstraint;
+import java.util.stream.Collectors;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.ast.DefinitionStatement.ColumnDefinition;
+import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
+import io.lepanto.common.table.TableSchema.ColumnSchema;
+import io.lepanto.sql.plan.Expression.Constant;
+import io.lepanto.sql.ast.DefinitionStatement.Constraint;
+import io.lepanto.common.type.DataType;
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.sql.ast.DefinitionStatement;
+import io.lepanto.sql.ast.DefinitionStatement.Distribution;
+import io.lepanto.common.error.ErrorField;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.ast.Identifier;
+import io.lepanto.sql.parser.Identifiers;
+import java.util.stream.IntStream;
+import io.lepanto.sql.ast.DefinitionStatement.KeyConstraint;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.lepanto.sql.parser.Parser;
+import java.util.Set;
+import io.lepanto.sql.ast.DefinitionStatement.SourceExpression;
+import io.lepanto.common.error.SqlState;
+import java.util.stream.Stream;
+import io.lepanto.sql.parser.SyntaxLimits;
+import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.common.table.TableSchema;
+import io.lepanto.sql.catalog.TableDescriptor.UniqueIndex;
+import io.lepanto.sql.ast.ValueExpression;
+/**
+ * Accumulates and validates the definition of a new or altered table.
+ *
+ * <p>Columns keep their indexes for life: a dropped column only becomes hidden. A table without a
+ * primary key gets a hidden, random row id as the last column of its physical key.
+ */
+final class TableBuilder {
+  private static final ColumnDescriptor ROW_ID =
+      new ColumnDescriptor("lepanto_row_id", DataType.UUID, false, "gen_random_uuid()", true);
+
+  private final AnalysisContext context;
+  private final String name;
+  private final @Nullable TableDescriptor original;
+  private final List<ColumnDescriptor> columns = new ArrayList<>();
+  private final List<ColumnSchema> storedColumns = new ArrayList<>();
+  private final List<CheckConstraint> checks = new ArrayList<>();
+  private final Map<String, List<Integer>> uniqueKeys = new LinkedHashMap<>();
+  private String primaryKeyName = "";
+  private List<Integer> primaryKey = List.of();
+  private boolean isReplicated;
+
+  /** The declared distribution key, or an empty list for the default. */
+  private List<Integer> distributionKey = List.of();
+
+  /** Whether the table needs new storage, into which existing rows must be copied. */
+  private boolean needsNewStorage;
+
+  TableBuilder(AnalysisContext context, String name) {
+    this.context = context;
+    this.name = name;
+    original = null;
+    needsNewStorage = true;
+  }
+
+  TableBuilder(AnalysisContext context, TableDescriptor table) {
+    this.context = context;
+    name = table.name();
+    original = table;
+    columns.addAll(table.columns());
+    storedColumns.addAll(table.schema().columns());
+    checks.addAll(table.checks());
+    table.uniqueIndexes().forEach(index -> uniqueKeys.put(index.table().primaryKeyName(), index.columns()));
+    if (table.hasPrimaryKey()) {
+      primaryKeyName = table.primaryKeyName();
+      primaryKey = table.schema().keyColumns();
+    }
+    isReplicated = table.schema().isReplicated();
+    distributionKey =
+        table.schema().distributionColumns().stream().filter(index -> !columns.get(index).isHidden()).toList();
+  }
+
+  boolean needsNewStorage() {
+    return needsNewStorage;
+  }
+
+  void requestNewStorage() {
+    needsNewStorage = true;
+  }
+
+  /** Returns the index of the visible column {@code columnName}, or -1. */
+  int findColumn(String columnName) {
+    return WritePlanner.findColumn(columns, columnName);
+  }
+
+  void addColumn(ColumnDefinition definition) {
+    SourceExpression defaultValue = definition.defaultValue();
+    ColumnDescriptor column =
+        new ColumnDescriptor(
+            definition.name().name(),
+            TypeResolver.resolveType(definition.type()),
+            !definition.isNotNull(),
+            defaultValue == null ? null : defaultValue.text(),
+            false);
+    Expression value =
+        defaultValue == null
+            ? new Constant(column.type(), null)
+            : WritePlanner.analyzeDefault(context, defaultValue.expression(), column);
+    // Existing rows take a constant default from the schema, so they need no rewrite.
+    Object missingValue = !needsNewStorage && value instanceof Constant constant ? constant.value() : null;
+    needsNewStorage |= !(value instanceof Constant) || (missingValue == null && definition.isNotNull());
+    addColumn(column, missingValue);
+  }
+
+  void addColumn(ColumnDescriptor column, @Nullable Object missingValue) {
+    if (!column.isHidden() && findColumn(column.name()) >= 0) {
+      throw AnalysisErrors.createDuplicateColumn(column.name(), AnalysisErrors.NO_POSITION);
+    }
+    ColumnLimits.checkTableColumnCount(columns.size() + (column.isHidden() ? 0 : 1));
+    columns.add(column);
+    storedColumns.add(new ColumnSchema(column.type().getRepresentation(), missingValue));
+  }
+
+  /** Hides a column and removes the constraints that involve it. */
+  void dropColumn(int index) {
+    if (primaryKey.contains(index) || distributionKey.contains(index)) {
+      throw DatabaseException.createUnsupported("dropping a column of the primary or distribution key");
+    }
+    checks.removeIf(check -> listCheckColumns(Parser.parseExpression(check.conditionSql())).contains(index));
+    uniqueKeys.values().removeIf(key -> key.contains(index));
+    hideColumn(index);
+    if (columns.stream().allMatch(ColumnDescriptor::isHidden)) {
+      throw DatabaseException.createUnsupported("a table without columns");
+    }
+  }
+
+  private void hideColumn(int index) {
+    columns.set(index, new ColumnDescriptor("lepanto_dropped_" + index, columns.get(index).type(), true, null, true));
+  }
+
+  void addConstraint(Constraint constraint) {
+    needsNewStorage = true; // Copying the rows validates them.
+    switch (constraint) {
+      case KeyConstraint key when key.isPrimary() -> addPrimaryKey(key);
+      case KeyConstraint key -> addUniqueKey(key);
+      case DefinitionStatement.CheckConstraint check -> {
+        List<Integer> usedColumns = listCheckColumns(check.condition().expression());
+        String checkName = chooseConstraintName(check.name(), usedColumns.size() == 1 ? usedColumns : List.of(), "check");
+        checks.add(new CheckConstraint(checkName, check.condition().text()));
+      }
+    }
+  }
+
+  /** Validates a CHECK condition, and returns the indexes of the columns that it references. */
+  private List<Integer> listCheckColumns(ValueExpression condition) {
+    TableDescriptor draft = createDescriptor(0, new TableSchema(0, storedColumns, List.of(), List.of()), List.of());
+    List<Column> row = context.createColumns(draft);
+    return Trees.listReferences(List.of(new WritePlanner(context, draft).analyzeCheck(condition, row))).stream()
+        .map(reference -> row.indexOf(reference.column()))
+        .distinct()
+        .toList();
+  }
+
+  private void addPrimaryKey(KeyConstraint key) {
+    if (!primaryKey.isEmpty()) {
+      throw createError(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "multiple primary keys for table \"" + name + "\" are not allowed",
+          key.position());
+    }
+    primaryKey = resolveKeyColumns(key.columns(), "key", key.position());
+    primaryKeyName = chooseConstraintName(key.name(), List.of(), "pkey");
+    for (int index : primaryKey) {
+      ColumnDescriptor column = columns.get(index);
+      columns.set(index, new ColumnDescriptor(column.name(), column.type(), false, column.defaultSql(), false));
+    }
+    if (columns.contains(ROW_ID)) {
+      hideColumn(columns.indexOf(ROW_ID));
+    }
+  }
+
+  private void addUniqueKey(KeyConstraint key) {
+    List<Integer> keyColumns = resolveKeyColumns(key.columns(), "key", key.position());
+    if (key.name() != null || !(keyColumns.equals(primaryKey) || uniqueKeys.containsValue(keyColumns))) {
+      uniqueKeys.put(chooseConstraintName(key.name(), keyColumns, "key"), keyColumns);
+    }
+  }
+
+  private List<Integer> resolveKeyColumns(List<Identifier> names, String clause, int position) {
+    Set<Integer> indexes = new LinkedHashSet<>();
+    for (Identifier column : names) {
+      String subject = "column \"" + column.name() + "\"";
+      int index = findColumn(column.name());
+      if (index < 0) {
+        throw createError(SqlState.UNDEFINED_COLUMN, subject + " named in " + clause + " does not exist", position);
+      }
+      if (!indexes.add(index)) {
+        throw createError(SqlState.DUPLICATE_COLUMN, subject + " appears twice in " + clause, position);
+      }
+    }
+    return List.copyOf(indexes);
+  }
+
+  private boolean hasConstraint(String constraintName) {
+    return primaryKeyName.equals(constraintName)
+        || uniqueKeys.containsKey(constraintName)
+        || checks.stream().anyMatch(check -> check.name().equals(constraintName));
+  }
+
+  /** Returns {@code declaredName}, or PostgreSQL's default name: table, columns and label. */
+  private String chooseConstraintName(@Nullable String declaredName, List<Integer> columnIndexes, String label) {
+    if (declaredName != null) {
+      if (hasConstraint(declaredName)) {
+        throw createError(
+            SqlState.DUPLICATE_OBJECT,
+            "constraint \"%s\" for relation \"%s\" already exists".formatted(declaredName, name));
+      }
+      return declaredName;
+    }
+    String stem =
+        name + columnIndexes.stream().map(index -> "_" + columns.get(index).name()).collect(Collectors.joining());
+    for (int attempt = 0; ; attempt++) {
+      String suffix = "_" + label + (attempt == 0 ? "" : attempt);
+      String candidate = Identifiers.truncateIdentifier(stem, SyntaxLimits.MAX_IDENTIFIER_BYTES - suffix.length()) + suffix;
+      if (!hasConstraint(candidate)) {
+        return candidate;
+      }
+    }
+  }
+
+  /** Applies a DISTRIBUTED clause, after all columns and constraints have been added. */
+  void setDistribution(@Nullable Distribution distribution, List<String> notices) {
+    if (distribution == null) {
+      return;
+    }
+    isReplicated = distribution.isReplicated();
+    distributionKey = resolveKeyColumns(distribution.columns(), "DISTRIBUTED BY", distribution.position());
+    if (!isReplicated && distributionKey.isEmpty() && !primaryKey.isEmpty()) {
+      throw createError(
+          SqlState.INVALID_TABLE_DEFINITION, "PRIMARY KEY and DISTRIBUTED RANDOMLY are incompatible", distribution.position());
+    }
+    if (primaryKey.isEmpty() && distributionKey.stream().anyMatch(index -> columns.get(index).isNullable())) {
+      distributionKey = List.of();
+      notices.add(
+          "table \"%s\" is distributed randomly, because a column of its distribution key is nullable".formatted(name));
+    }
+  }
+
+  TableDescriptor buildTable(LongSupplier idGenerator) {
+    if (!primaryKey.isEmpty() && !primaryKey.containsAll(distributionKey)) {
+      throw createError(SqlState.INVALID_TABLE_DEFINITION, "PRIMARY KEY and DISTRIBUTED BY definitions are incompatible")
+          .withField(ErrorField.HINT, "The primary key must contain every column of the distribution key.");
+    }
+    List<Integer> key = primaryKey;
+    if (key.isEmpty()) {
+      if (!columns.contains(ROW_ID)) {
+        addColumn(ROW_ID, null);
+      }
+      key = Stream.concat(distributionKey.stream(), Stream.of(columns.indexOf(ROW_ID))).toList();
+    }
+    List<Integer> distribution = isReplicated || !distributionKey.isEmpty() ? distributionKey : key.subList(0, 1);
+    long version = idGenerator.getAsLong();
+    long tableId = original == null || needsNewStorage ? version : original.schema().tableId();
+    List<UniqueIndex> indexes = new ArrayList<>();
+    uniqueKeys.forEach((indexName, indexColumns) -> indexes.add(buildIndex(indexName, indexColumns, distribution, idGenerator)));
+    return createDescriptor(version, new TableSchema(tableId, storedColumns, key, distribution), indexes);
+  }
+
+  private TableDescriptor createDescriptor(long version, TableSchema schema, List<UniqueIndex> indexes) {
+    return new TableDescriptor(
+        name,
+        version,
+        schema,
+        List.copyOf(columns),
+        primaryKey.isEmpty() ? ROW_ID.name() : primaryKeyName,
+        List.copyOf(checks),
+        List.copyOf(indexes),
+        false);
+  }
+
+  /** An index is co-located with its table if it can be, and else distributed by its whole key. */
+  private UniqueIndex buildIndex(
+      String indexName, List<Integer> indexColumns, List<Integer> tableDistribution, LongSupplier idGenerator) {
+    if (original != null && !needsNewStorage) {
+      return original.uniqueIndexes().stream()
+          .filter(index -> index.table().primaryKeyName().equals(indexName))
+          .findFirst()
+          .orElseThrow();
+    }
+    List<Integer> key = IntStream.range(0, indexColumns.size()).boxed().toList();
+    List<Integer> distribution =
+        indexColumns.containsAll(tableDistribution) ? tableDistribution.stream().map(indexColumns::indexOf).toList() : key;
+    long tableId = idGenerator.getAsLong();
+    TableSchema schema = new TableSchema(tableId, WritePlanner.selectByIndex(storedColumns, indexColumns), key, distribution);
+    return new UniqueIndex(
+        indexColumns,
+        new TableDescriptor(
+            name, tableId, schema, WritePlanner.selectByIndex(columns, indexColumns), indexName, List.of(), List.of(), true));
+  }
+}

@@ -1,0 +1,101 @@
+package io.lepanto.sql.analyzer;
+
+import java.util.ArrayList;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.common.type.DataType;
+import io.lepanto.sql.plan.Expression;
+import java.util.function.Function;
+import io.lepanto.sql.function.FunctionSignature;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.SortKey;
+import io.lepanto.sql.parser.SyntaxLimits;
+import java.util.function.UnaryOperator;
+import io.lepanto.sql.plan.WindowCall;
+/** Builds the plan nodes for window functions. */
+final class WindowPlanner {
+  private WindowPlanner() {}
+
+  /** Returns {@code uses} with {@code mapper} applied to each of their expressions. */
+  static Map<Column, WindowUse> mapUses(Map<Column, WindowUse> uses, UnaryOperator<Expression> mapper) {
+    UnaryOperator<WindowUse.Bound> boundMapper =
+        bound -> bound.operand() == null ? bound : new WindowUse.Bound(bound.kind(), mapper.apply(bound.operand()));
+    Map<Column, WindowUse> mapped = new LinkedHashMap<>();
+    uses.forEach(
+        (output, use) ->
+            mapped.put(
+                output,
+                new WindowUse(
+                    use.function(),
+                    use.arguments().stream().map(mapper).toList(),
+                    use.filter() == null ? null : mapper.apply(use.filter()),
+                    new WindowUse.Definition(
+                        use.window().partitionBy().stream().map(mapper).toList(),
+                        use.window().orderBy().stream().map(key -> key.mapExpression(mapper)).toList()),
+                    use.unit(),
+                    boundMapper.apply(use.start()),
+                    boundMapper.apply(use.end()))));
+    return mapped;
+  }
+
+  /** Adds one window node for each distinct definition. Each key of {@code uses} is an output. */
+  static PlanNode addWindows(AnalysisContext context, PlanNode input, Map<Column, WindowUse> uses) {
+    if (uses.isEmpty()) {
+      return input;
+    }
+    ProjectionBuilder projection = new ProjectionBuilder(context, input);
+    Map<WindowKeys, List<WindowCall>> callsByKeys = new LinkedHashMap<>();
+    uses.forEach(
+        (output, use) -> {
+          WindowKeys keys =
+              new WindowKeys(
+                  projection.addColumns(use.window().partitionBy(), "partition_key").stream().distinct().toList(),
+                  projection.addSortKeys(use.window().orderBy()));
+          callsByKeys.computeIfAbsent(keys, _ -> new ArrayList<>()).add(createCall(projection, output, use));
+        });
+    PlanNode plan = projection.buildPlan();
+    if (callsByKeys.size() > SyntaxLimits.MAX_DEPTH) {
+      throw SyntaxLimits.createDepthError();
+    }
+    for (Map.Entry<WindowKeys, List<WindowCall>> entry : callsByKeys.entrySet()) {
+      WindowKeys keys = entry.getKey();
+      plan = new PlanNode.Window(plan, keys.partitionBy(), keys.orderBy(), List.copyOf(entry.getValue()));
+    }
+    return plan;
+  }
+
+  private record WindowKeys(List<Column> partitionBy, List<SortKey> orderBy) {}
+
+  private static WindowCall createCall(ProjectionBuilder projection, Column output, WindowUse use) {
+    Function<WindowUse.Bound, WindowCall.Bound> projectBound =
+        bound -> new WindowCall.Bound(bound.kind(), projection.addOptionalColumn(bound.operand(), "bound"));
+    return new WindowCall(
+        output,
+        use.function(),
+        projection.addColumns(use.arguments(), "argument"),
+        projection.addOptionalColumn(use.filter(), "filter"),
+        new WindowCall.Frame(use.unit(), projectBound.apply(use.start()), projectBound.apply(use.end())));
+  }
+
+  /**
+   * Appends a bigint column, as the last output, that holds the result over whole partitions of
+   * {@code functionName}, a function without arguments such as row_number or count.
+   */
+  static PlanNode addCounter(
+      AnalysisContext context, PlanNode input, String functionName, WindowUse.Definition window) {
+    FunctionSignature function =
+        context.getOverloads().resolveOverload(functionName, List.of(), AnalysisErrors.NO_POSITION).signature();
+    WindowUse use =
+        new WindowUse(
+            function,
+            List.of(),
+            null,
+            window,
+            WindowCall.FrameUnit.ROWS,
+            new WindowUse.Bound(WindowCall.BoundKind.UNBOUNDED_PRECEDING, null),
+            new WindowUse.Bound(WindowCall.BoundKind.UNBOUNDED_FOLLOWING, null));
+    return addWindows(context, input, Map.of(context.createColumn(functionName, DataType.BIGINT), use));
+  }
+}

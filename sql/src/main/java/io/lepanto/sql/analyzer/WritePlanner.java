@@ -1,0 +1,202 @@
+package io.lepanto.sql.analyzer;
+
+import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
+import java.util.ArrayList;
+import io.lepanto.sql.catalog.TableDescriptor.CheckConstraint;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.analyzer.AnalyzedStatement.Command;
+import java.util.Comparator;
+import io.lepanto.sql.plan.Expression.Constant;
+import io.lepanto.sql.ast.DataStatement;
+import io.lepanto.sql.ast.ValueExpression.DefaultValue;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.ast.FromItem;
+import java.util.HashSet;
+import io.lepanto.sql.ast.Identifier;
+import java.util.stream.IntStream;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import io.lepanto.sql.parser.Parser;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.ast.SelectItem;
+import java.util.Set;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.catalog.TableDescriptor.UniqueIndex;
+import io.lepanto.sql.ast.ValueExpression;
+/** Builds what all writes to one table share: defaults, constraints, indexes and RETURNING. */
+final class WritePlanner {
+  private final AnalysisContext context;
+  private final TableDescriptor table;
+
+  WritePlanner(AnalysisContext context, TableDescriptor table) {
+    this.context = context;
+    this.table = table;
+  }
+
+  TableDescriptor getTable() {
+    return table;
+  }
+
+  static <T> List<T> selectByIndex(List<T> row, List<Integer> indexes) {
+    return indexes.stream().map(row::get).toList();
+  }
+
+  static String getVariableName(FromItem.Table target) {
+    return target.alias() == null ? target.name().name() : target.alias().name();
+  }
+
+  /** Returns the index of the visible column {@code name}, or -1. */
+  static int findColumn(List<ColumnDescriptor> columns, String name) {
+    return IntStream.range(0, columns.size())
+        .filter(index -> !columns.get(index).isHidden() && columns.get(index).name().equals(name))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  int resolveColumn(Identifier name) {
+    int index = findColumn(table.columns(), name.name());
+    if (index < 0) {
+      throw AnalysisErrors.createUndefinedColumn(name, table.name());
+    }
+    return index;
+  }
+
+  /** Returns the indexes of the listed columns, or of all visible ones if the list is empty. */
+  List<Integer> resolveColumnList(List<Identifier> names) {
+    if (names.isEmpty()) {
+      return IntStream.range(0, table.columns().size())
+          .filter(index -> !table.columns().get(index).isHidden())
+          .boxed()
+          .toList();
+    }
+    Set<Integer> indexes = new LinkedHashSet<>();
+    for (Identifier name : names) {
+      if (!indexes.add(resolveColumn(name))) {
+        throw AnalysisErrors.createDuplicateColumn(name.name(), name.position());
+      }
+    }
+    return List.copyOf(indexes);
+  }
+
+  Expression createDefault(int columnIndex) {
+    ColumnDescriptor column = table.columns().get(columnIndex);
+    return column.defaultSql() == null
+        ? new Constant(column.type(), null)
+        : analyzeDefault(context, Parser.parseExpression(column.defaultSql()), column);
+  }
+
+  static Expression analyzeDefault(AnalysisContext context, ValueExpression value, ColumnDescriptor column) {
+    Scope scope = Scope.createRoot(context, null).withClause(Clause.DEFAULT);
+    return context
+        .getCoercer()
+        .coerceToColumn(new ExpressionAnalyzer(scope).analyzeOperand(value), column, "default expression");
+  }
+
+  /** Analyzes a value, or the keyword DEFAULT, that is assigned to a column. */
+  Expression analyzeAssignedValue(ExpressionAnalyzer expressions, ValueExpression value, int columnIndex) {
+    return value instanceof DefaultValue
+        ? createDefault(columnIndex)
+        : convertValue(expressions.analyzeOperand(value), columnIndex);
+  }
+
+  Expression convertValue(Operand value, int columnIndex) {
+    return context.getCoercer().coerceToColumn(value, table.columns().get(columnIndex), "expression");
+  }
+
+  /** Returns the row that results from applying a SET list to {@code oldRow}. */
+  List<Expression> analyzeAssignments(Scope scope, List<DataStatement.Assignment> assignments, List<Column> oldRow) {
+    ExpressionAnalyzer expressions = new ExpressionAnalyzer(scope.withClause(Clause.UPDATE));
+    List<Expression> newRow = new ArrayList<>(oldRow.stream().map(ColumnReference::new).toList());
+    Set<Integer> assignedIndexes = new HashSet<>();
+    for (DataStatement.Assignment assignment : assignments) {
+      int index = resolveColumn(assignment.column());
+      if (!assignedIndexes.add(index)) {
+        throw createError(
+            SqlState.SYNTAX_ERROR, "multiple assignments to same column \"" + assignment.column().name() + "\"");
+      }
+      newRow.set(index, analyzeAssignedValue(expressions, assignment.value(), index));
+    }
+    return newRow;
+  }
+
+  /** Returns a plan with the columns of the table: {@code values} by index, and else defaults. */
+  PlanNode completeRow(PlanNode input, Map<Integer, Expression> values, List<Output> extraOutputs) {
+    List<Output> outputs = new ArrayList<>();
+    for (ColumnDescriptor column : table.columns()) {
+      Expression value = values.get(outputs.size());
+      outputs.add(
+          new Output(column.name(), value == null ? createDefault(outputs.size()) : value, AnalysisErrors.NO_POSITION));
+    }
+    outputs.addAll(extraOutputs);
+    return new QueryResult(input, outputs).createPlan(context);
+  }
+
+  /** Inserts the rows of {@code input}, whose leading columns are those of the table. */
+  PlanNode.Write createInsert(PlanNode input) {
+    return createWrite(input, List.of(), input.getOutputs().subList(0, table.columns().size()));
+  }
+
+  /** Returns a statement that inserts a row of {@code values} for each row of {@code input}. */
+  AnalyzedStatement createBulkInsert(PlanNode input, Map<Integer, Expression> values) {
+    PlanNode write = addIndexWrites(createInsert(completeRow(input, values, List.of())), List.of());
+    return context.createStatement(Command.INSERT, new QueryResult(write, List.of()));
+  }
+
+  /** Replaces {@code oldRow} by the values of {@code newValues}, which are over {@code input}. */
+  PlanNode.Write createUpdate(PlanNode input, List<Column> oldRow, List<Expression> newValues) {
+    ProjectionBuilder projection = new ProjectionBuilder(context, input);
+    List<Column> newRow =
+        IntStream.range(0, newValues.size())
+            .mapToObj(index -> projection.addColumn(newValues.get(index), table.columns().get(index).name()))
+            .toList();
+    return createWrite(projection.buildPlan(), oldRow, newRow);
+  }
+
+  /** Returns the write to the table itself. An empty row means that there is no such row. */
+  PlanNode.Write createWrite(PlanNode input, List<Column> oldRow, List<Column> newRow) {
+    List<PlanNode.Check> checks =
+        newRow.isEmpty()
+            ? List.of()
+            : table.checks().stream()
+                .sorted(Comparator.comparing(CheckConstraint::name))
+                .map(check -> new PlanNode.Check(check.name(), analyzeCheck(Parser.parseExpression(check.conditionSql()), newRow)))
+                .toList();
+    return new PlanNode.Write(input, table, selectKey(oldRow, table.schema().keyColumns()), List.copyOf(newRow), checks);
+  }
+
+  /** Stacks on {@code write} a write to each unique index whose columns may change. */
+  PlanNode addIndexWrites(PlanNode.Write write, List<Column> oldRow) {
+    PlanNode plan = write;
+    for (UniqueIndex index : table.uniqueIndexes()) {
+      List<Column> oldKey = selectKey(oldRow, index.columns());
+      List<Column> newKey = selectKey(write.newRow(), index.columns());
+      if (!oldKey.equals(newKey)) {
+        plan = new PlanNode.Write(plan, index.table(), oldKey, newKey, List.of());
+      }
+    }
+    return plan;
+  }
+
+  private static List<Column> selectKey(List<Column> row, List<Integer> keyColumns) {
+    return row.isEmpty() ? List.of() : selectByIndex(row, keyColumns);
+  }
+
+  Expression analyzeCheck(ValueExpression condition, List<Column> row) {
+    Scope scope =
+        Scope.createRoot(context, null)
+            .withVariables(List.of(RangeVariable.createForRelation(table.name(), table, row)))
+            .withClause(Clause.CHECK);
+    return new ExpressionAnalyzer(scope).analyzeCondition(condition, "CHECK");
+  }
+
+  /** Returns the result of a write whose {@code RETURNING} list, if any, is {@code items}. */
+  QueryResult analyzeReturning(Scope scope, PlanNode write, List<SelectItem> items) {
+    List<Output> outputs = new ExpressionAnalyzer(scope.withClause(Clause.RETURNING)).analyzeSelectItems(items);
+    // Projecting here keeps subqueries inside the plan to which a WITH clause is bound.
+    return QueryResult.createForPlan(new QueryResult(write, outputs).createPlan(context), outputs);
+  }
+}
