@@ -1,27 +1,27 @@
 package io.lepanto.integration.sql;
 
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 import io.lepanto.integration.sql.CorpusSession.Result;
+import java.io.IOException;
 import java.net.URISyntaxException;
 import java.net.URL;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs scripts of the public sqllogictest corpus, in its PostgreSQL variant, and classifies each
- * query. The corpus's results come from SQLite, so PostgreSQL itself fails some queries; a reference
- * connection to PostgreSQL tells those apart.
+ * query. The corpus's results come from SQLite, so PostgreSQL itself fails some queries; a
+ * reference connection to PostgreSQL tells those apart.
  */
 final class CorpusRunner implements AutoCloseable {
   /** The result of one query. */
@@ -57,12 +57,17 @@ final class CorpusRunner implements AutoCloseable {
   List<String> listScripts() throws IOException {
     Path root = corpus.getPath("/test");
     try (Stream<Path> paths = Files.walk(root)) {
-      return paths.map(path -> root.relativize(path).toString()).filter(name -> name.endsWith(".test")).sorted().toList();
+      return paths
+          .map(path -> root.relativize(path).toString())
+          .filter(name -> name.endsWith(".test"))
+          .sorted()
+          .toList();
     }
   }
 
   /** Runs every statement of a script, and every {@code queryStride}th query. */
-  Report runScript(String scriptName, int queryStride, Connection connection, @Nullable Connection reference)
+  Report runScript(
+      String scriptName, int queryStride, Connection connection, @Nullable Connection reference)
       throws IOException, SQLException {
     List<ScriptRecord> records =
         ScriptRecord.parseScript(Files.readAllLines(corpus.getPath("/test", scriptName))).stream()
@@ -72,14 +77,16 @@ final class CorpusRunner implements AutoCloseable {
     String suffix = "_" + Integer.toHexString(scriptName.hashCode());
     Report report = new Report();
     try (CorpusSession session = new CorpusSession(connection, suffix);
-        CorpusSession referenceSession = reference == null ? null : new CorpusSession(reference, suffix)) {
+        CorpusSession referenceSession =
+            reference == null ? null : new CorpusSession(reference, suffix)) {
       int queryCount = 0;
       for (ScriptRecord record : records) {
         if (record.getKind().equals("statement")) {
           runStatement(scriptName, record, session, referenceSession, report);
         } else if (record.getKind().equals("query") && queryCount++ % queryStride == 0) {
           Result actual = session.runRecord(record);
-          addVerdict(report, classifyResult(record, actual, referenceSession), scriptName, record, actual);
+          addVerdict(
+              report, classifyResult(record, actual, referenceSession), scriptName, record, actual);
         }
       }
     }
@@ -88,18 +95,26 @@ final class CorpusRunner implements AutoCloseable {
 
   /** Statements count only if they fail. Secondary indexes do not exist and change no result. */
   private static void runStatement(
-      String scriptName, ScriptRecord record, CorpusSession session, @Nullable CorpusSession reference, Report report) {
+      String scriptName,
+      ScriptRecord record,
+      CorpusSession session,
+      @Nullable CorpusSession reference,
+      Report report) {
     if (record.sql().matches("(?is)(CREATE (UNIQUE )?|DROP )INDEX.*")) {
       return;
     }
     Result actual = session.runRecord(record);
-    boolean shouldSucceed = reference == null ? record.header().contains("ok") : reference.runRecord(record).error() == null;
+    boolean shouldSucceed =
+        reference == null
+            ? record.header().contains("ok")
+            : reference.runRecord(record).error() == null;
     if (shouldSucceed && actual.error() != null) {
       addVerdict(report, Verdict.ERROR, scriptName, record, actual);
     }
   }
 
-  private static Verdict classifyResult(ScriptRecord record, Result actual, @Nullable CorpusSession reference) {
+  private static Verdict classifyResult(
+      ScriptRecord record, Result actual, @Nullable CorpusSession reference) {
     Result expected = new Result(record.expectedLines(), null);
     if (actual.equals(expected)) {
       return Verdict.PASSED;
@@ -111,7 +126,8 @@ final class CorpusRunner implements AutoCloseable {
     return actual.equals(referenceResult) ? Verdict.FAILS_ON_POSTGRESQL : Verdict.WRONG_ANSWER;
   }
 
-  private static void addVerdict(Report report, Verdict verdict, String scriptName, ScriptRecord record, Result actual) {
+  private static void addVerdict(
+      Report report, Verdict verdict, String scriptName, ScriptRecord record, Result actual) {
     report.counts().merge(verdict, 1, Integer::sum);
     if (verdict == Verdict.ERROR || verdict == Verdict.WRONG_ANSWER) {
       report
@@ -119,7 +135,11 @@ final class CorpusRunner implements AutoCloseable {
           .add(
               "%s %s:%d: %s%n  expected: %s%n  actual:   %s"
                   .formatted(
-                      verdict, scriptName, record.lineNumber(), record.sql(), record.expectedLines(),
+                      verdict,
+                      scriptName,
+                      record.lineNumber(),
+                      record.sql(),
+                      record.expectedLines(),
                       actual.error() == null ? actual.lines() : actual.error()));
     }
   }

@@ -1,21 +1,21 @@
 package io.lepanto.integration.sql;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.Locale;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
 import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes records of the public sqllogictest corpus on one connection, and renders results in the
@@ -24,7 +24,8 @@ import java.sql.Statement;
  */
 final class CorpusSession implements AutoCloseable {
   /** Matches string constants too, so that names inside them stay as they are. */
-  private static final Pattern RELATION_NAME = Pattern.compile("'[^']*'|\\b(?:tab|t|view|idx)[_\\d]\\w*");
+  private static final Pattern RELATION_NAME =
+      Pattern.compile("'[^']*'|\\b(?:tab|t|view|idx)[_\\d]\\w*");
 
   private static final Pattern CREATED_TABLE = Pattern.compile("(?i)CREATE TABLE (\\w+)");
   private static final int STATEMENT_TIMEOUT_SECONDS = 120;
@@ -46,7 +47,10 @@ final class CorpusSession implements AutoCloseable {
     String sql =
         RELATION_NAME
             .matcher(record.sql())
-            .replaceAll(match -> Matcher.quoteReplacement(match.group() + (match.group().startsWith("'") ? "" : nameSuffix)));
+            .replaceAll(
+                match ->
+                    Matcher.quoteReplacement(
+                        match.group() + (match.group().startsWith("'") ? "" : nameSuffix)));
     try {
       if (statement.execute(sql) && record.getKind().equals("query")) {
         return new Result(renderResult(record), null);
@@ -65,7 +69,9 @@ final class CorpusSession implements AutoCloseable {
       while (result.next()) {
         String[] row = new String[result.getMetaData().getColumnCount()];
         for (int index = 0; index < row.length; index++) {
-          row[index] = renderValue(result.getObject(index + 1), columnTypes.charAt(index % columnTypes.length()));
+          row[index] =
+              renderValue(
+                  result.getObject(index + 1), columnTypes.charAt(index % columnTypes.length()));
         }
         rows.add(row);
       }
@@ -74,8 +80,11 @@ final class CorpusSession implements AutoCloseable {
       rows.sort(Arrays::compare);
     }
     Stream<String> stream = rows.stream().flatMap(Arrays::stream);
-    List<String> values = (record.header().contains("valuesort") ? stream.sorted() : stream).toList();
-    boolean isHashed = record.expectedLines().size() == 1 && record.expectedLines().getFirst().contains("values hashing to");
+    List<String> values =
+        (record.header().contains("valuesort") ? stream.sorted() : stream).toList();
+    boolean isHashed =
+        record.expectedLines().size() == 1
+            && record.expectedLines().getFirst().contains("values hashing to");
     return isHashed ? List.of(values.size() + " values hashing to " + hashValues(values)) : values;
   }
 
@@ -84,7 +93,8 @@ final class CorpusSession implements AutoCloseable {
       case null -> "NULL";
       case Boolean truth -> truth ? "1" : "0";
       case Number number when columnType == 'I' -> Long.toString(number.longValue());
-      case Number number when columnType == 'R' -> String.format(Locale.ROOT, "%.3f", number.doubleValue() + 0.0);
+      case Number number when columnType == 'R' ->
+          String.format(Locale.ROOT, "%.3f", number.doubleValue() + 0.0);
       case String text when text.isEmpty() -> "(empty)";
       default -> value.toString();
     };

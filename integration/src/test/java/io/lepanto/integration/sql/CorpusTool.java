@@ -1,17 +1,17 @@
 package io.lepanto.integration.sql;
 
-import java.io.IOException;
-import java.util.List;
-import java.util.regex.Pattern;
 import io.lepanto.integration.sql.CorpusRunner.Report;
 import io.lepanto.integration.sql.CorpusRunner.Verdict;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -52,16 +52,21 @@ public final class CorpusTool implements Callable<Integer> {
               .map(scriptName -> executor.submit(() -> runScript(runner, scriptName)))
               .toList();
       for (Future<Report> report : reports) {
-        report.get().counts().forEach((verdict, count) -> total.counts().merge(verdict, count, Integer::sum));
+        report
+            .get()
+            .counts()
+            .forEach((verdict, count) -> total.counts().merge(verdict, count, Integer::sum));
       }
     }
     System.out.println("total " + total.counts());
     boolean meetsGoal =
-        total.getCount(Verdict.WRONG_ANSWER) == 0 && total.getCount(Verdict.ERROR) <= total.getCount(Verdict.PASSED) / 99;
+        total.getCount(Verdict.WRONG_ANSWER) == 0
+            && total.getCount(Verdict.ERROR) <= total.getCount(Verdict.PASSED) / 99;
     return meetsGoal ? 0 : 1;
   }
 
-  private Report runScript(CorpusRunner runner, String scriptName) throws IOException, SQLException {
+  private Report runScript(CorpusRunner runner, String scriptName)
+      throws IOException, SQLException {
     try (Connection connection = DriverManager.getConnection(url);
         Connection reference = DriverManager.getConnection(referenceUrl)) {
       Report report = runner.runScript(scriptName, queryStride, connection, reference);

@@ -3,6 +3,7 @@ package io.lepanto.integration.sql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+
 /**
  * One record of a sqllogictest script.
  *
@@ -10,7 +11,12 @@ import java.util.regex.Pattern;
  * @param header the words of its first line, such as {@code statement error 23505}
  * @param expectedLines the lines after {@code ----}
  */
-record ScriptRecord(int lineNumber, List<String> prefixLines, List<String> header, String sql, List<String> expectedLines) {
+record ScriptRecord(
+    int lineNumber,
+    List<String> prefixLines,
+    List<String> header,
+    String sql,
+    List<String> expectedLines) {
   static final String SEPARATOR = "----";
   private static final Pattern WHITESPACE = Pattern.compile("\\s+");
 
@@ -27,7 +33,8 @@ record ScriptRecord(int lineNumber, List<String> prefixLines, List<String> heade
         while (endIndex < lines.size() && !lines.get(endIndex).isEmpty()) {
           endIndex++;
         }
-        records.add(parseRecord(index + 1, List.copyOf(prefixLines), lines.subList(index, endIndex)));
+        records.add(
+            parseRecord(index + 1, List.copyOf(prefixLines), lines.subList(index, endIndex)));
         prefixLines.clear();
         index = endIndex;
       }
@@ -35,7 +42,8 @@ record ScriptRecord(int lineNumber, List<String> prefixLines, List<String> heade
     return records;
   }
 
-  private static ScriptRecord parseRecord(int lineNumber, List<String> prefixLines, List<String> lines) {
+  private static ScriptRecord parseRecord(
+      int lineNumber, List<String> prefixLines, List<String> lines) {
     int separatorIndex = lines.contains(SEPARATOR) ? lines.indexOf(SEPARATOR) : lines.size();
     return new ScriptRecord(
         lineNumber,

@@ -1,17 +1,17 @@
 package io.lepanto.integration.sql;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
@@ -81,10 +81,13 @@ final class ScriptRunner {
       statement.setQueryTimeout(STATEMENT_TIMEOUT_SECONDS);
       statement.setEscapeProcessing(false);
       boolean hasRows = statement.execute(applyPlacement(record.sql()));
-      return new Outcome(hasRows ? readResult(record, statement) : describeCompletion(record, statement), "");
+      return new Outcome(
+          hasRows ? readResult(record, statement) : describeCompletion(record, statement), "");
     } catch (SQLException e) {
-      List<String> header = new ArrayList<>(List.of("statement", "error", String.valueOf(e.getSQLState())));
-      ServerErrorMessage error = e instanceof PSQLException failure ? failure.getServerErrorMessage() : null;
+      List<String> header =
+          new ArrayList<>(List.of("statement", "error", String.valueOf(e.getSQLState())));
+      ServerErrorMessage error =
+          e instanceof PSQLException failure ? failure.getServerErrorMessage() : null;
       if (error != null && error.getConstraint() != null) {
         header.add(error.getConstraint());
       }
@@ -93,23 +96,35 @@ final class ScriptRunner {
   }
 
   private String applyPlacement(String sql) {
-    boolean isReplicated = placement == Placement.REPLICATED && sql.startsWith("CREATE TABLE") && !sql.contains("DISTRIBUTED");
+    boolean isReplicated =
+        placement == Placement.REPLICATED
+            && sql.startsWith("CREATE TABLE")
+            && !sql.contains("DISTRIBUTED");
     return isReplicated ? sql + " DISTRIBUTED REPLICATED" : sql;
   }
 
-  private static ScriptRecord describeCompletion(ScriptRecord record, Statement statement) throws SQLException {
+  private static ScriptRecord describeCompletion(ScriptRecord record, Statement statement)
+      throws SQLException {
     int rowCount = statement.getUpdateCount();
     return record.withOutcome(
-        rowCount == 0 ? List.of("statement", "ok") : List.of("statement", "count", Integer.toString(rowCount)), List.of());
+        rowCount == 0
+            ? List.of("statement", "ok")
+            : List.of("statement", "count", Integer.toString(rowCount)),
+        List.of());
   }
 
-  private static ScriptRecord readResult(ScriptRecord record, Statement statement) throws SQLException {
+  private static ScriptRecord readResult(ScriptRecord record, Statement statement)
+      throws SQLException {
     try (ResultSet rows = statement.getResultSet()) {
-      List<String> lines = record.getKind().equals("describe") ? describeColumns(rows.getMetaData()) : readRows(rows);
+      List<String> lines =
+          record.getKind().equals("describe")
+              ? describeColumns(rows.getMetaData())
+              : readRows(rows);
       if (record.header().contains("rowsort")) {
         Collections.sort(lines);
       }
-      return record.withOutcome(record.getKind().equals("statement") ? List.of("query") : record.header(), lines);
+      return record.withOutcome(
+          record.getKind().equals("statement") ? List.of("query") : record.header(), lines);
     }
   }
 

@@ -1,17 +1,15 @@
 package io.lepanto.integration.sql;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.List;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Statement;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.time.ZoneOffset;
-import java.util.TimeZone;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * Runs scripts against a server that is already running, which is how their expected results come
@@ -56,10 +54,12 @@ public final class ScriptTool {
     }
   }
 
-  private static void updateScript(ScriptRunner runner, Path script, String engineName) throws IOException {
+  private static void updateScript(ScriptRunner runner, Path script, String engineName)
+      throws IOException {
     List<String> texts = new ArrayList<>();
     for (ScriptRecord record : ScriptRecord.parseScript(Files.readAllLines(script))) {
-      texts.add((record.appliesTo(engineName) ? runner.runRecord(record).actual() : record).formatText());
+      texts.add(
+          (record.appliesTo(engineName) ? runner.runRecord(record).actual() : record).formatText());
     }
     Files.writeString(script, String.join("\n", texts));
   }

@@ -1,23 +1,25 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
-import io.lepanto.sql.catalog.Catalog;
-import io.lepanto.sql.plan.Column;
-import io.lepanto.sql.analyzer.AnalyzedStatement.Command;
-import io.lepanto.common.type.DataType;
-import java.util.LinkedHashSet;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.lepanto.sql.plan.PlanNode;
-import io.lepanto.sql.catalog.Relation;
-import io.lepanto.sql.ast.RelationName;
-import java.util.Set;
+
 import io.lepanto.common.error.SqlState;
-import java.util.function.Supplier;
-import io.lepanto.sql.parser.SyntaxLimits;
+import io.lepanto.common.type.DataType;
+import io.lepanto.sql.analyzer.AnalyzedStatement.Command;
+import io.lepanto.sql.ast.RelationName;
+import io.lepanto.sql.catalog.Catalog;
+import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.SystemTable;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.ViewDescriptor;
+import io.lepanto.sql.parser.SyntaxLimits;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.PlanNode;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** The state that all parts of the analysis of one statement share. */
 final class AnalysisContext {
   /**

@@ -1,19 +1,20 @@
 package io.lepanto.sql.analyzer;
 
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.sql.ast.Identifier;
+import io.lepanto.sql.ast.RelationName;
+import io.lepanto.sql.ast.ValueExpression;
 import io.lepanto.sql.ast.ValueExpression.BooleanTest;
 import io.lepanto.sql.ast.ValueExpression.Collate;
-import io.lepanto.common.error.DatabaseException;
 import io.lepanto.sql.ast.ValueExpression.DistinctTest;
-import io.lepanto.sql.ast.Identifier;
 import io.lepanto.sql.ast.ValueExpression.Logical;
 import io.lepanto.sql.ast.ValueExpression.NullTest;
 import io.lepanto.sql.ast.ValueExpression.OperatorCall;
 import io.lepanto.sql.ast.ValueExpression.QuantifiedArray;
 import io.lepanto.sql.ast.ValueExpression.QuantifiedSubquery;
-import io.lepanto.sql.ast.RelationName;
-import io.lepanto.common.error.SqlState;
 import io.lepanto.sql.ast.ValueExpression.TypeCast;
-import io.lepanto.sql.ast.ValueExpression;
+
 /** Factories for the errors that several parts of the analyzer raise. */
 final class AnalysisErrors {
   /** The position of an error that points at no token. */

@@ -1,32 +1,32 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
-import java.util.ArrayList;
-import io.lepanto.sql.plan.Column;
-import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
-import io.lepanto.sql.ast.ValueExpression.ColumnName;
-import io.lepanto.sql.plan.Expression.ColumnReference;
+
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.DataType;
 import io.lepanto.sql.analyzer.AnalyzedStatement.Command;
-import io.lepanto.sql.plan.Expression;
-import java.util.HashMap;
+import io.lepanto.sql.ast.DataStatement;
+import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.ast.Identifier;
-import java.util.Map;
-import java.util.Objects;
-import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.ast.Query;
 import io.lepanto.sql.ast.RelationName;
 import io.lepanto.sql.ast.SelectItem;
-import io.lepanto.common.error.SqlState;
-import io.lepanto.sql.ast.ValueExpression.Wildcard;
-import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.type.DataType;
-import io.lepanto.sql.ast.DataStatement;
-import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.ast.Statement;
+import io.lepanto.sql.ast.ValueExpression.ColumnName;
+import io.lepanto.sql.ast.ValueExpression.Wildcard;
 import io.lepanto.sql.catalog.Catalog;
+import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
 import io.lepanto.sql.function.FunctionSignature;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.PlanNode;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 
 /**
@@ -49,23 +49,31 @@ public final class Analyzer {
    */
   public AnalyzedStatement analyzeStatement(
       DataStatement statement, Catalog catalog, List<DataType> parameterTypes) {
-    AnalysisContext context = new AnalysisContext(catalog, overloads, new Coercer(parameterTypes, true));
+    AnalysisContext context =
+        new AnalysisContext(catalog, overloads, new Coercer(parameterTypes, true));
     return analyzeStatement(statement, context);
   }
 
-  private static AnalyzedStatement analyzeStatement(DataStatement statement, AnalysisContext context) {
+  private static AnalyzedStatement analyzeStatement(
+      DataStatement statement, AnalysisContext context) {
     QueryAnalyzer queries = new QueryAnalyzer(Scope.createRoot(context, null));
     return switch (statement) {
       case Query query -> context.createStatement(Command.SELECT, queries.analyzeQuery(query));
       case DataStatement.Insert insert ->
           context.createStatement(
-              Command.INSERT, queries.analyzeWith(insert.with(), scope -> new InsertAnalyzer(scope, insert).analyzeInsert()));
+              Command.INSERT,
+              queries.analyzeWith(
+                  insert.with(), scope -> new InsertAnalyzer(scope, insert).analyzeInsert()));
       case DataStatement.Update update ->
           context.createStatement(
-              Command.UPDATE, queries.analyzeWith(update.with(), scope -> UpdateAnalyzer.analyzeUpdate(scope, update)));
+              Command.UPDATE,
+              queries.analyzeWith(
+                  update.with(), scope -> UpdateAnalyzer.analyzeUpdate(scope, update)));
       case DataStatement.Delete delete ->
           context.createStatement(
-              Command.DELETE, queries.analyzeWith(delete.with(), scope -> UpdateAnalyzer.analyzeDelete(scope, delete)));
+              Command.DELETE,
+              queries.analyzeWith(
+                  delete.with(), scope -> UpdateAnalyzer.analyzeDelete(scope, delete)));
     };
   }
 
@@ -74,15 +82,21 @@ public final class Analyzer {
     AnalysisContext context = createUtilityContext(catalog);
     RelationName table = copy.table();
     if (table != null && copy.isFrom()) {
-      return analyzeCopyFrom(new WritePlanner(context, context.getWritableTable(table)), copy.columns(), context);
+      return analyzeCopyFrom(
+          new WritePlanner(context, context.getWritableTable(table)), copy.columns(), context);
     }
-    DataStatement query = table == null ? Objects.requireNonNull(copy.query()) : createCopyQuery(table, copy.columns());
+    DataStatement query =
+        table == null
+            ? Objects.requireNonNull(copy.query())
+            : createCopyQuery(table, copy.columns());
     AnalyzedStatement statement = analyzeStatement(query, context);
     if (!statement.returnsRows()) {
       throw createError(SqlState.FEATURE_NOT_SUPPORTED, "COPY query must have a RETURNING clause");
     }
     return new AnalyzedCopy(
-        statement, statement.columnNames(), statement.root().getOutputs().stream().map(Column::type).toList());
+        statement,
+        statement.columnNames(),
+        statement.root().getOutputs().stream().map(Column::type).toList());
   }
 
   private static Query createCopyQuery(RelationName table, List<Identifier> columns) {
@@ -90,12 +104,16 @@ public final class Analyzer {
         columns.isEmpty()
             ? List.of(new SelectItem(new Wildcard(List.of(), table.position()), null))
             : columns.stream()
-                .map(column -> new SelectItem(new ColumnName(List.of(), column.name(), column.position()), null))
+                .map(
+                    column ->
+                        new SelectItem(
+                            new ColumnName(List.of(), column.name(), column.position()), null))
                 .toList();
     return new Query(Query.Select.createTableQuery(items, table));
   }
 
-  private static AnalyzedCopy analyzeCopyFrom(WritePlanner writes, List<Identifier> names, AnalysisContext context) {
+  private static AnalyzedCopy analyzeCopyFrom(
+      WritePlanner writes, List<Identifier> names, AnalysisContext context) {
     List<Column> columns = new ArrayList<>();
     Map<Integer, Expression> values = new HashMap<>();
     for (int index : writes.resolveColumnList(names)) {
@@ -117,7 +135,8 @@ public final class Analyzer {
    */
   public AnalyzedDefinition analyzeDefinition(
       DefinitionStatement statement, Catalog catalog, LongSupplier idGenerator) {
-    return new DefinitionAnalyzer(createUtilityContext(catalog), idGenerator).analyzeDefinition(statement);
+    return new DefinitionAnalyzer(createUtilityContext(catalog), idGenerator)
+        .analyzeDefinition(statement);
   }
 
   private AnalysisContext createUtilityContext(Catalog catalog) {

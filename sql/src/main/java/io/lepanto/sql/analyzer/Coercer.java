@@ -1,21 +1,22 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
-import java.util.ArrayList;
-import io.lepanto.common.type.ByteString;
-import io.lepanto.sql.plan.Expression.Cast;
-import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
-import io.lepanto.sql.plan.Expression.Constant;
-import io.lepanto.common.type.DataType;
+
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;
-import io.lepanto.sql.plan.Expression;
-import java.util.List;
-import io.lepanto.sql.plan.Expression.Parameter;
-import io.lepanto.sql.ast.ValueExpression.ParameterMarker;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.ByteString;
+import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeKind;
 import io.lepanto.sql.analyzer.TypeRules.CastContext;
+import io.lepanto.sql.ast.ValueExpression.ParameterMarker;
+import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.Cast;
+import io.lepanto.sql.plan.Expression.Constant;
+import io.lepanto.sql.plan.Expression.Parameter;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Inserts casts. A string literal, NULL or undeclared parameter has the type unknown until it is

@@ -1,7 +1,9 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
+
 import io.lepanto.common.error.SqlState;
+
 /** PostgreSQL's limits on the width of results and tables. */
 final class ColumnLimits {
   private static final int MAX_OUTPUT_COUNT = 1_664;
@@ -12,14 +14,16 @@ final class ColumnLimits {
   static void checkOutputCount(int outputCount) {
     if (outputCount > MAX_OUTPUT_COUNT) {
       throw createError(
-          SqlState.TOO_MANY_COLUMNS, "target lists can have at most " + MAX_OUTPUT_COUNT + " entries");
+          SqlState.TOO_MANY_COLUMNS,
+          "target lists can have at most " + MAX_OUTPUT_COUNT + " entries");
     }
   }
 
   static void checkTableColumnCount(int columnCount) {
     if (columnCount > MAX_TABLE_COLUMN_COUNT) {
       throw createError(
-          SqlState.TOO_MANY_COLUMNS, "tables can have at most " + MAX_TABLE_COLUMN_COUNT + " columns");
+          SqlState.TOO_MANY_COLUMNS,
+          "tables can have at most " + MAX_TABLE_COLUMN_COUNT + " columns");
     }
   }
 }

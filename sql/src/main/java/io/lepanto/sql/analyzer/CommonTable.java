@@ -1,9 +1,10 @@
 package io.lepanto.sql.analyzer;
 
-import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression;
-import java.util.List;
+import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.PlanNode;
+import java.util.List;
+
 /** One element of a WITH clause, and the scans that read it. */
 final class CommonTable {
   private final AnalysisContext context;
@@ -33,7 +34,10 @@ final class CommonTable {
     if (scanCount == 0) {
       return body;
     }
-    PlanNode plan = scanCount > 1 ? new PlanNode.With(id, definition, body) : Trees.replaceLeaves(body, this::inlineScan);
+    PlanNode plan =
+        scanCount > 1
+            ? new PlanNode.With(id, definition, body)
+            : Trees.replaceLeaves(body, this::inlineScan);
     Trees.checkHeight(plan);
     return plan;
   }
@@ -43,6 +47,8 @@ final class CommonTable {
       return leaf;
     }
     return new PlanNode.Project(
-        definition, scan.columns(), definition.getOutputs().stream().<Expression>map(ColumnReference::new).toList());
+        definition,
+        scan.columns(),
+        definition.getOutputs().stream().<Expression>map(ColumnReference::new).toList());
   }
 }

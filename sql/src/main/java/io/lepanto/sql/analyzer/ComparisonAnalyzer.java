@@ -1,32 +1,34 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
-import io.lepanto.sql.plan.Expression.And;
-import io.lepanto.sql.plan.Expression.AnySubquery;
-import io.lepanto.sql.plan.Expression.ArrayAny;
-import io.lepanto.sql.ast.ValueExpression.ArrayConstructor;
-import java.util.ArrayList;
-import java.util.function.BiFunction;
-import io.lepanto.sql.plan.Column;
-import io.lepanto.sql.plan.Expression.ColumnReference;
-import io.lepanto.sql.plan.Expression.Comparison;
-import io.lepanto.sql.plan.Expression.ComparisonOperator;
+
+import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
+import io.lepanto.sql.ast.ValueExpression;
+import io.lepanto.sql.ast.ValueExpression.ArrayConstructor;
 import io.lepanto.sql.ast.ValueExpression.DistinctTest;
-import io.lepanto.sql.plan.Expression;
-import java.util.function.IntFunction;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import io.lepanto.sql.ast.ValueExpression.OperatorCall;
-import io.lepanto.sql.plan.Expression.Or;
-import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.ast.ValueExpression.QuantifiedArray;
 import io.lepanto.sql.ast.ValueExpression.QuantifiedSubquery;
 import io.lepanto.sql.ast.ValueExpression.RowConstructor;
-import io.lepanto.common.error.SqlState;
 import io.lepanto.sql.parser.SyntaxLimits;
-import io.lepanto.sql.ast.ValueExpression;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.And;
+import io.lepanto.sql.plan.Expression.AnySubquery;
+import io.lepanto.sql.plan.Expression.ArrayAny;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.Expression.Comparison;
+import io.lepanto.sql.plan.Expression.ComparisonOperator;
+import io.lepanto.sql.plan.Expression.Or;
+import io.lepanto.sql.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+
 /** Analyzes operators, and the comparisons of values with rows, lists, arrays and subqueries. */
 final class ComparisonAnalyzer {
   private static final Map<String, ComparisonOperator> OPERATORS =
@@ -139,8 +141,10 @@ final class ComparisonAnalyzer {
         expressions.analyzeOperands(getMatchingFields(test.left(), right.size(), test.position()));
     List<Expression> differences = new ArrayList<>();
     for (int index = 0; index < left.size(); index++) {
-      Comparison equality = compareOperands("=", left.get(index), right.get(index), test.position());
-      differences.add(new Comparison(ComparisonOperator.DISTINCT, equality.left(), equality.right()));
+      Comparison equality =
+          compareOperands("=", left.get(index), right.get(index), test.position());
+      differences.add(
+          new Comparison(ComparisonOperator.DISTINCT, equality.left(), equality.right()));
     }
     return Predicates.combineOperands(false, differences);
   }
@@ -161,7 +165,9 @@ final class ComparisonAnalyzer {
     DataType type = getComparisonType("=", operand.getType(), common, in.position());
     return new Expression.InList(
         coercer.coerceForComparison(operand, type),
-        candidates.stream().map(candidate -> coercer.coerceForComparison(candidate, type)).toList());
+        candidates.stream()
+            .map(candidate -> coercer.coerceForComparison(candidate, type))
+            .toList());
   }
 
   private Expression compareWithEach(
@@ -196,9 +202,11 @@ final class ComparisonAnalyzer {
     List<ValueExpression> fields = getFields(comparison.operand());
     if (columns.size() != fields.size() || fields.isEmpty()) {
       String quantity = columns.size() > fields.size() ? "many" : "few";
-      throw createError(SqlState.SYNTAX_ERROR, "subquery has too " + quantity + " columns", position);
+      throw createError(
+          SqlState.SYNTAX_ERROR, "subquery has too " + quantity + " columns", position);
     }
-    IntFunction<Operand> right = index -> new Operand(new ColumnReference(columns.get(index)), position);
+    IntFunction<Operand> right =
+        index -> new Operand(new ColumnReference(columns.get(index)), position);
     Expression condition =
         requireBoolean(compareRows(comparison.symbol(), fields, right, position), position);
     ExpressionAnalyzer.requireRepeatable(condition, "a comparison with a subquery", position);
@@ -208,7 +216,8 @@ final class ComparisonAnalyzer {
   }
 
   private static Expression negateCondition(Expression condition) {
-    return condition instanceof Comparison(ComparisonOperator operator, Expression left, Expression right)
+    return condition
+            instanceof Comparison(ComparisonOperator operator, Expression left, Expression right)
         ? new Comparison(Predicates.negateOperator(operator), left, right)
         : new Expression.Not(condition);
   }
@@ -222,7 +231,8 @@ final class ComparisonAnalyzer {
         throw AnalysisErrors.createUnsupported(
             "operator " + symbol + " with ANY or ALL of anything but ARRAY[...]", position);
       }
-      return compareWithEach(symbol, comparison.isAll(), comparison.operand(), array.elements(), position);
+      return compareWithEach(
+          symbol, comparison.isAll(), comparison.operand(), array.elements(), position);
     }
     Operand operand = expressions.analyzeOperand(comparison.operand());
     Operand array = expressions.analyzeOperand(comparison.array());

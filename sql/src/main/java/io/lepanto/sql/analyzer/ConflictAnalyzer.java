@@ -1,31 +1,33 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
-import java.util.ArrayList;
+
+import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.ByteString;
-import io.lepanto.sql.plan.Expression.Case;
-import java.util.stream.Collectors;
+import io.lepanto.common.type.DataType;
+import io.lepanto.sql.ast.DataStatement;
+import io.lepanto.sql.ast.Identifier;
+import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.Case;
 import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression.Comparison;
 import io.lepanto.sql.plan.Expression.ComparisonOperator;
 import io.lepanto.sql.plan.Expression.Constant;
-import io.lepanto.sql.ast.DataStatement;
-import io.lepanto.common.type.DataType;
-import io.lepanto.sql.plan.Expression;
-import io.lepanto.sql.ast.Identifier;
-import java.util.stream.IntStream;
 import io.lepanto.sql.plan.Expression.IsNull;
+import io.lepanto.sql.plan.Expression.When;
 import io.lepanto.sql.plan.JoinType;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.SortKey;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import io.lepanto.sql.plan.PlanNode;
 import java.util.Set;
-import io.lepanto.sql.plan.SortKey;
-import io.lepanto.common.error.SqlState;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.lepanto.sql.catalog.TableDescriptor;
-import io.lepanto.sql.plan.Expression.When;
+
 /**
  * Lowers ON CONFLICT to joins of the proposed rows with the existing ones. Under serializable
  * isolation that is exact: a concurrent insert of the same key makes one transaction retry.
@@ -44,7 +46,8 @@ final class ConflictAnalyzer {
   private PlanNode plan;
   private List<Column> oldRow = List.of();
 
-  ConflictAnalyzer(Scope scope, WritePlanner writes, QueryResult source, Map<Integer, Expression> values) {
+  ConflictAnalyzer(
+      Scope scope, WritePlanner writes, QueryResult source, Map<Integer, Expression> values) {
     this.scope = scope;
     this.writes = writes;
     context = scope.getContext();
@@ -52,14 +55,18 @@ final class ConflictAnalyzer {
     isSingleRow = isSingleRow(source.input());
     List<Output> sortOutputs =
         source.ordering().stream()
-            .map(key -> new Output("sort_key", new ColumnReference(key.column()), AnalysisErrors.NO_POSITION))
+            .map(
+                key ->
+                    new Output(
+                        "sort_key", new ColumnReference(key.column()), AnalysisErrors.NO_POSITION))
             .toList();
     plan = writes.completeRow(source.input(), values, sortOutputs);
     List<Column> columns = plan.getOutputs();
     proposedRow = columns.subList(0, table.columns().size());
     for (SortKey key : source.ordering()) {
       Column column = columns.get(proposedRow.size() + sourceOrder.size());
-      sourceOrder.add(new Ordering(new ColumnReference(column), key.isDescending(), key.nullsFirst()));
+      sourceOrder.add(
+          new Ordering(new ColumnReference(column), key.isDescending(), key.nullsFirst()));
     }
   }
 
@@ -88,17 +95,21 @@ final class ConflictAnalyzer {
     if (table.hasPrimaryKey()) {
       arbiters.add(new Arbiter(table.schema().keyColumns(), table));
     }
-    table.uniqueIndexes().forEach(index -> arbiters.add(new Arbiter(index.columns(), index.table())));
+    table
+        .uniqueIndexes()
+        .forEach(index -> arbiters.add(new Arbiter(index.columns(), index.table())));
     Identifier constraint = clause.constraint();
     if (constraint != null) {
       arbiters.removeIf(arbiter -> !arbiter.keyTable().primaryKeyName().equals(constraint.name()));
       if (arbiters.isEmpty()) {
         throw createError(
             SqlState.UNDEFINED_OBJECT,
-            "constraint \"%s\" for table \"%s\" does not exist".formatted(constraint.name(), table.name()));
+            "constraint \"%s\" for table \"%s\" does not exist"
+                .formatted(constraint.name(), table.name()));
       }
     } else if (!clause.columns().isEmpty()) {
-      Set<Integer> columns = clause.columns().stream().map(writes::resolveColumn).collect(Collectors.toSet());
+      Set<Integer> columns =
+          clause.columns().stream().map(writes::resolveColumn).collect(Collectors.toSet());
       arbiters.removeIf(arbiter -> !Set.copyOf(arbiter.columns()).equals(columns));
       if (arbiters.isEmpty()) {
         throw createError(
@@ -145,17 +156,20 @@ final class ConflictAnalyzer {
     return writes.createWrite(plan, List.of(), proposedRow);
   }
 
-  /** Returns whether a counter over the proposed rows with an equal key is 1, or the key is NULL. */
+  /**
+   * Returns whether a counter over the proposed rows with an equal key is 1, or the key is NULL.
+   */
   private Expression addCounterTest(String functionName, Arbiter arbiter, List<Ordering> order) {
-    List<Expression> key =
-        WritePlanner.selectByIndex(proposedRow, arbiter.columns()).stream().<Expression>map(ColumnReference::new).toList();
-    plan = WindowPlanner.addCounter(context, plan, functionName, new WindowUse.Definition(key, order));
+    List<Expression> key = WritePlanner.selectReferences(proposedRow, arbiter.columns());
+    plan =
+        WindowPlanner.addCounter(context, plan, functionName, new WindowUse.Definition(key, order));
     List<Expression> alternatives = new ArrayList<>(key.stream().map(IsNull::new).toList());
     alternatives.add(Predicates.createBigintEquality(plan.getOutputs().getLast(), 1));
     return Predicates.combineOperands(false, alternatives);
   }
 
-  private void joinExistingRows(JoinType type, PlanNode.Scan scan, Arbiter arbiter, List<Integer> scanKey) {
+  private void joinExistingRows(
+      JoinType type, PlanNode.Scan scan, Arbiter arbiter, List<Integer> scanKey) {
     List<Expression> equalities = new ArrayList<>();
     for (int index = 0; index < scanKey.size(); index++) {
       equalities.add(
@@ -167,11 +181,14 @@ final class ConflictAnalyzer {
     plan = RowSource.createJoin(type, plan, scan, Predicates.combineOperands(true, equalities));
   }
 
-  private PlanNode.Write planDoUpdate(DataStatement.OnConflict clause, Arbiter arbiter, String targetName) {
+  private PlanNode.Write planDoUpdate(
+      DataStatement.OnConflict clause, Arbiter arbiter, String targetName) {
     if (!isSingleRow) {
       Expression isFirst = addCounterTest("row_number", arbiter, List.of());
       Expression failure =
-          createFailure(SqlState.CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time");
+          createFailure(
+              SqlState.CARDINALITY_VIOLATION,
+              "ON CONFLICT DO UPDATE command cannot affect row a second time");
       plan = new PlanNode.Filter(plan, createChoice(isFirst, Constant.TRUE, failure));
     }
     PlanNode.Scan scan = context.createScan(table);
@@ -182,28 +199,38 @@ final class ConflictAnalyzer {
             RangeVariable.concatenate(
                 List.of(RangeVariable.createForRelation(targetName, table, oldRow)),
                 List.of(RangeVariable.createForRelation("excluded", table, proposedRow))));
-    List<Expression> updatedRow = writes.analyzeAssignments(updateScope, clause.assignments(), oldRow);
+    List<Expression> updatedRow =
+        writes.analyzeAssignments(updateScope, clause.assignments(), oldRow);
     Expression isNew = new IsNull(new ColumnReference(oldRow.get(arbiter.columns().getFirst())));
     if (clause.where() != null) {
       Expression condition =
-          new ExpressionAnalyzer(updateScope.withClause(Clause.WHERE)).analyzeCondition(clause.where(), "WHERE");
+          new ExpressionAnalyzer(updateScope.withClause(Clause.WHERE))
+              .analyzeCondition(clause.where(), "WHERE");
       plan = new PlanNode.Filter(plan, createChoice(isNew, Constant.TRUE, condition));
     }
     List<Expression> newValues =
         IntStream.range(0, proposedRow.size())
-            .mapToObj(index -> createChoice(isNew, new ColumnReference(proposedRow.get(index)), updatedRow.get(index)))
+            .mapToObj(
+                index ->
+                    createChoice(
+                        isNew, new ColumnReference(proposedRow.get(index)), updatedRow.get(index)))
             .toList();
     return writes.createUpdate(plan, oldRow, newValues);
   }
 
-  private static Expression createChoice(Expression condition, Expression ifTrue, Expression otherwise) {
+  private static Expression createChoice(
+      Expression condition, Expression ifTrue, Expression otherwise) {
     return new Case(List.of(new When(condition, ifTrue)), otherwise, ifTrue.type());
   }
 
   private Expression createFailure(SqlState sqlState, String message) {
     List<Operand> arguments =
         Stream.of(sqlState.getCode(), message)
-            .map(text -> new Operand(new Constant(DataType.TEXT, ByteString.encodeUtf8(text)), AnalysisErrors.NO_POSITION))
+            .map(
+                text ->
+                    new Operand(
+                        new Constant(DataType.TEXT, ByteString.encodeUtf8(text)),
+                        AnalysisErrors.NO_POSITION))
             .toList();
     return new FunctionAnalyzer(scope, new ExpressionAnalyzer(scope))
         .resolveCall("raise_error", arguments, AnalysisErrors.NO_POSITION);

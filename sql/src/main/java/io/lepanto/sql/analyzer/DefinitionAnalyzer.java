@@ -1,47 +1,49 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.ErrorField;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.DataType;
+import io.lepanto.sql.analyzer.AnalyzedDefinition.CatalogChange;
+import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.ast.DefinitionStatement.AddColumn;
 import io.lepanto.sql.ast.DefinitionStatement.AddConstraint;
 import io.lepanto.sql.ast.DefinitionStatement.AlterTable;
 import io.lepanto.sql.ast.DefinitionStatement.Alteration;
-import java.util.ArrayList;
-import io.lepanto.sql.catalog.Catalog;
-import io.lepanto.sql.analyzer.AnalyzedDefinition.CatalogChange;
-import io.lepanto.sql.plan.Column;
-import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
-import io.lepanto.sql.plan.Expression.ColumnReference;
-import java.util.Comparator;
 import io.lepanto.sql.ast.DefinitionStatement.CreateTable;
 import io.lepanto.sql.ast.DefinitionStatement.CreateTableAs;
 import io.lepanto.sql.ast.DefinitionStatement.CreateView;
-import io.lepanto.common.type.DataType;
-import io.lepanto.common.error.DatabaseException;
-import io.lepanto.sql.ast.DefinitionStatement;
-import io.lepanto.sql.catalog.ViewDescriptor.Dependency;
 import io.lepanto.sql.ast.DefinitionStatement.Drop;
 import io.lepanto.sql.ast.DefinitionStatement.DropColumn;
-import io.lepanto.common.error.ErrorField;
-import io.lepanto.sql.plan.Expression;
-import java.util.HashMap;
-import io.lepanto.sql.ast.Identifier;
 import io.lepanto.sql.ast.DefinitionStatement.KeyConstraint;
+import io.lepanto.sql.ast.DefinitionStatement.Truncate;
+import io.lepanto.sql.ast.Identifier;
+import io.lepanto.sql.ast.Query;
+import io.lepanto.sql.ast.RelationName;
+import io.lepanto.sql.catalog.Catalog;
+import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.catalog.SystemTable;
+import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
+import io.lepanto.sql.catalog.ViewDescriptor;
+import io.lepanto.sql.catalog.ViewDescriptor.Dependency;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.LongSupplier;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.lepanto.sql.plan.PlanNode;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import io.lepanto.sql.ast.Query;
-import io.lepanto.sql.catalog.Relation;
-import io.lepanto.sql.ast.RelationName;
-import io.lepanto.common.error.SqlState;
-import io.lepanto.sql.catalog.SystemTable;
-import io.lepanto.sql.catalog.TableDescriptor;
-import io.lepanto.sql.ast.DefinitionStatement.Truncate;
-import io.lepanto.sql.catalog.ViewDescriptor;
+import org.jspecify.annotations.Nullable;
+
 /** Turns one DDL statement into catalog changes. */
 final class DefinitionAnalyzer {
   private final AnalysisContext context;
@@ -66,7 +68,11 @@ final class DefinitionAnalyzer {
           case AlterTable alter -> alterTable(alter);
         };
     return new AnalyzedDefinition(
-        commandTag, List.copyOf(changes.values()), load, context.getRelations(), List.copyOf(notices));
+        commandTag,
+        List.copyOf(changes.values()),
+        load,
+        context.getRelations(),
+        List.copyOf(notices));
   }
 
   private void addChange(String name, @Nullable Relation before, @Nullable Relation after) {
@@ -78,10 +84,15 @@ final class DefinitionAnalyzer {
     String schema = name.schema();
     if (schema != null && !schema.equals(Catalog.USER_SCHEMA)) {
       throw schema.equals(Catalog.SYSTEM_SCHEMA) || schema.equals("information_schema")
-          ? createError(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to create \"" + name + "\"")
-          : createError(SqlState.INVALID_SCHEMA_NAME, "schema \"" + schema + "\" does not exist", name.position());
+          ? createError(
+              SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to create \"" + name + "\"")
+          : createError(
+              SqlState.INVALID_SCHEMA_NAME,
+              "schema \"" + schema + "\" does not exist",
+              name.position());
     }
-    return context.findRelation(new RelationName(Catalog.USER_SCHEMA, name.name(), name.position()));
+    return context.findRelation(
+        new RelationName(Catalog.USER_SCHEMA, name.name(), name.position()));
   }
 
   /** Returns whether {@code name} is free. If it is not, only IF NOT EXISTS prevents an error. */
@@ -89,7 +100,8 @@ final class DefinitionAnalyzer {
     if (findExistingRelation(name) == null) {
       return true;
     }
-    skipOrFail(ifNotExists, SqlState.DUPLICATE_TABLE, "relation \"" + name.name() + "\" already exists");
+    skipOrFail(
+        ifNotExists, SqlState.DUPLICATE_TABLE, "relation \"" + name.name() + "\" already exists");
     return false;
   }
 
@@ -103,11 +115,13 @@ final class DefinitionAnalyzer {
   private static void checkKind(Relation relation, boolean expectsView) {
     if (relation instanceof SystemTable) {
       throw createError(
-          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"" + relation.name() + "\" is a system catalog");
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: \"" + relation.name() + "\" is a system catalog");
     }
     if (relation instanceof ViewDescriptor != expectsView) {
       throw createError(
-          SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a %s".formatted(relation.name(), expectsView ? "view" : "table"));
+          SqlState.WRONG_OBJECT_TYPE,
+          "\"%s\" is not a %s".formatted(relation.name(), expectsView ? "view" : "table"));
     }
   }
 
@@ -117,7 +131,9 @@ final class DefinitionAnalyzer {
       create.columns().forEach(builder::addColumn);
       // The primary key comes first, so that a UNIQUE constraint on the same columns is redundant.
       create.constraints().stream()
-          .sorted(Comparator.comparing(constraint -> !(constraint instanceof KeyConstraint key && key.isPrimary())))
+          .sorted(
+              Comparator.comparing(
+                  constraint -> !(constraint instanceof KeyConstraint key && key.isPrimary())))
           .forEach(builder::addConstraint);
       builder.setDistribution(create.distribution(), notices);
       addChange(create.name().name(), null, builder.buildTable(idGenerator));
@@ -132,7 +148,8 @@ final class DefinitionAnalyzer {
       return "CREATE TABLE AS";
     }
     TableBuilder builder = new TableBuilder(context, create.name().name());
-    describeColumns(result, plan, create.columns()).forEach(column -> builder.addColumn(column, null));
+    describeColumns(result, plan, create.columns())
+        .forEach(column -> builder.addColumn(column, null));
     builder.setDistribution(create.distribution(), notices);
     TableDescriptor table = builder.buildTable(idGenerator);
     addChange(table.name(), null, table);
@@ -147,7 +164,8 @@ final class DefinitionAnalyzer {
     return new QueryAnalyzer(Scope.createRoot(context, null)).analyzeQuery(query);
   }
 
-  private static List<ColumnDescriptor> describeColumns(QueryResult result, PlanNode plan, List<Identifier> aliases) {
+  private static List<ColumnDescriptor> describeColumns(
+      QueryResult result, PlanNode plan, List<Identifier> aliases) {
     if (aliases.size() > result.outputs().size()) {
       throw createError(SqlState.SYNTAX_ERROR, "too many column names were specified");
     }
@@ -179,7 +197,8 @@ final class DefinitionAnalyzer {
 
   private String createView(CreateView create) {
     QueryResult result = analyzeQuery(create.query());
-    List<ColumnDescriptor> columns = describeColumns(result, result.createPlan(context), create.columns());
+    List<ColumnDescriptor> columns =
+        describeColumns(result, result.createPlan(context), create.columns());
     String name = create.name().name();
     Relation existing = findExistingRelation(create.name());
     if (existing != null && create.orReplace()) {
@@ -189,11 +208,16 @@ final class DefinitionAnalyzer {
       checkNameIsFree(create.name(), false);
     }
     List<Dependency> dependencies = context.getDependencies().getDependencies();
-    addChange(name, existing, new ViewDescriptor(name, idGenerator.getAsLong(), columns, create.queryText(), dependencies));
+    addChange(
+        name,
+        existing,
+        new ViewDescriptor(
+            name, idGenerator.getAsLong(), columns, create.queryText(), dependencies));
     return "CREATE VIEW";
   }
 
-  private static void checkReplacementColumns(List<ColumnDescriptor> before, List<ColumnDescriptor> after) {
+  private static void checkReplacementColumns(
+      List<ColumnDescriptor> before, List<ColumnDescriptor> after) {
     if (after.size() < before.size()) {
       throw createError(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
     }
@@ -203,7 +227,8 @@ final class DefinitionAnalyzer {
         throw createError(
             SqlState.INVALID_TABLE_DEFINITION,
             "cannot change view column \"%s\" %s to \"%s\" %s"
-                .formatted(old.name(), old.type(), after.get(index).name(), after.get(index).type()));
+                .formatted(
+                    old.name(), old.type(), after.get(index).name(), after.get(index).type()));
       }
     }
   }
@@ -214,7 +239,10 @@ final class DefinitionAnalyzer {
     for (RelationName name : drop.names()) {
       Relation relation = context.findRelation(name);
       if (relation == null) {
-        skipOrFail(drop.ifExists(), SqlState.UNDEFINED_TABLE, kind + " \"" + name.name() + "\" does not exist");
+        skipOrFail(
+            drop.ifExists(),
+            SqlState.UNDEFINED_TABLE,
+            kind + " \"" + name.name() + "\" does not exist");
       } else {
         checkKind(relation, drop.isView());
         addChange(relation.name(), relation, null);
@@ -222,25 +250,32 @@ final class DefinitionAnalyzer {
       }
     }
     for (String name : droppedNames) {
-      dropDependentViews(dependency -> dependency.relationName().equals(name), kind + " " + name, drop.isCascade());
+      dropDependentViews(
+          dependency -> dependency.relationName().equals(name),
+          kind + " " + name,
+          drop.isCascade());
     }
     return "DROP " + kind.toUpperCase(Locale.ROOT);
   }
 
-  private void dropDependentViews(Predicate<Dependency> isAffected, String subject, boolean isCascade) {
+  private void dropDependentViews(
+      Predicate<Dependency> isAffected, String subject, boolean isCascade) {
     for (Relation relation : context.getCatalog().listUserRelations()) {
       if (relation instanceof ViewDescriptor view
           && !changes.containsKey(view.name())
           && view.dependencies().stream().anyMatch(isAffected)) {
         if (!isCascade) {
           throw createError(
-                  SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "cannot drop " + subject + " because other objects depend on it")
+                  SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                  "cannot drop " + subject + " because other objects depend on it")
               .withField(ErrorField.DETAIL, "view " + view.name() + " depends on " + subject)
-              .withField(ErrorField.HINT, "Use DROP ... CASCADE to drop the dependent objects too.");
+              .withField(
+                  ErrorField.HINT, "Use DROP ... CASCADE to drop the dependent objects too.");
         }
         notices.add("drop cascades to view " + view.name());
         addChange(view.name(), view, null);
-        dropDependentViews(dependency -> dependency.relationName().equals(view.name()), subject, true);
+        dropDependentViews(
+            dependency -> dependency.relationName().equals(view.name()), subject, true);
       }
     }
   }
@@ -259,7 +294,10 @@ final class DefinitionAnalyzer {
   private String alterTable(AlterTable alter) {
     Relation relation = context.findRelation(alter.name());
     if (relation == null) {
-      skipOrFail(alter.ifExists(), SqlState.UNDEFINED_TABLE, "relation \"" + alter.name() + "\" does not exist");
+      skipOrFail(
+          alter.ifExists(),
+          SqlState.UNDEFINED_TABLE,
+          "relation \"" + alter.name() + "\" does not exist");
       return "ALTER TABLE";
     }
     checkKind(relation, false);
@@ -287,7 +325,10 @@ final class DefinitionAnalyzer {
   private void addColumn(TableBuilder builder, Relation table, AddColumn add) {
     Identifier name = add.column().name();
     if (builder.findColumn(name.name()) >= 0) {
-      skipOrFail(add.ifNotExists(), SqlState.DUPLICATE_COLUMN, describeColumn(name, table) + " already exists");
+      skipOrFail(
+          add.ifNotExists(),
+          SqlState.DUPLICATE_COLUMN,
+          describeColumn(name, table) + " already exists");
       return;
     }
     builder.addColumn(add.column());
@@ -297,11 +338,16 @@ final class DefinitionAnalyzer {
   private void dropColumn(TableBuilder builder, Relation table, DropColumn drop) {
     int index = builder.findColumn(drop.column().name());
     if (index < 0) {
-      skipOrFail(drop.ifExists(), SqlState.UNDEFINED_COLUMN, describeColumn(drop.column(), table) + " does not exist");
+      skipOrFail(
+          drop.ifExists(),
+          SqlState.UNDEFINED_COLUMN,
+          describeColumn(drop.column(), table) + " does not exist");
       return;
     }
     dropDependentViews(
-        dependency -> dependency.relationName().equals(table.name()) && dependency.usedColumns().contains(index),
+        dependency ->
+            dependency.relationName().equals(table.name())
+                && dependency.usedColumns().contains(index),
         "column " + drop.column().name() + " of table " + table.name(),
         drop.isCascade());
     builder.dropColumn(index);

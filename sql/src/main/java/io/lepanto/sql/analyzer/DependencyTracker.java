@@ -1,13 +1,14 @@
 package io.lepanto.sql.analyzer;
 
-import java.util.ArrayList;
-import io.lepanto.sql.plan.Column;
-import io.lepanto.sql.catalog.ViewDescriptor.Dependency;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.catalog.ViewDescriptor.Dependency;
+import io.lepanto.sql.plan.Column;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+
 /** Records which relations and columns a statement names directly, as a new view must store. */
 final class DependencyTracker {
   private record RelationRead(String relationName, List<Column> columns) {}

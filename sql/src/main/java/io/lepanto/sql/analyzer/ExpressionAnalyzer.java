@@ -1,63 +1,65 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
-import io.lepanto.sql.plan.AggregateCall;
+
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.ByteString;
+import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.TypeKind;
+import io.lepanto.sql.ast.Query;
+import io.lepanto.sql.ast.SelectItem;
+import io.lepanto.sql.ast.TypeName;
+import io.lepanto.sql.ast.ValueExpression;
 import io.lepanto.sql.ast.ValueExpression.ArrayConstructor;
-import java.util.ArrayList;
 import io.lepanto.sql.ast.ValueExpression.ArraySubquery;
 import io.lepanto.sql.ast.ValueExpression.BooleanLiteral;
 import io.lepanto.sql.ast.ValueExpression.BooleanTest;
-import io.lepanto.common.type.ByteString;
-import io.lepanto.sql.plan.Expression.Call;
-import io.lepanto.sql.plan.Expression.Case;
 import io.lepanto.sql.ast.ValueExpression.CaseExpression;
-import io.lepanto.sql.plan.Expression.Coalesce;
 import io.lepanto.sql.ast.ValueExpression.Collate;
 import io.lepanto.sql.ast.ValueExpression.ColumnName;
-import io.lepanto.sql.plan.Expression.Comparison;
-import io.lepanto.sql.plan.Expression.ComparisonOperator;
-import io.lepanto.sql.plan.Expression.Constant;
-import io.lepanto.common.type.DataType;
 import io.lepanto.sql.ast.ValueExpression.DefaultValue;
 import io.lepanto.sql.ast.ValueExpression.DistinctTest;
 import io.lepanto.sql.ast.ValueExpression.Exists;
-import io.lepanto.sql.plan.Expression.ExistsSubquery;
-import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.ast.ValueExpression.FieldSelection;
 import io.lepanto.sql.ast.ValueExpression.FunctionCall;
-import java.util.stream.IntStream;
-import io.lepanto.sql.plan.Expression.IsNull;
-import java.util.List;
 import io.lepanto.sql.ast.ValueExpression.Logical;
 import io.lepanto.sql.ast.ValueExpression.NullLiteral;
 import io.lepanto.sql.ast.ValueExpression.NullTest;
 import io.lepanto.sql.ast.ValueExpression.NumberLiteral;
-import java.util.Objects;
 import io.lepanto.sql.ast.ValueExpression.OperatorCall;
 import io.lepanto.sql.ast.ValueExpression.ParameterMarker;
-import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.ast.ValueExpression.QuantifiedArray;
 import io.lepanto.sql.ast.ValueExpression.QuantifiedSubquery;
-import io.lepanto.sql.ast.Query;
 import io.lepanto.sql.ast.ValueExpression.RowConstructor;
-import io.lepanto.sql.plan.Expression.ScalarSubquery;
-import io.lepanto.sql.ast.SelectItem;
-import java.util.Set;
-import io.lepanto.common.error.SqlState;
 import io.lepanto.sql.ast.ValueExpression.StringLiteral;
 import io.lepanto.sql.ast.ValueExpression.Subscript;
 import io.lepanto.sql.ast.ValueExpression.TypeCast;
-import io.lepanto.common.type.TypeKind;
-import io.lepanto.sql.ast.TypeName;
-import io.lepanto.sql.ast.ValueExpression;
-import io.lepanto.sql.plan.Expression.When;
 import io.lepanto.sql.ast.ValueExpression.WhenClause;
 import io.lepanto.sql.ast.ValueExpression.Wildcard;
+import io.lepanto.sql.plan.AggregateCall;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.Call;
+import io.lepanto.sql.plan.Expression.Case;
+import io.lepanto.sql.plan.Expression.Coalesce;
+import io.lepanto.sql.plan.Expression.Comparison;
+import io.lepanto.sql.plan.Expression.ComparisonOperator;
+import io.lepanto.sql.plan.Expression.Constant;
+import io.lepanto.sql.plan.Expression.ExistsSubquery;
+import io.lepanto.sql.plan.Expression.IsNull;
+import io.lepanto.sql.plan.Expression.ScalarSubquery;
+import io.lepanto.sql.plan.Expression.When;
+import io.lepanto.sql.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+
 /**
  * Resolves the names and types of scalar expressions within one scope.
  *
- * <p>A construct that needs an operand twice analyzes it twice, so that the columns of a subquery in
- * it remain unique within the plan.
+ * <p>A construct that needs an operand twice analyzes it twice, so that the columns of a subquery
+ * in it remain unique within the plan.
  */
 final class ExpressionAnalyzer {
   private static final Set<String> BYTE_ORDER_COLLATIONS =
@@ -108,7 +110,8 @@ final class ExpressionAnalyzer {
         outputs.addAll(scope.expandWildcard(wildcard));
       } else {
         Operand operand = analyzeOperand(item.expression());
-        outputs.add(new Output(OutputNames.chooseName(item), operand.expression(), operand.position()));
+        outputs.add(
+            new Output(OutputNames.chooseName(item), operand.expression(), operand.position()));
       }
       ColumnLimits.checkOutputCount(outputs.size());
     }
@@ -143,7 +146,8 @@ final class ExpressionAnalyzer {
       case QuantifiedSubquery comparison -> comparisons.analyzeQuantifiedSubquery(comparison);
       case QuantifiedArray comparison -> comparisons.analyzeQuantifiedArray(comparison);
       case Exists exists ->
-          new ExistsSubquery(analyzeSubquery(exists.query(), position).createPlan(scope.getContext()));
+          new ExistsSubquery(
+              analyzeSubquery(exists.query(), position).createPlan(scope.getContext()));
       case ValueExpression.ScalarSubquery subquery ->
           createScalarSubquery(
               analyzeColumnQuery(subquery.query(), position).createPlan(scope.getContext()));
@@ -155,7 +159,8 @@ final class ExpressionAnalyzer {
       case Collate collate -> analyzeCollate(collate);
       case FunctionCall call -> functions.analyzeCall(call);
       case DefaultValue _ ->
-          throw createError(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context", position);
+          throw createError(
+              SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context", position);
       case Wildcard _, RowConstructor _, FieldSelection _ ->
           throw AnalysisErrors.createUnsupported("a composite value", position);
     };
@@ -234,7 +239,9 @@ final class ExpressionAnalyzer {
   private Expression analyzeArray(ArrayConstructor array) {
     if (array.elements().isEmpty()) {
       throw createError(
-          SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array", array.position());
+          SqlState.INDETERMINATE_DATATYPE,
+          "cannot determine type of empty array",
+          array.position());
     }
     List<Operand> elements = analyzeOperands(array.elements());
     if (Coercer.chooseCommonType(elements, "ARRAY").kind() == TypeKind.ARRAY) {
@@ -255,7 +262,9 @@ final class ExpressionAnalyzer {
     Operand index = analyzeOperand(subscript.index());
     Expression integerIndex = coercer.coerceArgument(index, DataType.INTEGER, "array subscript");
     return functions.resolveCall(
-        "array_subscript", List.of(array, new Operand(integerIndex, index.position())), array.position());
+        "array_subscript",
+        List.of(array, new Operand(integerIndex, index.position())),
+        array.position());
   }
 
   private Expression analyzeCase(CaseExpression expression) {
@@ -276,7 +285,8 @@ final class ExpressionAnalyzer {
     // As in PostgreSQL, the ELSE result comes first in the choice of the type.
     results.addFirst(
         analyzeOperand(
-            Objects.requireNonNullElse(expression.elseResult(), new NullLiteral(expression.position()))));
+            Objects.requireNonNullElse(
+                expression.elseResult(), new NullLiteral(expression.position()))));
     DataType type = Coercer.chooseCommonType(results, "CASE");
     List<Expression> values = coercer.coerceAll(results, type);
     List<When> branches =
@@ -306,7 +316,8 @@ final class ExpressionAnalyzer {
       operand =
           new ArrayConstructor(
               array.elements().stream()
-                  .<ValueExpression>map(element -> new TypeCast(element, elementName, element.position()))
+                  .<ValueExpression>map(
+                      element -> new TypeCast(element, elementName, element.position()))
                   .toList(),
               array.position());
     }

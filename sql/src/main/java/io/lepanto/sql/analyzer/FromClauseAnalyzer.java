@@ -1,25 +1,26 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
-import io.lepanto.sql.plan.Expression.Call;
-import io.lepanto.sql.plan.Column;
-import io.lepanto.sql.catalog.ViewDescriptor.Dependency;
-import io.lepanto.sql.ast.FromItem;
-import io.lepanto.sql.ast.ValueExpression.FunctionCall;
-import io.lepanto.sql.ast.Identifier;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.lepanto.sql.parser.Parser;
-import io.lepanto.sql.plan.PlanNode;
-import io.lepanto.sql.catalog.Relation;
-import io.lepanto.sql.ast.RelationName;
+
 import io.lepanto.common.error.SqlState;
-import java.util.stream.Stream;
+import io.lepanto.sql.analyzer.RangeVariable.Field;
+import io.lepanto.sql.ast.FromItem;
+import io.lepanto.sql.ast.Identifier;
+import io.lepanto.sql.ast.RelationName;
+import io.lepanto.sql.ast.ValueExpression.FunctionCall;
+import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.SystemTable;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.ViewDescriptor;
-import io.lepanto.sql.analyzer.RangeVariable.Field;
+import io.lepanto.sql.catalog.ViewDescriptor.Dependency;
+import io.lepanto.sql.parser.Parser;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression.Call;
+import io.lepanto.sql.plan.PlanNode;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Analyzes the items of a FROM clause into scans, expanded views and joins. */
 final class FromClauseAnalyzer {
@@ -45,7 +46,8 @@ final class FromClauseAnalyzer {
   }
 
   private RowSource analyzeItemAfter(RowSource left, FromItem item) {
-    List<RangeVariable> lateral = Stream.concat(scope.variables().stream(), left.variables().stream()).toList();
+    List<RangeVariable> lateral =
+        Stream.concat(scope.variables().stream(), left.variables().stream()).toList();
     return new FromClauseAnalyzer(scope.withVariables(lateral)).analyzeItem(item);
   }
 
@@ -54,21 +56,27 @@ final class FromClauseAnalyzer {
         () ->
             switch (item) {
               case FromItem.Table table -> applyAlias(analyzeTable(table.name()), table.alias());
-              case FromItem.Subquery subquery -> applyAlias(analyzeSubquery(subquery), subquery.alias());
-              case FromItem.TableFunction function -> applyAlias(analyzeFunction(function), function.alias());
-              case FromItem.AliasedJoin aliased -> applyAlias(analyzeItem(aliased.join()), aliased.alias());
+              case FromItem.Subquery subquery ->
+                  applyAlias(analyzeSubquery(subquery), subquery.alias());
+              case FromItem.TableFunction function ->
+                  applyAlias(analyzeFunction(function), function.alias());
+              case FromItem.AliasedJoin aliased ->
+                  applyAlias(analyzeItem(aliased.join()), aliased.alias());
               case FromItem.Join join -> analyzeJoin(join);
             });
   }
 
   private RowSource analyzeJoin(FromItem.Join join) {
     RowSource left = analyzeItem(join.left());
-    boolean allowsLateral = join.kind() == FromItem.JoinKind.INNER || join.kind() == FromItem.JoinKind.LEFT;
-    RowSource right = allowsLateral ? analyzeItemAfter(left, join.right()) : analyzeItem(join.right());
+    boolean allowsLateral =
+        join.kind() == FromItem.JoinKind.INNER || join.kind() == FromItem.JoinKind.LEFT;
+    RowSource right =
+        allowsLateral ? analyzeItemAfter(left, join.right()) : analyzeItem(join.right());
     return new JoinAnalyzer(scope, left, right).analyzeJoin(join);
   }
 
-  private static RowSource createSource(@Nullable String name, PlanNode plan, List<String> columnNames) {
+  private static RowSource createSource(
+      @Nullable String name, PlanNode plan, List<String> columnNames) {
     List<Column> columns = plan.getOutputs();
     List<Field> fields =
         IntStream.range(0, columnNames.size())
@@ -83,7 +91,10 @@ final class FromClauseAnalyzer {
     }
     List<Field> fields = RangeVariable.listExposedFields(source.variables());
     List<String> names =
-        renameColumns(fields.stream().map(Field::name).toList(), alias.columns(), "table \"" + alias.name() + "\"");
+        renameColumns(
+            fields.stream().map(Field::name).toList(),
+            alias.columns(),
+            "table \"" + alias.name() + "\"");
     List<Field> renamed =
         IntStream.range(0, fields.size())
             .mapToObj(index -> new Field(names.get(index), fields.get(index).column()))
@@ -96,9 +107,12 @@ final class FromClauseAnalyzer {
     if (aliases.size() > names.size()) {
       throw createError(
           SqlState.INVALID_COLUMN_REFERENCE,
-          "%s has %d columns available but %d columns specified".formatted(subject, names.size(), aliases.size()));
+          "%s has %d columns available but %d columns specified"
+              .formatted(subject, names.size(), aliases.size()));
     }
-    return Stream.concat(aliases.stream().map(Identifier::name), names.stream().skip(aliases.size())).toList();
+    return Stream.concat(
+            aliases.stream().map(Identifier::name), names.stream().skip(aliases.size()))
+        .toList();
   }
 
   private RowSource analyzeTable(RelationName name) {
@@ -114,7 +128,8 @@ final class FromClauseAnalyzer {
             scope.level().getScans().add(scan);
             yield scan;
           }
-          case SystemTable table -> new PlanNode.GatewayInput(table.getQualifiedName(), context.createColumns(table));
+          case SystemTable table ->
+              new PlanNode.GatewayInput(table.getQualifiedName(), context.createColumns(table));
           case ViewDescriptor view ->
               new QueryAnalyzer(Scope.createRoot(context, view))
                   .analyzeQuery(Parser.parseQuery(view.querySql()))
@@ -124,7 +139,8 @@ final class FromClauseAnalyzer {
     if (scope.view() == null && !(relation instanceof SystemTable)) {
       context.getDependencies().addRead(relation, columns);
     }
-    return new RowSource(plan, List.of(RangeVariable.createForRelation(name.name(), relation, columns)));
+    return new RowSource(
+        plan, List.of(RangeVariable.createForRelation(name.name(), relation, columns)));
   }
 
   /** A view sees only the columns that {@code relation} had when the view was created. */

@@ -1,33 +1,34 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
-import java.util.ArrayList;
-import io.lepanto.sql.plan.Expression.Call;
-import io.lepanto.sql.plan.Expression.Case;
-import io.lepanto.sql.plan.Expression.Cast;
-import io.lepanto.sql.plan.Expression.Coalesce;
-import io.lepanto.sql.plan.Column;
-import io.lepanto.sql.plan.Expression.ColumnReference;
-import io.lepanto.sql.plan.Expression.Comparison;
-import io.lepanto.sql.plan.Expression.Constant;
-import io.lepanto.common.type.DataType;
+
 import io.lepanto.common.error.DatabaseException;
-import io.lepanto.sql.plan.Expression;
-import io.lepanto.sql.ast.ValueExpression.FunctionCall;
-import java.util.List;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import io.lepanto.sql.ast.SortItem;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeKind;
-import io.lepanto.sql.ast.ValueExpression;
-import io.lepanto.sql.plan.Expression.When;
-import io.lepanto.sql.ast.ValueExpression.Wildcard;
 import io.lepanto.sql.analyzer.OverloadResolver.Overload;
 import io.lepanto.sql.analyzer.QueryLevel.AggregateUse;
 import io.lepanto.sql.analyzer.QueryLevel.GroupingUse;
 import io.lepanto.sql.analyzer.QueryLevel.Origin;
+import io.lepanto.sql.ast.SortItem;
+import io.lepanto.sql.ast.ValueExpression;
+import io.lepanto.sql.ast.ValueExpression.FunctionCall;
+import io.lepanto.sql.ast.ValueExpression.Wildcard;
 import io.lepanto.sql.function.FunctionSignature.Kind;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.Call;
+import io.lepanto.sql.plan.Expression.Case;
+import io.lepanto.sql.plan.Expression.Cast;
+import io.lepanto.sql.plan.Expression.Coalesce;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.Expression.Comparison;
+import io.lepanto.sql.plan.Expression.Constant;
+import io.lepanto.sql.plan.Expression.When;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Analyzes function calls, and registers those that are not scalar with their query level. */
 final class FunctionAnalyzer {
@@ -56,7 +57,9 @@ final class FunctionAnalyzer {
       DataType type = overload.argumentTypes().get(index);
       Operand operand = operands.get(index);
       arguments.add(
-          TypeRules.isUnknown(type) ? coercer.resolveUnknown(operand) : coercer.coerce(operand, type));
+          TypeRules.isUnknown(type)
+              ? coercer.resolveUnknown(operand)
+              : coercer.coerce(operand, type));
     }
     return new Call(overload.signature(), List.copyOf(arguments), overload.resultType());
   }
@@ -74,7 +77,8 @@ final class FunctionAnalyzer {
       case AGGREGATE, WINDOW ->
           call.window() == null
               ? addAggregate(call, resolved)
-              : new WindowAnalyzer(scope).addCall(call, call.window(), resolved, analyzeFilter(call));
+              : new WindowAnalyzer(scope)
+                  .addCall(call, call.window(), resolved, analyzeFilter(call));
     };
   }
 
@@ -97,7 +101,8 @@ final class FunctionAnalyzer {
             call.position());
     Kind kind = resolved.function().kind();
     if (kind == Kind.AGGREGATE && call.arguments().isEmpty()) {
-      throw createMisuseError(name + "(*) must be used to call a parameterless aggregate function", call);
+      throw createMisuseError(
+          name + "(*) must be used to call a parameterless aggregate function", call);
     }
     if (kind == Kind.SCALAR || kind == Kind.TABLE) {
       rejectAggregateClauses(call);
@@ -123,9 +128,12 @@ final class FunctionAnalyzer {
       default -> {
         DataType type = TypeResolver.findBaseType(call.name());
         boolean isCast =
-            type != null && arguments.size() == 1 && !context.getOverloads().hasFunction(call.name());
+            type != null
+                && arguments.size() == 1
+                && !context.getOverloads().hasFunction(call.name());
         yield type != null && isCast
-            ? coercer.castExplicitly(expressions.analyzeOperand(arguments.getFirst()), type, call.position())
+            ? coercer.castExplicitly(
+                expressions.analyzeOperand(arguments.getFirst()), type, call.position())
             : null;
       }
     };
@@ -135,7 +143,8 @@ final class FunctionAnalyzer {
     if (!isValidCount) {
       throw createError(
           SqlState.SYNTAX_ERROR,
-          "wrong number of arguments for %s: argumentCount=%d".formatted(call.name(), call.arguments().size()),
+          "wrong number of arguments for %s: argumentCount=%d"
+              .formatted(call.name(), call.arguments().size()),
           call.position());
     }
   }
@@ -153,7 +162,8 @@ final class FunctionAnalyzer {
         firstType.kind() == TypeKind.REAL
             || TypeRules.getCategory(firstType) == TypeRules.Category.DATETIME;
     DataType type = keepsType ? firstType : equality.left().type();
-    Expression value = coercer.coerce(expressions.analyzeOperand(call.arguments().getFirst()), type);
+    Expression value =
+        coercer.coerce(expressions.analyzeOperand(call.arguments().getFirst()), type);
     return new Case(List.of(new When(equality, new Constant(type, null))), value, type);
   }
 
@@ -166,7 +176,9 @@ final class FunctionAnalyzer {
       throw createNonAggregateError("FILTER", call);
     } else if (call.window() != null) {
       throw createMisuseError(
-          "OVER specified, but " + call.name() + " is not a window function nor an aggregate function",
+          "OVER specified, but "
+              + call.name()
+              + " is not a window function nor an aggregate function",
           call);
     }
   }
@@ -206,7 +218,8 @@ final class FunctionAnalyzer {
       operands.add(filter);
     }
     AggregateUse use =
-        new AggregateUse(resolved.function(), resolved.arguments(), call.isDistinct(), filter, orderBy);
+        new AggregateUse(
+            resolved.function(), resolved.arguments(), call.isDistinct(), filter, orderBy);
     return findOwningLevel(operands, "aggregate functions", call.position())
         .addUse(
             use,
@@ -218,7 +231,10 @@ final class FunctionAnalyzer {
 
   private static Expression findArgument(Call call, Expression sortKey, SortItem item) {
     for (Expression argument : call.arguments()) {
-      if (argument.equals(sortKey) || (argument instanceof Cast cast && !cast.isExplicit() && cast.operand().equals(sortKey))) {
+      if (argument.equals(sortKey)
+          || (argument instanceof Cast cast
+              && !cast.isExplicit()
+              && cast.operand().equals(sortKey))) {
         return argument;
       }
     }
@@ -254,11 +270,16 @@ final class FunctionAnalyzer {
     }
     if (!owner.clause().allowsAggregates()) {
       throw createError(
-          SqlState.GROUPING_ERROR, subject + " are not allowed in " + owner.clause().getDescription(), position);
+          SqlState.GROUPING_ERROR,
+          subject + " are not allowed in " + owner.clause().getDescription(),
+          position);
     }
     QueryLevel level = owner.level();
     level.rejectOrigin(
-        operands, Origin.AGGREGATE, SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
+        operands,
+        Origin.AGGREGATE,
+        SqlState.GROUPING_ERROR,
+        "aggregate function calls cannot be nested");
     level.rejectOrigin(
         operands,
         Origin.WINDOW,

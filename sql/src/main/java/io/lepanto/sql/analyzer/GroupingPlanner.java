@@ -1,33 +1,34 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
+
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.DataType;
+import io.lepanto.sql.analyzer.QueryLevel.AggregateUse;
+import io.lepanto.sql.analyzer.QueryLevel.GroupingUse;
+import io.lepanto.sql.analyzer.QueryLevel.Origin;
 import io.lepanto.sql.plan.AggregateCall;
-import java.util.ArrayList;
-import io.lepanto.sql.plan.Expression.Case;
 import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.Case;
 import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression.Constant;
-import io.lepanto.common.type.DataType;
-import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.When;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.SortKey;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.lepanto.sql.plan.PlanNode;
 import java.util.Set;
-import io.lepanto.sql.plan.SortKey;
-import io.lepanto.common.error.SqlState;
-import java.util.stream.Stream;
 import java.util.function.UnaryOperator;
-import io.lepanto.sql.plan.Expression.When;
-import io.lepanto.sql.analyzer.QueryLevel.AggregateUse;
-import io.lepanto.sql.analyzer.QueryLevel.GroupingUse;
-import io.lepanto.sql.analyzer.QueryLevel.Origin;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Plans the aggregation of one SELECT. First {@link #rewriteExpression} validates everything that is
- * evaluated after grouping and redirects it to the group columns; then {@link #buildPlan} runs.
+ * Plans the aggregation of one SELECT. First {@link #rewriteExpression} validates everything that
+ * is evaluated after grouping and redirects it to the group columns; then {@link #buildPlan} runs.
  */
 final class GroupingPlanner {
   private final Scope scope;
@@ -70,7 +71,9 @@ final class GroupingPlanner {
   /** Returns the equivalent of {@code expression} over the output of the aggregation. */
   Expression rewriteExpression(Expression expression) {
     Column key = keyOutputs.get(expression);
-    return key != null ? new ColumnReference(key) : Trees.replaceNodes(expression, this::findReplacement);
+    return key != null
+        ? new ColumnReference(key)
+        : Trees.replaceNodes(expression, this::findReplacement);
   }
 
   private @Nullable Expression findReplacement(Expression expression) {
@@ -102,10 +105,8 @@ final class GroupingPlanner {
   private boolean isDeterminedByPrimaryKey(Column column) {
     for (PlanNode.Scan scan : scope.level().getScans()) {
       if (scan.columns().contains(column)) {
-        List<ColumnReference> primaryKey =
-            scan.table().schema().keyColumns().stream()
-                .map(index -> new ColumnReference(scan.columns().get(index)))
-                .toList();
+        List<Expression> primaryKey =
+            WritePlanner.selectReferences(scan.columns(), scan.table().schema().keyColumns());
         return sets.stream().allMatch(set -> set.containsAll(primaryKey));
       }
     }
@@ -130,19 +131,27 @@ final class GroupingPlanner {
         mask = mask << 1 | (sets.get(index).contains(argument) ? 0 : 1);
       }
       branches.add(
-          new When(Predicates.createBigintEquality(setIndex, index), new Constant(DataType.INTEGER, mask)));
+          new When(
+              Predicates.createBigintEquality(setIndex, index),
+              new Constant(DataType.INTEGER, mask)));
     }
     Expression lastMask = branches.removeLast().result();
-    return branches.isEmpty() ? lastMask : new Case(List.copyOf(branches), lastMask, DataType.INTEGER);
+    return branches.isEmpty()
+        ? lastMask
+        : new Case(List.copyOf(branches), lastMask, DataType.INTEGER);
   }
 
   PlanNode buildPlan() {
     List<AggregateCall> calls = new ArrayList<>();
-    scope.level().getUses(AggregateUse.class).forEach((output, use) -> calls.add(projectCall(output, use)));
+    scope
+        .level()
+        .getUses(AggregateUse.class)
+        .forEach((output, use) -> calls.add(projectCall(output, use)));
     if (sets.size() > 1) {
       return buildGroupingSets(calls);
     }
-    return new PlanNode.Aggregate(projection.buildPlan(), List.copyOf(keyOutputs.values()), List.copyOf(calls));
+    return new PlanNode.Aggregate(
+        projection.buildPlan(), List.copyOf(keyOutputs.values()), List.copyOf(calls));
   }
 
   private AggregateCall projectCall(Column output, AggregateUse use) {
@@ -156,19 +165,24 @@ final class GroupingPlanner {
   }
 
   /**
-   * Repeats each row for each set, and groups by all keys and the index of the set. An empty set has
-   * a group even if there is no input, so it gets a placeholder row that every aggregate filters out.
+   * Repeats each row for each set, and groups by all keys and the index of the set. An empty set
+   * has a group even if there is no input, so it gets a placeholder row that every aggregate
+   * filters out.
    */
   private PlanNode buildGroupingSets(List<AggregateCall> calls) {
     boolean hasEmptySet = sets.stream().anyMatch(Set::isEmpty);
     Column isInputRow = hasEmptySet ? projection.addColumn(Constant.TRUE, "is_input_row") : null;
     Map<Column, Column> operands = new LinkedHashMap<>();
     UnaryOperator<Column> copyOperand =
-        column -> operands.computeIfAbsent(column, _ -> context.createColumn(column.name(), column.type()));
+        column ->
+            operands.computeIfAbsent(
+                column, _ -> context.createColumn(column.name(), column.type()));
     List<AggregateCall> expandedCalls =
         calls.stream().map(call -> mapOperands(call, isInputRow, copyOperand)).toList();
-    List<Column> groupColumns = Stream.concat(Stream.of(setIndex), keyOutputs.values().stream()).toList();
-    List<Column> columns = Stream.concat(groupColumns.stream(), operands.values().stream()).toList();
+    List<Column> groupColumns =
+        Stream.concat(Stream.of(setIndex), keyOutputs.values().stream()).toList();
+    List<Column> columns =
+        Stream.concat(groupColumns.stream(), operands.values().stream()).toList();
     context.countNodes(sets.size() * columns.size());
 
     List<List<Expression>> projections = new ArrayList<>();
@@ -186,14 +200,19 @@ final class GroupingPlanner {
       projections.add(List.copyOf(row));
       if (set.isEmpty()) {
         placeholders.add(
-            row.stream().map(value -> value instanceof Constant ? value : new Constant(value.type(), null)).toList());
+            row.stream()
+                .map(value -> value instanceof Constant ? value : new Constant(value.type(), null))
+                .toList());
       }
     }
     PlanNode expanded =
         new PlanNode.Expand(
-            projection.buildPlan(), hasEmptySet ? context.copyColumns(columns) : columns, List.copyOf(projections));
+            projection.buildPlan(),
+            hasEmptySet ? context.copyColumns(columns) : columns,
+            List.copyOf(projections));
     if (hasEmptySet) {
-      PlanNode values = new PlanNode.Values(context.copyColumns(columns), List.copyOf(placeholders));
+      PlanNode values =
+          new PlanNode.Values(context.copyColumns(columns), List.copyOf(placeholders));
       expanded = new PlanNode.UnionAll(List.of(expanded, values), columns);
     }
     return new PlanNode.Aggregate(expanded, groupColumns, expandedCalls);
@@ -209,7 +228,9 @@ final class GroupingPlanner {
         call.isDistinct(),
         filter == null ? null : mapper.apply(filter),
         call.orderBy().stream()
-            .map(key -> new SortKey(mapper.apply(key.column()), key.isDescending(), key.nullsFirst()))
+            .map(
+                key ->
+                    new SortKey(mapper.apply(key.column()), key.isDescending(), key.nullsFirst()))
             .toList());
   }
 }

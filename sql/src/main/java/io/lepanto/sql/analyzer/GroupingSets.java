@@ -1,16 +1,18 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
+
+import io.lepanto.common.error.SqlState;
+import io.lepanto.sql.ast.GroupingElement;
+import io.lepanto.sql.ast.ValueExpression;
+import io.lepanto.sql.plan.Expression;
 import java.util.ArrayList;
 import java.util.Collection;
-import io.lepanto.sql.plan.Expression;
-import java.util.function.Function;
-import io.lepanto.sql.ast.GroupingElement;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import io.lepanto.common.error.SqlState;
-import io.lepanto.sql.ast.ValueExpression;
+import java.util.function.Function;
+
 /** Expands a GROUP BY clause into its list of grouping sets. */
 final class GroupingSets {
   private static final int MAX_SET_COUNT = 4_096;
@@ -85,7 +87,8 @@ final class GroupingSets {
   private static void checkSetCount(int setCount) {
     if (setCount > MAX_SET_COUNT) {
       throw createError(
-          SqlState.STATEMENT_TOO_COMPLEX, "too many grouping sets present (maximum " + MAX_SET_COUNT + ")");
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "too many grouping sets present (maximum " + MAX_SET_COUNT + ")");
     }
   }
 }

@@ -1,22 +1,24 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
-import java.util.ArrayList;
-import io.lepanto.sql.plan.Column;
+
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.DataType;
+import io.lepanto.sql.ast.DataStatement;
+import io.lepanto.sql.ast.Query;
+import io.lepanto.sql.ast.ValueExpression;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression.Constant;
-import io.lepanto.sql.ast.DataStatement;
-import io.lepanto.common.type.DataType;
-import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.SortKey;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.lepanto.sql.plan.PlanNode;
-import io.lepanto.sql.ast.Query;
-import io.lepanto.sql.plan.SortKey;
-import io.lepanto.common.error.SqlState;
-import io.lepanto.sql.ast.ValueExpression;
+
 /** Analyzes INSERT. */
 final class InsertAnalyzer {
   private final Scope scope;
@@ -51,9 +53,12 @@ final class InsertAnalyzer {
       write = conflicts.analyzeOnConflict(onConflict, targetName);
       oldRow = conflicts.getOldRow();
     }
-    RangeVariable target = RangeVariable.createForRelation(targetName, writes.getTable(), write.newRow());
+    RangeVariable target =
+        RangeVariable.createForRelation(targetName, writes.getTable(), write.newRow());
     return writes.analyzeReturning(
-        scope.withVariables(List.of(target)), writes.addIndexWrites(write, oldRow), insert.returning());
+        scope.withVariables(List.of(target)),
+        writes.addIndexWrites(write, oldRow),
+        insert.returning());
   }
 
   private QueryResult analyzeSource() {
@@ -73,11 +78,15 @@ final class InsertAnalyzer {
     int valueCount = valuePositions.size();
     if (valueCount > targetColumns.size()) {
       throw createError(
-          SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns", valuePositions.get(targetColumns.size()));
+          SqlState.SYNTAX_ERROR,
+          "INSERT has more expressions than target columns",
+          valuePositions.get(targetColumns.size()));
     }
     if (valueCount < insert.columns().size()) {
       throw createError(
-          SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions", insert.columns().get(valueCount).position());
+          SqlState.SYNTAX_ERROR,
+          "INSERT has more target columns than expressions",
+          insert.columns().get(valueCount).position());
     }
   }
 
@@ -88,9 +97,13 @@ final class InsertAnalyzer {
     checkValueCount(firstRow.stream().map(AnalysisErrors::getStartPosition).toList());
     List<Column> columns = new ArrayList<>();
     List<Output> outputs = new ArrayList<>();
-    for (ColumnDescriptor target : WritePlanner.selectByIndex(writes.getTable().columns(), targetColumns.subList(0, firstRow.size()))) {
+    for (ColumnDescriptor target :
+        WritePlanner.selectByIndex(
+            writes.getTable().columns(), targetColumns.subList(0, firstRow.size()))) {
       columns.add(context.createColumn(target.name(), target.type()));
-      outputs.add(new Output(target.name(), new ColumnReference(columns.getLast()), AnalysisErrors.NO_POSITION));
+      outputs.add(
+          new Output(
+              target.name(), new ColumnReference(columns.getLast()), AnalysisErrors.NO_POSITION));
     }
     // Of several rows with one key, ON CONFLICT DO NOTHING keeps the first.
     boolean needsRowIndex = insert.onConflict() != null && values.rows().size() > 1;

@@ -1,24 +1,25 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
-import java.util.ArrayList;
-import io.lepanto.sql.plan.Expression.Cast;
-import io.lepanto.sql.plan.Expression.Coalesce;
-import java.util.stream.Collectors;
-import io.lepanto.sql.plan.Column;
-import io.lepanto.sql.plan.Expression.ColumnReference;
+
+import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
-import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.analyzer.RangeVariable.Field;
 import io.lepanto.sql.ast.FromItem;
 import io.lepanto.sql.ast.Identifier;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.Cast;
+import io.lepanto.sql.plan.Expression.Coalesce;
+import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.JoinType;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import io.lepanto.common.error.SqlState;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import io.lepanto.sql.analyzer.RangeVariable.Field;
 
 /** Analyzes the condition of one join, and merges the columns that USING or NATURAL equates. */
 final class JoinAnalyzer {
@@ -49,8 +50,11 @@ final class JoinAnalyzer {
       return joinUsing(type, mergedNames);
     }
     Expression condition =
-        join.condition() == null ? null : new ExpressionAnalyzer(scope).analyzeCondition(join.condition(), "JOIN/ON");
-    return new RowSource(RowSource.createJoin(type, left.plan(), right.plan(), condition), scope.variables());
+        join.condition() == null
+            ? null
+            : new ExpressionAnalyzer(scope).analyzeCondition(join.condition(), "JOIN/ON");
+    return new RowSource(
+        RowSource.createJoin(type, left.plan(), right.plan(), condition), scope.variables());
   }
 
   private List<String> listCommonNames() {
@@ -67,15 +71,19 @@ final class JoinAnalyzer {
       Operand rightValue = findValue(rightFields, name, "right");
       if (mergedValues.put(name, mergeValues(type, leftValue, rightValue)) != null) {
         throw createError(
-            SqlState.DUPLICATE_COLUMN, "column name \"" + name + "\" appears more than once in USING clause");
+            SqlState.DUPLICATE_COLUMN,
+            "column name \"" + name + "\" appears more than once in USING clause");
       }
-      equalities.add(comparisons.compareOperands("=", leftValue, rightValue, AnalysisErrors.NO_POSITION));
+      equalities.add(
+          comparisons.compareOperands("=", leftValue, rightValue, AnalysisErrors.NO_POSITION));
     }
     Expression condition = Predicates.combineOperands(true, equalities);
     ProjectionBuilder projection =
-        new ProjectionBuilder(context, RowSource.createJoin(type, left.plan(), right.plan(), condition));
+        new ProjectionBuilder(
+            context, RowSource.createJoin(type, left.plan(), right.plan(), condition));
     List<Field> fields = new ArrayList<>();
-    mergedValues.forEach((name, value) -> fields.add(new Field(name, projection.addColumn(value, name))));
+    mergedValues.forEach(
+        (name, value) -> fields.add(new Field(name, projection.addColumn(value, name))));
     Stream.concat(leftFields.stream(), rightFields.stream())
         .filter(field -> !mergedValues.containsKey(field.name()))
         .forEach(fields::add);
@@ -92,7 +100,8 @@ final class JoinAnalyzer {
     if (matches.isEmpty()) {
       throw createError(
           SqlState.UNDEFINED_COLUMN,
-          "column \"%s\" specified in USING clause does not exist in %s table".formatted(name, side));
+          "column \"%s\" specified in USING clause does not exist in %s table"
+              .formatted(name, side));
     }
     if (matches.size() > 1) {
       throw createError(

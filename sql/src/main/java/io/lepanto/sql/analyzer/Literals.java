@@ -1,17 +1,17 @@
 package io.lepanto.sql.analyzer;
 
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.format.TypeCodec;
 import io.lepanto.common.type.ByteString;
+import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.TypeKind;
+import io.lepanto.sql.ast.ValueExpression.NumberLiteral;
+import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.Cast;
 import io.lepanto.sql.plan.Expression.Constant;
-import io.lepanto.common.type.DataType;
-import io.lepanto.common.error.DatabaseException;
-import io.lepanto.sql.plan.Expression;
-import io.lepanto.sql.ast.ValueExpression.NumberLiteral;
-import java.util.Objects;
-import io.lepanto.common.type.TypeKind;
-import io.lepanto.common.format.TypeCodec;
 import java.math.BigInteger;
 import java.time.ZoneOffset;
+import java.util.Objects;
 
 /** Converts the constants of SQL text to typed values. */
 final class Literals {
@@ -22,10 +22,13 @@ final class Literals {
   /** Returns an integer, a bigint or a numeric, whichever is the first that holds the value. */
   static Expression parseNumber(NumberLiteral literal) {
     String text = literal.text();
-    if (text.length() <= MAX_BIGINT_TEXT_LENGTH && text.chars().allMatch(digit -> digit == '-' || Character.isDigit(digit))) {
+    if (text.length() <= MAX_BIGINT_TEXT_LENGTH
+        && text.chars().allMatch(digit -> digit == '-' || Character.isDigit(digit))) {
       BigInteger value = new BigInteger(text);
       if (value.bitLength() < Long.SIZE) {
-        return new Constant(value.bitLength() < Integer.SIZE ? DataType.INTEGER : DataType.BIGINT, value.longValue());
+        return new Constant(
+            value.bitLength() < Integer.SIZE ? DataType.INTEGER : DataType.BIGINT,
+            value.longValue());
       }
     }
     return parseString(ByteString.encodeUtf8(text), DataType.NUMERIC, literal.position());
@@ -39,9 +42,13 @@ final class Literals {
     } catch (DatabaseException e) {
       throw AnalysisErrors.addPosition(e, position);
     }
-    // A cached plan serves sessions in every time zone, so such a value is parsed again at run time.
-    boolean dependsOnTimeZone = Objects.requireNonNullElse(type.elementType(), type).kind() == TypeKind.TIMESTAMPTZ;
-    return dependsOnTimeZone ? new Cast(new Constant(DataType.TEXT, text), type, true) : new Constant(type, value);
+    // A cached plan serves sessions in every time zone, so such a value is parsed again at run
+    // time.
+    boolean dependsOnTimeZone =
+        Objects.requireNonNullElse(type.elementType(), type).kind() == TypeKind.TIMESTAMPTZ;
+    return dependsOnTimeZone
+        ? new Cast(new Constant(DataType.TEXT, text), type, true)
+        : new Constant(type, value);
   }
 
   static Expression createEmptyArray(DataType type) {

@@ -1,8 +1,9 @@
 package io.lepanto.sql.analyzer;
 
-import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.ast.SortItem;
+import io.lepanto.sql.plan.Expression;
 import java.util.function.UnaryOperator;
+
 /** A sort key whose expression has not been projected yet. */
 record Ordering(Expression expression, boolean isDescending, boolean isNullsFirst) {
   static Ordering createForItem(SortItem item, Expression expression) {

@@ -1,6 +1,7 @@
 package io.lepanto.sql.analyzer;
 
 import io.lepanto.sql.plan.Expression;
+
 /** One result column of a query, as an expression that has not been projected yet. */
 record Output(String name, Expression expression, int position) {
   Operand toOperand() {

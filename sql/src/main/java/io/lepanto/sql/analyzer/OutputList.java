@@ -1,19 +1,21 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
-import java.util.ArrayList;
+
+import io.lepanto.common.error.SqlState;
+import io.lepanto.sql.ast.ValueExpression;
 import io.lepanto.sql.ast.ValueExpression.BooleanLiteral;
 import io.lepanto.sql.ast.ValueExpression.ColumnName;
-import io.lepanto.sql.plan.Expression.ColumnReference;
-import io.lepanto.sql.plan.Expression;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.lepanto.sql.ast.ValueExpression.NullLiteral;
 import io.lepanto.sql.ast.ValueExpression.NumberLiteral;
-import io.lepanto.common.error.SqlState;
 import io.lepanto.sql.ast.ValueExpression.StringLiteral;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.UnaryOperator;
-import io.lepanto.sql.ast.ValueExpression;
+import java.util.stream.IntStream;
+
 /**
  * The select list of a query, followed by the extra expressions that ORDER BY and DISTINCT ON need.
  * It resolves the items of those clauses and of GROUP BY, which may be output names or ordinals.
@@ -71,13 +73,16 @@ final class OutputList {
                     new ColumnReference(projection.addColumn(output.expression(), output.name()))));
   }
 
-  /** Returns the index of the output that an item of {@code clauseName} denotes, adding it if new. */
+  /**
+   * Returns the index of the output that an item of {@code clauseName} denotes, adding it if new.
+   */
   int resolveSortItem(ValueExpression item, String clauseName) {
     int index = findByNameOrOrdinal(item, clauseName);
     if (index >= 0) {
       return resolveUnknown(index);
     }
-    Expression expression = new ExpressionAnalyzer(scope.withClause(Clause.ORDER_BY)).analyzeValue(item);
+    Expression expression =
+        new ExpressionAnalyzer(scope.withClause(Clause.ORDER_BY)).analyzeValue(item);
     for (index = 0; index < outputs.size(); index++) {
       if (getExpression(index).equals(expression)) {
         return index;
@@ -88,7 +93,9 @@ final class OutputList {
     return index;
   }
 
-  /** Resolves an item of GROUP BY, in which an input column takes precedence over an output name. */
+  /**
+   * Resolves an item of GROUP BY, in which an input column takes precedence over an output name.
+   */
   Expression resolveGroupKey(ValueExpression item) {
     boolean isInputColumn = item instanceof ColumnName name && scope.hasLocalColumn(name.name());
     int index = isInputColumn ? -1 : findByNameOrOrdinal(item, "GROUP BY");
@@ -98,10 +105,14 @@ final class OutputList {
     List<Expression> key = List.of(getExpression(resolveUnknown(index)));
     QueryLevel level = scope.level();
     String problem = " functions are not allowed in GROUP BY";
-    level.rejectOrigin(key, QueryLevel.Origin.AGGREGATE, SqlState.GROUPING_ERROR, "aggregate" + problem);
+    level.rejectOrigin(
+        key, QueryLevel.Origin.AGGREGATE, SqlState.GROUPING_ERROR, "aggregate" + problem);
     level.rejectOrigin(key, QueryLevel.Origin.WINDOW, SqlState.WINDOWING_ERROR, "window" + problem);
     level.rejectOrigin(
-        key, QueryLevel.Origin.SET_RETURNING, SqlState.FEATURE_NOT_SUPPORTED, "set-returning" + problem);
+        key,
+        QueryLevel.Origin.SET_RETURNING,
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "set-returning" + problem);
     return key.getFirst();
   }
 
@@ -120,7 +131,8 @@ final class OutputList {
         yield ordinal - 1;
       }
       case NumberLiteral _, StringLiteral _, BooleanLiteral _, NullLiteral _ ->
-          throw createError(SqlState.SYNTAX_ERROR, "non-integer constant in " + clauseName, item.position());
+          throw createError(
+              SqlState.SYNTAX_ERROR, "non-integer constant in " + clauseName, item.position());
       default -> -1;
     };
   }

@@ -1,5 +1,8 @@
 package io.lepanto.sql.analyzer;
 
+import io.lepanto.sql.ast.Query;
+import io.lepanto.sql.ast.SelectItem;
+import io.lepanto.sql.ast.ValueExpression;
 import io.lepanto.sql.ast.ValueExpression.ArrayConstructor;
 import io.lepanto.sql.ast.ValueExpression.ArraySubquery;
 import io.lepanto.sql.ast.ValueExpression.CaseExpression;
@@ -8,12 +11,10 @@ import io.lepanto.sql.ast.ValueExpression.ColumnName;
 import io.lepanto.sql.ast.ValueExpression.Exists;
 import io.lepanto.sql.ast.ValueExpression.FieldSelection;
 import io.lepanto.sql.ast.ValueExpression.FunctionCall;
-import org.jspecify.annotations.Nullable;
-import io.lepanto.sql.ast.Query;
-import io.lepanto.sql.ast.SelectItem;
 import io.lepanto.sql.ast.ValueExpression.Subscript;
 import io.lepanto.sql.ast.ValueExpression.TypeCast;
-import io.lepanto.sql.ast.ValueExpression;
+import org.jspecify.annotations.Nullable;
+
 /** Derives the names of result columns as PostgreSQL does. */
 final class OutputNames {
   private OutputNames() {}

@@ -1,25 +1,26 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.ErrorField;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.DataType;
+import io.lepanto.sql.analyzer.TypeRules.CastContext;
+import io.lepanto.sql.analyzer.TypeRules.Category;
+import io.lepanto.sql.function.FunctionSignature;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.stream.Collectors;
-import io.lepanto.common.type.DataType;
-import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.error.ErrorField;
-import java.util.function.Function;
-import io.lepanto.sql.function.FunctionSignature;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.util.function.Predicate;
-import io.lepanto.common.error.SqlState;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
-import io.lepanto.sql.analyzer.TypeRules.CastContext;
-import io.lepanto.sql.analyzer.TypeRules.Category;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses among the overloads of a function or operator, by PostgreSQL's procedure. */
 final class OverloadResolver {
@@ -146,7 +147,8 @@ final class OverloadResolver {
     List<DataType> assumedTypes = assumeKnownType(types);
     List<Overload> best = candidates;
     if (isOperator) {
-      best = keepMatching(best, overload -> overload.signature().argumentTypes().equals(assumedTypes));
+      best =
+          keepMatching(best, overload -> overload.signature().argumentTypes().equals(assumedTypes));
     }
     best = keepMostMatches(best, types, DataType::equals);
     best = keepMostMatches(best, types, OverloadResolver::isExactOrPreferred);
@@ -155,13 +157,15 @@ final class OverloadResolver {
         best = keepBestForUnknown(best, index);
       }
     }
-    best = keepMatching(best, overload -> bindSignature(overload.signature(), assumedTypes) != null);
+    best =
+        keepMatching(best, overload -> bindSignature(overload.signature(), assumedTypes) != null);
     return keepMatching(best, overload -> !overload.signature().isVariadic());
   }
 
   /** If all known types are the same, gives that type to the unknown arguments too. */
   private static List<DataType> assumeKnownType(List<DataType> types) {
-    List<DataType> known = types.stream().filter(type -> !TypeRules.isUnknown(type)).distinct().toList();
+    List<DataType> known =
+        types.stream().filter(type -> !TypeRules.isUnknown(type)).distinct().toList();
     return known.size() == 1 ? Collections.nCopies(types.size(), known.getFirst()) : types;
   }
 
@@ -172,9 +176,7 @@ final class OverloadResolver {
   }
 
   private static List<Overload> keepMostMatches(
-      List<Overload> candidates,
-      List<DataType> types,
-      BiPredicate<DataType, DataType> isMatch) {
+      List<Overload> candidates, List<DataType> types, BiPredicate<DataType, DataType> isMatch) {
     TreeMap<Integer, List<Overload>> byMatchCount = new TreeMap<>();
     for (Overload candidate : candidates) {
       int matchCount = 0;

@@ -1,15 +1,16 @@
 package io.lepanto.sql.analyzer;
 
-import io.lepanto.sql.plan.Expression.And;
+import io.lepanto.common.type.DataType;
 import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.And;
 import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression.Comparison;
 import io.lepanto.sql.plan.Expression.ComparisonOperator;
 import io.lepanto.sql.plan.Expression.Constant;
-import io.lepanto.common.type.DataType;
-import io.lepanto.sql.plan.Expression;
-import java.util.List;
 import io.lepanto.sql.plan.Expression.Or;
+import java.util.List;
+
 /** Constructors for the predicates that the analyzer synthesizes. */
 final class Predicates {
   private Predicates() {}
@@ -27,7 +28,9 @@ final class Predicates {
 
   static Expression createBigintEquality(Column column, long value) {
     return new Comparison(
-        ComparisonOperator.EQUAL, new ColumnReference(column), new Constant(DataType.BIGINT, value));
+        ComparisonOperator.EQUAL,
+        new ColumnReference(column),
+        new Constant(DataType.BIGINT, value));
   }
 
   /** Returns the operator whose result is the three-valued negation of that of {@code operator}. */

@@ -1,16 +1,17 @@
 package io.lepanto.sql.analyzer;
 
-import java.util.ArrayList;
 import io.lepanto.sql.plan.Column;
-import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.SortKey;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.lepanto.sql.plan.PlanNode;
-import io.lepanto.sql.plan.SortKey;
+
 /** Adds computed columns to a plan, for the nodes that take columns instead of expressions. */
 final class ProjectionBuilder {
   private final AnalysisContext context;
@@ -59,7 +60,8 @@ final class ProjectionBuilder {
     Map<Column, SortKey> keys = new LinkedHashMap<>();
     for (Ordering ordering : orderings) {
       Column column = addColumn(ordering.expression(), "sort_key");
-      keys.putIfAbsent(column, new SortKey(column, ordering.isDescending(), ordering.isNullsFirst()));
+      keys.putIfAbsent(
+          column, new SortKey(column, ordering.isDescending(), ordering.isNullsFirst()));
     }
     return List.copyOf(keys.values());
   }

@@ -1,27 +1,28 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
-import java.util.ArrayList;
-import io.lepanto.sql.plan.Column;
-import io.lepanto.sql.plan.Expression.ColumnReference;
-import io.lepanto.common.type.DataType;
+
 import io.lepanto.common.error.ErrorField;
-import io.lepanto.sql.plan.Expression;
-import java.util.function.Function;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.lepanto.sql.ast.ValueExpression.NullLiteral;
-import org.jspecify.annotations.Nullable;
-import io.lepanto.sql.plan.PlanNode;
-import io.lepanto.sql.ast.Query;
-import java.util.Set;
-import io.lepanto.sql.ast.SortItem;
-import io.lepanto.sql.plan.SortKey;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.sql.parser.SyntaxLimits;
-import io.lepanto.sql.ast.ValueExpression;
+import io.lepanto.common.type.DataType;
 import io.lepanto.sql.analyzer.RangeVariable.Field;
+import io.lepanto.sql.ast.Query;
+import io.lepanto.sql.ast.SortItem;
+import io.lepanto.sql.ast.ValueExpression;
+import io.lepanto.sql.ast.ValueExpression.NullLiteral;
+import io.lepanto.sql.parser.SyntaxLimits;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.SortKey;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Analyzes a query: its WITH clause, set operations, VALUES, ORDER BY and LIMIT. */
 final class QueryAnalyzer {
@@ -50,13 +51,17 @@ final class QueryAnalyzer {
     for (Query.CommonTable element : with) {
       String subject = "WITH query name \"" + element.name().name() + "\"";
       if (!names.add(element.name().name())) {
-        throw createError(SqlState.DUPLICATE_ALIAS, subject + " specified more than once", element.name().position());
+        throw createError(
+            SqlState.DUPLICATE_ALIAS,
+            subject + " specified more than once",
+            element.name().position());
       }
       if (names.size() > SyntaxLimits.MAX_DEPTH) {
         throw SyntaxLimits.createDepthError();
       }
       QueryResult definition = new QueryAnalyzer(bodyScope).analyzeQuery(element.query());
-      List<String> columnNames = FromClauseAnalyzer.renameColumns(definition.getNames(), element.columns(), subject);
+      List<String> columnNames =
+          FromClauseAnalyzer.renameColumns(definition.getNames(), element.columns(), subject);
       tables.add(new CommonTable(context, definition.createPlan(context), columnNames));
       bodyScope = bodyScope.withCommonTable(element.name().name(), tables.getLast());
     }
@@ -77,18 +82,22 @@ final class QueryAnalyzer {
         switch (query.body()) {
           case Query.Select select -> SelectAnalyzer.analyzeSelect(scope, select, query);
           case Query.Values values -> sortResult(analyzeValues(values), query.orderBy());
-          case Query.SetOperation operation -> sortResult(analyzeSetOperation(operation), query.orderBy());
+          case Query.SetOperation operation ->
+              sortResult(analyzeSetOperation(operation), query.orderBy());
         };
     Expression count = analyzeRowCount(query.limit(), Clause.LIMIT);
     Expression offset = analyzeRowCount(query.offset(), Clause.OFFSET);
-    return count == null && offset == null ? result : result.withInput(new PlanNode.Limit(result.input(), count, offset));
+    return count == null && offset == null
+        ? result
+        : result.withInput(new PlanNode.Limit(result.input(), count, offset));
   }
 
   private @Nullable Expression analyzeRowCount(@Nullable ValueExpression rowCount, Clause clause) {
     if (rowCount == null || rowCount instanceof NullLiteral) {
       return null;
     }
-    Operand operand = new ExpressionAnalyzer(scope.createChild().withClause(clause)).analyzeOperand(rowCount);
+    Operand operand =
+        new ExpressionAnalyzer(scope.createChild().withClause(clause)).analyzeOperand(rowCount);
     return coercer.coerceArgument(operand, DataType.BIGINT, clause.getDescription());
   }
 
@@ -99,9 +108,12 @@ final class QueryAnalyzer {
     }
     List<Field> fields =
         result.outputs().stream()
-            .map(output -> new Field(output.name(), ((ColumnReference) output.expression()).column()))
+            .map(
+                output ->
+                    new Field(output.name(), ((ColumnReference) output.expression()).column()))
             .toList();
-    Scope resultScope = scope.createChild().withVariables(List.of(new RangeVariable(null, fields, true)));
+    Scope resultScope =
+        scope.createChild().withVariables(List.of(new RangeVariable(null, fields, true)));
     OutputList outputs = new OutputList(resultScope, result.outputs());
     List<Ordering> orderings = new ArrayList<>();
     for (SortItem item : orderBy) {
@@ -111,7 +123,9 @@ final class QueryAnalyzer {
                 SqlState.FEATURE_NOT_SUPPORTED,
                 "invalid UNION/INTERSECT/EXCEPT ORDER BY clause",
                 AnalysisErrors.getStartPosition(item.expression()))
-            .withField(ErrorField.DETAIL, "Only result column names can be used, not expressions or functions.");
+            .withField(
+                ErrorField.DETAIL,
+                "Only result column names can be used, not expressions or functions.");
       }
       orderings.add(Ordering.createForItem(item, outputs.getExpression(index)));
     }
@@ -121,13 +135,15 @@ final class QueryAnalyzer {
 
   private QueryResult analyzeValues(Query.Values values) {
     checkRowLengths(values);
-    ExpressionAnalyzer expressions = new ExpressionAnalyzer(scope.createChild().withClause(Clause.VALUES));
+    ExpressionAnalyzer expressions =
+        new ExpressionAnalyzer(scope.createChild().withClause(Clause.VALUES));
     List<List<Operand>> rows = values.rows().stream().map(expressions::analyzeOperands).toList();
     List<Column> columns = new ArrayList<>();
     List<Output> outputs = new ArrayList<>();
     for (Operand first : rows.getFirst()) {
       int index = columns.size();
-      DataType type = Coercer.chooseCommonType(rows.stream().map(row -> row.get(index)).toList(), "VALUES");
+      DataType type =
+          Coercer.chooseCommonType(rows.stream().map(row -> row.get(index)).toList(), "VALUES");
       Column column = context.createColumn(OutputNames.getValuesColumnName(index), type);
       columns.add(column);
       outputs.add(new Output(column.name(), new ColumnReference(column), first.position()));
@@ -155,7 +171,8 @@ final class QueryAnalyzer {
   }
 
   /** Returns the plan of literal rows. Rows with subqueries or outer columns become projections. */
-  static PlanNode createValuesPlan(AnalysisContext context, List<Column> columns, List<List<Expression>> rows) {
+  static PlanNode createValuesPlan(
+      AnalysisContext context, List<Column> columns, List<List<Expression>> rows) {
     if (rows.stream().flatMap(List::stream).allMatch(Trees::isSelfContained)) {
       return new PlanNode.Values(columns, rows);
     }
@@ -164,7 +181,9 @@ final class QueryAnalyzer {
     }
     return new PlanNode.UnionAll(
         rows.stream()
-            .<PlanNode>map(row -> new PlanNode.Project(RowSource.SINGLE_ROW, context.copyColumns(columns), row))
+            .<PlanNode>map(
+                row ->
+                    new PlanNode.Project(RowSource.SINGLE_ROW, context.copyColumns(columns), row))
             .toList(),
         columns);
   }
@@ -185,8 +204,11 @@ final class QueryAnalyzer {
         IntStream.range(0, leftOutputs.size())
             .mapToObj(
                 index -> {
-                  List<Operand> values = List.of(leftOutputs.get(index).toOperand(), rightOutputs.get(index).toOperand());
-                  return context.createColumn(leftOutputs.get(index).name(), Coercer.chooseCommonType(values, operator));
+                  List<Operand> values =
+                      List.of(
+                          leftOutputs.get(index).toOperand(), rightOutputs.get(index).toOperand());
+                  return context.createColumn(
+                      leftOutputs.get(index).name(), Coercer.chooseCommonType(values, operator));
                 })
             .toList();
     PlanNode leftPlan = convertOperand(left, columns);
@@ -196,7 +218,13 @@ final class QueryAnalyzer {
       PlanNode union = new PlanNode.UnionAll(List.of(leftPlan, rightPlan), columns);
       plan = operation.isAll() ? union : new PlanNode.Aggregate(union, columns, List.of());
     } else {
-      plan = new PlanNode.SetOperation(PlanNode.SetOperator.valueOf(operator), operation.isAll(), leftPlan, rightPlan, columns);
+      plan =
+          new PlanNode.SetOperation(
+              PlanNode.SetOperator.valueOf(operator),
+              operation.isAll(),
+              leftPlan,
+              rightPlan,
+              columns);
     }
     return QueryResult.createForPlan(plan, leftOutputs);
   }

@@ -1,20 +1,22 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
-import java.util.ArrayList;
-import io.lepanto.sql.plan.Column;
-import io.lepanto.sql.plan.Expression.ColumnReference;
-import io.lepanto.sql.plan.Expression;
+
+import io.lepanto.common.error.SqlState;
+import io.lepanto.sql.ast.WindowSpecification;
 import io.lepanto.sql.function.FunctionSignature;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.PlanNode;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.lepanto.sql.plan.PlanNode;
-import io.lepanto.common.error.SqlState;
-import io.lepanto.sql.ast.WindowSpecification;
+
 /**
  * What the expressions of one SELECT require from its plan. Aggregates, window functions and
  * set-returning functions stand in expressions as references to the columns that are assigned here.
@@ -105,7 +107,8 @@ final class QueryLevel {
   }
 
   /** Fails with the given error if one of {@code expressions} uses a column of {@code origin}. */
-  void rejectOrigin(List<Expression> expressions, Origin origin, SqlState sqlState, String message) {
+  void rejectOrigin(
+      List<Expression> expressions, Origin origin, SqlState sqlState, String message) {
     for (ColumnReference reference : Trees.listReferences(expressions)) {
       if (origins.get(reference.column()) == origin) {
         throw createError(sqlState, message, getPosition(reference));

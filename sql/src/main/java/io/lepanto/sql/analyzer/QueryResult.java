@@ -1,15 +1,16 @@
 package io.lepanto.sql.analyzer;
 
-import java.util.ArrayList;
 import io.lepanto.sql.plan.Column;
-import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.List;
+import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.PlanNode;
-import java.util.Set;
 import io.lepanto.sql.plan.SortKey;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
 /**
  * A query without its final projection. The consumer adds that, because in an INSERT or a set
  * operation it decides the types of literals and parameters.
@@ -28,7 +29,8 @@ record QueryResult(PlanNode input, List<Output> outputs, List<SortKey> ordering)
     return new QueryResult(
         plan,
         IntStream.range(0, model.size())
-            .mapToObj(index -> model.get(index).withExpression(new ColumnReference(columns.get(index))))
+            .mapToObj(
+                index -> model.get(index).withExpression(new ColumnReference(columns.get(index))))
             .toList());
   }
 

@@ -1,16 +1,18 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
-import java.util.ArrayList;
-import io.lepanto.sql.plan.Column;
+
+import io.lepanto.common.error.SqlState;
+import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
+import io.lepanto.sql.plan.Column;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.lepanto.sql.catalog.Relation;
 import java.util.Set;
-import io.lepanto.common.error.SqlState;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The names that one FROM item makes visible.
  *

@@ -1,17 +1,18 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
-import io.lepanto.sql.plan.Column;
+
+import io.lepanto.common.error.SqlState;
+import io.lepanto.sql.analyzer.RangeVariable.Field;
 import io.lepanto.sql.ast.ValueExpression.ColumnName;
+import io.lepanto.sql.ast.ValueExpression.Wildcard;
+import io.lepanto.sql.catalog.ViewDescriptor;
+import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression.ColumnReference;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.lepanto.common.error.SqlState;
-import io.lepanto.sql.catalog.ViewDescriptor;
-import io.lepanto.sql.ast.ValueExpression.Wildcard;
-import io.lepanto.sql.analyzer.RangeVariable.Field;
 
 /**
  * The names that an expression can see: those of its own query, and through {@code parent} those of
@@ -40,7 +41,8 @@ record Scope(
 
   /** Returns the scope of a new query level that is nested in this one. */
   Scope createChild() {
-    return new Scope(this, new QueryLevel(getContext()), Clause.FROM, List.of(), commonTables, view);
+    return new Scope(
+        this, new QueryLevel(getContext()), Clause.FROM, List.of(), commonTables, view);
   }
 
   Scope withClause(Clause newClause) {
@@ -85,7 +87,9 @@ record Scope(
       throw AnalysisErrors.createUnsupported("a whole-row reference", name.position());
     }
     throw createError(
-        SqlState.UNDEFINED_COLUMN, "column \"" + name.name() + "\" does not exist", name.position());
+        SqlState.UNDEFINED_COLUMN,
+        "column \"" + name.name() + "\" does not exist",
+        name.position());
   }
 
   List<Output> expandWildcard(Wildcard wildcard) {
@@ -135,7 +139,8 @@ record Scope(
   }
 
   private static @Nullable Field findField(List<Field> fields, ColumnName name) {
-    List<Field> matches = fields.stream().filter(field -> field.name().equals(name.name())).toList();
+    List<Field> matches =
+        fields.stream().filter(field -> field.name().equals(name.name())).toList();
     if (matches.size() > 1) {
       throw createError(
           SqlState.AMBIGUOUS_COLUMN,
@@ -150,7 +155,9 @@ record Scope(
     return level.createInputReference(field.column(), position);
   }
 
-  /** Returns the name of a column of this level as errors print it, with its table if it has one. */
+  /**
+   * Returns the name of a column of this level as errors print it, with its table if it has one.
+   */
   String describeColumn(Column column) {
     for (RangeVariable variable : variables) {
       for (Field field : variable.fields()) {

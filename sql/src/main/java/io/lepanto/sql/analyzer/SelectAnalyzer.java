@@ -1,26 +1,27 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
-import java.util.ArrayList;
-import io.lepanto.sql.plan.Expression.Call;
-import io.lepanto.sql.plan.Column;
-import io.lepanto.sql.plan.Expression.ColumnReference;
-import io.lepanto.sql.plan.Expression;
+
+import io.lepanto.common.error.SqlState;
+import io.lepanto.sql.analyzer.QueryLevel.Origin;
 import io.lepanto.sql.ast.Identifier;
-import java.util.stream.IntStream;
+import io.lepanto.sql.ast.Query;
+import io.lepanto.sql.ast.SortItem;
+import io.lepanto.sql.ast.ValueExpression;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.Call;
+import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.JoinType;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.SortKey;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.lepanto.sql.plan.PlanNode;
-import io.lepanto.sql.ast.Query;
 import java.util.Set;
-import io.lepanto.sql.ast.SortItem;
-import io.lepanto.sql.plan.SortKey;
-import io.lepanto.common.error.SqlState;
-import io.lepanto.sql.ast.ValueExpression;
-import io.lepanto.sql.analyzer.QueryLevel.Origin;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Analyzes one SELECT with its ORDER BY. The plan applies the clauses in SQL's logical order: FROM,
@@ -67,7 +68,8 @@ final class SelectAnalyzer {
       return input;
     }
     return new PlanNode.Filter(
-        input, new ExpressionAnalyzer(scope.withClause(Clause.WHERE)).analyzeCondition(where, "WHERE"));
+        input,
+        new ExpressionAnalyzer(scope.withClause(Clause.WHERE)).analyzeCondition(where, "WHERE"));
   }
 
   private QueryResult analyzeClauses() {
@@ -77,9 +79,13 @@ final class SelectAnalyzer {
             ? null
             : new ExpressionAnalyzer(scope.withClause(Clause.HAVING))
                 .analyzeCondition(select.having(), "HAVING");
-    orderBy.forEach(item -> sortIndexes.add(outputs.resolveSortItem(item.expression(), "ORDER BY")));
-    List<Set<Expression>> groupingSets = GroupingSets.expandClause(select.groupBy(), outputs::resolveGroupKey);
-    select.distinctOn().forEach(item -> distinctOnIndexes.add(outputs.resolveSortItem(item, "DISTINCT ON")));
+    orderBy.forEach(
+        item -> sortIndexes.add(outputs.resolveSortItem(item.expression(), "ORDER BY")));
+    List<Set<Expression>> groupingSets =
+        GroupingSets.expandClause(select.groupBy(), outputs::resolveGroupKey);
+    select
+        .distinctOn()
+        .forEach(item -> distinctOnIndexes.add(outputs.resolveSortItem(item, "DISTINCT ON")));
 
     Map<Column, WindowUse> windows = scope.level().getUses(WindowUse.class);
     Map<Column, Call> setReturningCalls = scope.level().getUses(Call.class);
@@ -89,7 +95,10 @@ final class SelectAnalyzer {
       windows = WindowPlanner.mapUses(windows, grouping::rewriteExpression);
       setReturningCalls.replaceAll((_, call) -> (Call) grouping.rewriteExpression(call));
       Expression condition = having == null ? null : grouping.rewriteExpression(having);
-      plan = condition == null ? grouping.buildPlan() : new PlanNode.Filter(grouping.buildPlan(), condition);
+      plan =
+          condition == null
+              ? grouping.buildPlan()
+              : new PlanNode.Filter(grouping.buildPlan(), condition);
     }
     plan = WindowPlanner.addWindows(context, plan, windows);
     setReturningCalls.forEach(this::joinSetReturningCall);
@@ -107,21 +116,32 @@ final class SelectAnalyzer {
       applyDistinct();
     }
     return new QueryResult(
-        sortKeys.isEmpty() ? plan : new PlanNode.Sort(plan, sortKeys), outputs.getVisibleOutputs(), sortKeys);
+        sortKeys.isEmpty() ? plan : new PlanNode.Sort(plan, sortKeys),
+        outputs.getVisibleOutputs(),
+        sortKeys);
   }
 
   private boolean isGrouped() {
-    return !select.groupBy().isEmpty() || select.having() != null || scope.level().hasColumns(Origin.AGGREGATE);
+    return !select.groupBy().isEmpty()
+        || select.having() != null
+        || scope.level().hasColumns(Origin.AGGREGATE);
   }
 
   private void joinSetReturningCall(Column output, Call call) {
-    PlanNode function = new PlanNode.TableFunction(call.function(), call.arguments(), List.of(output));
-    plan = plan.equals(RowSource.SINGLE_ROW) ? function : RowSource.createJoin(JoinType.INNER, plan, function, null);
+    PlanNode function =
+        new PlanNode.TableFunction(call.function(), call.arguments(), List.of(output));
+    plan =
+        plan.equals(RowSource.SINGLE_ROW)
+            ? function
+            : RowSource.createJoin(JoinType.INNER, plan, function, null);
   }
 
   private List<Ordering> getOrderings() {
     return IntStream.range(0, orderBy.size())
-        .mapToObj(index -> Ordering.createForItem(orderBy.get(index), outputs.getExpression(sortIndexes.get(index))))
+        .mapToObj(
+            index ->
+                Ordering.createForItem(
+                    orderBy.get(index), outputs.getExpression(sortIndexes.get(index))))
         .toList();
   }
 
@@ -144,18 +164,23 @@ final class SelectAnalyzer {
 
   /** Keeps the first row, by the remaining sort keys, of each group of equal DISTINCT ON values. */
   private void applyDistinctOn(List<Ordering> orderings) {
-    List<Expression> keys = distinctOnIndexes.stream().map(outputs::getExpression).distinct().toList();
+    List<Expression> keys =
+        distinctOnIndexes.stream().map(outputs::getExpression).distinct().toList();
     boolean areKeysLeading =
-        orderings.stream().map(Ordering::expression).distinct().limit(keys.size()).allMatch(keys::contains);
+        orderings.stream()
+            .map(Ordering::expression)
+            .distinct()
+            .limit(keys.size())
+            .allMatch(keys::contains);
     if (!areKeysLeading) {
       throw createError(
           SqlState.INVALID_COLUMN_REFERENCE,
           "SELECT DISTINCT ON expressions must match initial ORDER BY expressions",
           AnalysisErrors.getStartPosition(select.distinctOn().getFirst()));
     }
-    List<Ordering> remaining = orderings.stream().filter(key -> !keys.contains(key.expression())).toList();
-    PlanNode numbered = WindowPlanner.addCounter(context, plan, "row_number", new WindowUse.Definition(keys, remaining));
-    plan = new PlanNode.Filter(numbered, Predicates.createBigintEquality(numbered.getOutputs().getLast(), 1));
+    List<Ordering> remaining =
+        orderings.stream().filter(key -> !keys.contains(key.expression())).toList();
+    plan = WindowPlanner.keepFirstRows(context, plan, new WindowUse.Definition(keys, remaining));
   }
 
   private void checkLocking(Query.Locking locking) {
@@ -168,7 +193,8 @@ final class SelectAnalyzer {
       if (scope.variables().stream().noneMatch(variable -> table.name().equals(variable.name()))) {
         throw createError(
             SqlState.UNDEFINED_TABLE,
-            "relation \"%s\" in %s clause not found in FROM clause".formatted(table.name(), locking.clause()),
+            "relation \"%s\" in %s clause not found in FROM clause"
+                .formatted(table.name(), locking.clause()),
             table.position());
       }
     }

@@ -1,41 +1,43 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
-import java.util.ArrayList;
-import io.lepanto.sql.catalog.TableDescriptor.CheckConstraint;
-import java.util.stream.Collectors;
-import io.lepanto.sql.plan.Column;
-import io.lepanto.sql.ast.DefinitionStatement.ColumnDefinition;
-import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
-import io.lepanto.common.table.TableSchema.ColumnSchema;
-import io.lepanto.sql.plan.Expression.Constant;
-import io.lepanto.sql.ast.DefinitionStatement.Constraint;
-import io.lepanto.common.type.DataType;
+
 import io.lepanto.common.error.DatabaseException;
-import io.lepanto.sql.ast.DefinitionStatement;
-import io.lepanto.sql.ast.DefinitionStatement.Distribution;
 import io.lepanto.common.error.ErrorField;
-import io.lepanto.sql.plan.Expression;
-import io.lepanto.sql.ast.Identifier;
-import io.lepanto.sql.parser.Identifiers;
-import java.util.stream.IntStream;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.table.TableSchema;
+import io.lepanto.common.table.TableSchema.ColumnSchema;
+import io.lepanto.common.type.DataType;
+import io.lepanto.sql.ast.DefinitionStatement;
+import io.lepanto.sql.ast.DefinitionStatement.ColumnDefinition;
+import io.lepanto.sql.ast.DefinitionStatement.Constraint;
+import io.lepanto.sql.ast.DefinitionStatement.Distribution;
 import io.lepanto.sql.ast.DefinitionStatement.KeyConstraint;
+import io.lepanto.sql.ast.DefinitionStatement.SourceExpression;
+import io.lepanto.sql.ast.Identifier;
+import io.lepanto.sql.ast.ValueExpression;
+import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.catalog.TableDescriptor.CheckConstraint;
+import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
+import io.lepanto.sql.catalog.TableDescriptor.UniqueIndex;
+import io.lepanto.sql.parser.Identifiers;
+import io.lepanto.sql.parser.Parser;
+import io.lepanto.sql.parser.SyntaxLimits;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.Constant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.lepanto.sql.parser.Parser;
 import java.util.Set;
-import io.lepanto.sql.ast.DefinitionStatement.SourceExpression;
-import io.lepanto.common.error.SqlState;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.lepanto.sql.parser.SyntaxLimits;
-import io.lepanto.sql.catalog.TableDescriptor;
-import io.lepanto.common.table.TableSchema;
-import io.lepanto.sql.catalog.TableDescriptor.UniqueIndex;
-import io.lepanto.sql.ast.ValueExpression;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Accumulates and validates the definition of a new or altered table.
  *
@@ -77,14 +79,18 @@ final class TableBuilder {
     columns.addAll(table.columns());
     storedColumns.addAll(table.schema().columns());
     checks.addAll(table.checks());
-    table.uniqueIndexes().forEach(index -> uniqueKeys.put(index.table().primaryKeyName(), index.columns()));
+    table
+        .uniqueIndexes()
+        .forEach(index -> uniqueKeys.put(index.table().primaryKeyName(), index.columns()));
     if (table.hasPrimaryKey()) {
       primaryKeyName = table.primaryKeyName();
       primaryKey = table.schema().keyColumns();
     }
     isReplicated = table.schema().isReplicated();
     distributionKey =
-        table.schema().distributionColumns().stream().filter(index -> !columns.get(index).isHidden()).toList();
+        table.schema().distributionColumns().stream()
+            .filter(index -> !columns.get(index).isHidden())
+            .toList();
   }
 
   boolean needsNewStorage() {
@@ -114,8 +120,10 @@ final class TableBuilder {
             ? new Constant(column.type(), null)
             : WritePlanner.analyzeDefault(context, defaultValue.expression(), column);
     // Existing rows take a constant default from the schema, so they need no rewrite.
-    Object missingValue = !needsNewStorage && value instanceof Constant constant ? constant.value() : null;
-    needsNewStorage |= !(value instanceof Constant) || (missingValue == null && definition.isNotNull());
+    Object missingValue =
+        !needsNewStorage && value instanceof Constant constant ? constant.value() : null;
+    needsNewStorage |=
+        !(value instanceof Constant) || (missingValue == null && definition.isNotNull());
     addColumn(column, missingValue);
   }
 
@@ -131,9 +139,11 @@ final class TableBuilder {
   /** Hides a column and removes the constraints that involve it. */
   void dropColumn(int index) {
     if (primaryKey.contains(index) || distributionKey.contains(index)) {
-      throw DatabaseException.createUnsupported("dropping a column of the primary or distribution key");
+      throw DatabaseException.createUnsupported(
+          "dropping a column of the primary or distribution key");
     }
-    checks.removeIf(check -> listCheckColumns(Parser.parseExpression(check.conditionSql())).contains(index));
+    checks.removeIf(
+        check -> listCheckColumns(Parser.parseExpression(check.conditionSql())).contains(index));
     uniqueKeys.values().removeIf(key -> key.contains(index));
     hideColumn(index);
     if (columns.stream().allMatch(ColumnDescriptor::isHidden)) {
@@ -142,7 +152,10 @@ final class TableBuilder {
   }
 
   private void hideColumn(int index) {
-    columns.set(index, new ColumnDescriptor("lepanto_dropped_" + index, columns.get(index).type(), true, null, true));
+    columns.set(
+        index,
+        new ColumnDescriptor(
+            "lepanto_dropped_" + index, columns.get(index).type(), true, null, true));
   }
 
   void addConstraint(Constraint constraint) {
@@ -152,7 +165,9 @@ final class TableBuilder {
       case KeyConstraint key -> addUniqueKey(key);
       case DefinitionStatement.CheckConstraint check -> {
         List<Integer> usedColumns = listCheckColumns(check.condition().expression());
-        String checkName = chooseConstraintName(check.name(), usedColumns.size() == 1 ? usedColumns : List.of(), "check");
+        String checkName =
+            chooseConstraintName(
+                check.name(), usedColumns.size() == 1 ? usedColumns : List.of(), "check");
         checks.add(new CheckConstraint(checkName, check.condition().text()));
       }
     }
@@ -160,9 +175,12 @@ final class TableBuilder {
 
   /** Validates a CHECK condition, and returns the indexes of the columns that it references. */
   private List<Integer> listCheckColumns(ValueExpression condition) {
-    TableDescriptor draft = createDescriptor(0, new TableSchema(0, storedColumns, List.of(), List.of()), List.of());
+    TableDescriptor draft =
+        createDescriptor(0, new TableSchema(0, storedColumns, List.of(), List.of()), List.of());
     List<Column> row = context.createColumns(draft);
-    return Trees.listReferences(List.of(new WritePlanner(context, draft).analyzeCheck(condition, row))).stream()
+    return Trees.listReferences(
+            List.of(new WritePlanner(context, draft).analyzeCheck(condition, row)))
+        .stream()
         .map(reference -> row.indexOf(reference.column()))
         .distinct()
         .toList();
@@ -179,7 +197,9 @@ final class TableBuilder {
     primaryKeyName = chooseConstraintName(key.name(), List.of(), "pkey");
     for (int index : primaryKey) {
       ColumnDescriptor column = columns.get(index);
-      columns.set(index, new ColumnDescriptor(column.name(), column.type(), false, column.defaultSql(), false));
+      columns.set(
+          index,
+          new ColumnDescriptor(column.name(), column.type(), false, column.defaultSql(), false));
     }
     if (columns.contains(ROW_ID)) {
       hideColumn(columns.indexOf(ROW_ID));
@@ -188,7 +208,8 @@ final class TableBuilder {
 
   private void addUniqueKey(KeyConstraint key) {
     List<Integer> keyColumns = resolveKeyColumns(key.columns(), "key", key.position());
-    if (key.name() != null || !(keyColumns.equals(primaryKey) || uniqueKeys.containsValue(keyColumns))) {
+    if (key.name() != null
+        || !(keyColumns.equals(primaryKey) || uniqueKeys.containsValue(keyColumns))) {
       uniqueKeys.put(chooseConstraintName(key.name(), keyColumns, "key"), keyColumns);
     }
   }
@@ -199,10 +220,14 @@ final class TableBuilder {
       String subject = "column \"" + column.name() + "\"";
       int index = findColumn(column.name());
       if (index < 0) {
-        throw createError(SqlState.UNDEFINED_COLUMN, subject + " named in " + clause + " does not exist", position);
+        throw createError(
+            SqlState.UNDEFINED_COLUMN,
+            subject + " named in " + clause + " does not exist",
+            position);
       }
       if (!indexes.add(index)) {
-        throw createError(SqlState.DUPLICATE_COLUMN, subject + " appears twice in " + clause, position);
+        throw createError(
+            SqlState.DUPLICATE_COLUMN, subject + " appears twice in " + clause, position);
       }
     }
     return List.copyOf(indexes);
@@ -215,7 +240,8 @@ final class TableBuilder {
   }
 
   /** Returns {@code declaredName}, or PostgreSQL's default name: table, columns and label. */
-  private String chooseConstraintName(@Nullable String declaredName, List<Integer> columnIndexes, String label) {
+  private String chooseConstraintName(
+      @Nullable String declaredName, List<Integer> columnIndexes, String label) {
     if (declaredName != null) {
       if (hasConstraint(declaredName)) {
         throw createError(
@@ -225,10 +251,15 @@ final class TableBuilder {
       return declaredName;
     }
     String stem =
-        name + columnIndexes.stream().map(index -> "_" + columns.get(index).name()).collect(Collectors.joining());
+        name
+            + columnIndexes.stream()
+                .map(index -> "_" + columns.get(index).name())
+                .collect(Collectors.joining());
     for (int attempt = 0; ; attempt++) {
       String suffix = "_" + label + (attempt == 0 ? "" : attempt);
-      String candidate = Identifiers.truncateIdentifier(stem, SyntaxLimits.MAX_IDENTIFIER_BYTES - suffix.length()) + suffix;
+      String candidate =
+          Identifiers.truncateIdentifier(stem, SyntaxLimits.MAX_IDENTIFIER_BYTES - suffix.length())
+              + suffix;
       if (!hasConstraint(candidate)) {
         return candidate;
       }
@@ -241,22 +272,31 @@ final class TableBuilder {
       return;
     }
     isReplicated = distribution.isReplicated();
-    distributionKey = resolveKeyColumns(distribution.columns(), "DISTRIBUTED BY", distribution.position());
+    distributionKey =
+        resolveKeyColumns(distribution.columns(), "DISTRIBUTED BY", distribution.position());
     if (!isReplicated && distributionKey.isEmpty() && !primaryKey.isEmpty()) {
       throw createError(
-          SqlState.INVALID_TABLE_DEFINITION, "PRIMARY KEY and DISTRIBUTED RANDOMLY are incompatible", distribution.position());
+          SqlState.INVALID_TABLE_DEFINITION,
+          "PRIMARY KEY and DISTRIBUTED RANDOMLY are incompatible",
+          distribution.position());
     }
-    if (primaryKey.isEmpty() && distributionKey.stream().anyMatch(index -> columns.get(index).isNullable())) {
+    if (primaryKey.isEmpty()
+        && distributionKey.stream().anyMatch(index -> columns.get(index).isNullable())) {
       distributionKey = List.of();
       notices.add(
-          "table \"%s\" is distributed randomly, because a column of its distribution key is nullable".formatted(name));
+          "table \"%s\" is distributed randomly, because a column of its distribution key is nullable"
+              .formatted(name));
     }
   }
 
   TableDescriptor buildTable(LongSupplier idGenerator) {
     if (!primaryKey.isEmpty() && !primaryKey.containsAll(distributionKey)) {
-      throw createError(SqlState.INVALID_TABLE_DEFINITION, "PRIMARY KEY and DISTRIBUTED BY definitions are incompatible")
-          .withField(ErrorField.HINT, "The primary key must contain every column of the distribution key.");
+      throw createError(
+              SqlState.INVALID_TABLE_DEFINITION,
+              "PRIMARY KEY and DISTRIBUTED BY definitions are incompatible")
+          .withField(
+              ErrorField.HINT,
+              "The primary key must contain every column of the distribution key.");
     }
     List<Integer> key = primaryKey;
     if (key.isEmpty()) {
@@ -265,15 +305,20 @@ final class TableBuilder {
       }
       key = Stream.concat(distributionKey.stream(), Stream.of(columns.indexOf(ROW_ID))).toList();
     }
-    List<Integer> distribution = isReplicated || !distributionKey.isEmpty() ? distributionKey : key.subList(0, 1);
+    List<Integer> distribution =
+        isReplicated || !distributionKey.isEmpty() ? distributionKey : key.subList(0, 1);
     long version = idGenerator.getAsLong();
     long tableId = original == null || needsNewStorage ? version : original.schema().tableId();
     List<UniqueIndex> indexes = new ArrayList<>();
-    uniqueKeys.forEach((indexName, indexColumns) -> indexes.add(buildIndex(indexName, indexColumns, distribution, idGenerator)));
-    return createDescriptor(version, new TableSchema(tableId, storedColumns, key, distribution), indexes);
+    uniqueKeys.forEach(
+        (indexName, indexColumns) ->
+            indexes.add(buildIndex(indexName, indexColumns, distribution, idGenerator)));
+    return createDescriptor(
+        version, new TableSchema(tableId, storedColumns, key, distribution), indexes);
   }
 
-  private TableDescriptor createDescriptor(long version, TableSchema schema, List<UniqueIndex> indexes) {
+  private TableDescriptor createDescriptor(
+      long version, TableSchema schema, List<UniqueIndex> indexes) {
     return new TableDescriptor(
         name,
         version,
@@ -287,7 +332,10 @@ final class TableBuilder {
 
   /** An index is co-located with its table if it can be, and else distributed by its whole key. */
   private UniqueIndex buildIndex(
-      String indexName, List<Integer> indexColumns, List<Integer> tableDistribution, LongSupplier idGenerator) {
+      String indexName,
+      List<Integer> indexColumns,
+      List<Integer> tableDistribution,
+      LongSupplier idGenerator) {
     if (original != null && !needsNewStorage) {
       return original.uniqueIndexes().stream()
           .filter(index -> index.table().primaryKeyName().equals(indexName))
@@ -296,12 +344,23 @@ final class TableBuilder {
     }
     List<Integer> key = IntStream.range(0, indexColumns.size()).boxed().toList();
     List<Integer> distribution =
-        indexColumns.containsAll(tableDistribution) ? tableDistribution.stream().map(indexColumns::indexOf).toList() : key;
+        indexColumns.containsAll(tableDistribution)
+            ? tableDistribution.stream().map(indexColumns::indexOf).toList()
+            : key;
     long tableId = idGenerator.getAsLong();
-    TableSchema schema = new TableSchema(tableId, WritePlanner.selectByIndex(storedColumns, indexColumns), key, distribution);
+    TableSchema schema =
+        new TableSchema(
+            tableId, WritePlanner.selectByIndex(storedColumns, indexColumns), key, distribution);
     return new UniqueIndex(
         indexColumns,
         new TableDescriptor(
-            name, tableId, schema, WritePlanner.selectByIndex(columns, indexColumns), indexName, List.of(), List.of(), true));
+            name,
+            tableId,
+            schema,
+            WritePlanner.selectByIndex(columns, indexColumns),
+            indexName,
+            List.of(),
+            List.of(),
+            true));
   }
 }

@@ -1,19 +1,20 @@
 package io.lepanto.sql.analyzer;
 
+import io.lepanto.sql.function.FunctionSignature;
+import io.lepanto.sql.parser.SyntaxLimits;
+import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.Call;
 import io.lepanto.sql.plan.Expression.ColumnReference;
-import java.util.function.Consumer;
-import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.ExpressionTrees;
-import java.util.function.Function;
-import io.lepanto.sql.function.FunctionSignature;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanTrees;
-import java.util.stream.Stream;
-import io.lepanto.sql.parser.SyntaxLimits;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Inspects and rewrites expressions and plans, including the plans of their subqueries. */
 final class Trees {
   /** Bounds the recursion of every later pass over a plan. */
@@ -36,7 +37,8 @@ final class Trees {
     }
   }
 
-  private static void visitExpression(Expression expression, int depth, Consumer<Expression> visitor) {
+  private static void visitExpression(
+      Expression expression, int depth, Consumer<Expression> visitor) {
     checkDepth(depth);
     visitor.accept(expression);
     for (Expression operand : ExpressionTrees.getOperands(expression)) {
@@ -70,17 +72,22 @@ final class Trees {
 
   static boolean isVolatile(Expression expression) {
     return streamNodes(expression)
-        .anyMatch(node -> node instanceof Call call && call.function().volatility() == FunctionSignature.Volatility.VOLATILE);
+        .anyMatch(
+            node ->
+                node instanceof Call call
+                    && call.function().volatility() == FunctionSignature.Volatility.VOLATILE);
   }
 
   /** Returns whether {@code expression} contains neither a column nor a subquery. */
   static boolean isSelfContained(Expression expression) {
     return streamNodes(expression)
-        .noneMatch(node -> node instanceof ColumnReference || ExpressionTrees.getSubquery(node) != null);
+        .noneMatch(
+            node -> node instanceof ColumnReference || ExpressionTrees.getSubquery(node) != null);
   }
 
   /** Replaces the outermost nodes for which {@code replacer} does not return null. */
-  static Expression replaceNodes(Expression expression, Function<Expression, @Nullable Expression> replacer) {
+  static Expression replaceNodes(
+      Expression expression, Function<Expression, @Nullable Expression> replacer) {
     return rewriteExpression(expression, replacer, UnaryOperator.identity());
   }
 
@@ -90,19 +97,26 @@ final class Trees {
   }
 
   private static Expression rewriteExpression(
-      Expression expression, Function<Expression, @Nullable Expression> replacer, UnaryOperator<PlanNode> leafMapper) {
+      Expression expression,
+      Function<Expression, @Nullable Expression> replacer,
+      UnaryOperator<PlanNode> leafMapper) {
     Expression replacement = replacer.apply(expression);
     if (replacement != null) {
       return replacement;
     }
     return ExpressionTrees.mapSubquery(
-        ExpressionTrees.mapOperands(expression, operand -> rewriteExpression(operand, replacer, leafMapper)),
+        ExpressionTrees.mapOperands(
+            expression, operand -> rewriteExpression(operand, replacer, leafMapper)),
         subquery -> rewritePlan(subquery, replacer, leafMapper));
   }
 
   private static PlanNode rewritePlan(
-      PlanNode node, Function<Expression, @Nullable Expression> replacer, UnaryOperator<PlanNode> leafMapper) {
-    PlanNode rewritten = PlanTrees.mapExpressions(node, expression -> rewriteExpression(expression, replacer, leafMapper));
+      PlanNode node,
+      Function<Expression, @Nullable Expression> replacer,
+      UnaryOperator<PlanNode> leafMapper) {
+    PlanNode rewritten =
+        PlanTrees.mapExpressions(
+            node, expression -> rewriteExpression(expression, replacer, leafMapper));
     return rewritten instanceof PlanNode.Leaf
         ? leafMapper.apply(rewritten)
         : PlanTrees.mapInputs(rewritten, input -> rewritePlan(input, replacer, leafMapper));

@@ -1,14 +1,16 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
-import io.lepanto.common.type.DataType;
+
 import io.lepanto.common.error.DatabaseException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeKind;
 import io.lepanto.sql.ast.TypeName;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
 /** Resolves type names and validates their modifiers. */
 final class TypeResolver {
   private static final int MAX_NUMERIC_PRECISION = 1_000;
@@ -96,7 +98,8 @@ final class TypeResolver {
     }
     if (precision < 1 || precision > MAX_NUMERIC_PRECISION) {
       throw createModifierError(
-          "NUMERIC precision %d must be between 1 and %d".formatted(precision, MAX_NUMERIC_PRECISION),
+          "NUMERIC precision %d must be between 1 and %d"
+              .formatted(precision, MAX_NUMERIC_PRECISION),
           name);
     }
     if (scale < 0 || scale > precision) {

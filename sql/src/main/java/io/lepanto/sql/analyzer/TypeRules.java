@@ -1,10 +1,11 @@
 package io.lepanto.sql.analyzer;
 
 import io.lepanto.common.type.DataType;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import io.lepanto.common.type.TypeKind;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** PostgreSQL's type categories, cast contexts and choice of a common type. */
 final class TypeRules {
   /** The contexts in which a cast applies. Each also permits the casts of the earlier ones. */

@@ -1,14 +1,16 @@
 package io.lepanto.sql.analyzer;
 
-import java.util.ArrayList;
-import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.ast.DataStatement;
 import io.lepanto.sql.ast.FromItem;
+import io.lepanto.sql.ast.ValueExpression;
+import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.PlanNode;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.lepanto.sql.plan.PlanNode;
-import io.lepanto.sql.catalog.TableDescriptor;
-import io.lepanto.sql.ast.ValueExpression;
+
 /** Analyzes UPDATE and DELETE, which both write the rows that a join with their target finds. */
 final class UpdateAnalyzer {
   private final WritePlanner writes;
@@ -17,7 +19,11 @@ final class UpdateAnalyzer {
   private final Scope scope;
   private final PlanNode matchingRows;
 
-  private UpdateAnalyzer(Scope outerScope, FromItem.Table target, List<FromItem> from, @Nullable ValueExpression where) {
+  private UpdateAnalyzer(
+      Scope outerScope,
+      FromItem.Table target,
+      List<FromItem> from,
+      @Nullable ValueExpression where) {
     AnalysisContext context = outerScope.getContext();
     TableDescriptor table = context.getWritableTable(target.name());
     writes = new WritePlanner(context, table);
@@ -25,28 +31,41 @@ final class UpdateAnalyzer {
     PlanNode.Scan scan = context.createScan(table);
     oldRow = scan.columns();
     Scope fromScope = outerScope.createChild();
-    RowSource source = new RowSource(scan, List.of(RangeVariable.createForRelation(targetName, table, oldRow)));
+    RowSource source =
+        new RowSource(scan, List.of(RangeVariable.createForRelation(targetName, table, oldRow)));
     if (!from.isEmpty()) {
       source = source.crossJoin(new FromClauseAnalyzer(fromScope).analyzeFromList(from));
     }
     scope = fromScope.withVariables(source.variables());
-    matchingRows = SelectAnalyzer.applyWhere(scope, source.plan(), where);
+    PlanNode matches = SelectAnalyzer.applyWhere(scope, source.plan(), where);
+    // A row that has several join partners is written once, with an arbitrary one of them.
+    List<Expression> key = WritePlanner.selectReferences(oldRow, table.schema().keyColumns());
+    matchingRows =
+        from.isEmpty()
+            ? matches
+            : WindowPlanner.keepFirstRows(
+                context, matches, new WindowUse.Definition(key, List.of()));
   }
 
   static QueryResult analyzeUpdate(Scope scope, DataStatement.Update update) {
-    return new UpdateAnalyzer(scope, update.target(), update.from(), update.where()).planUpdate(update);
+    return new UpdateAnalyzer(scope, update.target(), update.from(), update.where())
+        .planUpdate(update);
   }
 
   static QueryResult analyzeDelete(Scope scope, DataStatement.Delete delete) {
-    return new UpdateAnalyzer(scope, delete.target(), delete.using(), delete.where()).planDelete(delete);
+    return new UpdateAnalyzer(scope, delete.target(), delete.using(), delete.where())
+        .planDelete(delete);
   }
 
   private QueryResult planUpdate(DataStatement.Update update) {
     PlanNode.Write write =
-        writes.createUpdate(matchingRows, oldRow, writes.analyzeAssignments(scope, update.assignments(), oldRow));
+        writes.createUpdate(
+            matchingRows, oldRow, writes.analyzeAssignments(scope, update.assignments(), oldRow));
     List<RangeVariable> variables = new ArrayList<>(scope.variables());
-    variables.set(0, RangeVariable.createForRelation(targetName, writes.getTable(), write.newRow()));
-    return writes.analyzeReturning(scope.withVariables(variables), writes.addIndexWrites(write, oldRow), update.returning());
+    variables.set(
+        0, RangeVariable.createForRelation(targetName, writes.getTable(), write.newRow()));
+    return writes.analyzeReturning(
+        scope.withVariables(variables), writes.addIndexWrites(write, oldRow), update.returning());
   }
 
   private QueryResult planDelete(DataStatement.Delete delete) {

@@ -1,28 +1,29 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
-import java.math.BigDecimal;
-import io.lepanto.sql.plan.Expression.Call;
-import io.lepanto.sql.plan.Expression.Cast;
-import io.lepanto.sql.plan.Column;
-import io.lepanto.sql.plan.Expression.Constant;
-import io.lepanto.common.type.DataType;
+
 import io.lepanto.common.error.DatabaseException;
-import io.lepanto.sql.plan.Expression;
-import io.lepanto.sql.ast.ValueExpression.FunctionCall;
-import io.lepanto.sql.function.FunctionSignature;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.DataType;
+import io.lepanto.sql.analyzer.QueryLevel.Origin;
 import io.lepanto.sql.ast.Identifier;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.lepanto.sql.ast.Query;
 import io.lepanto.sql.ast.SortItem;
-import io.lepanto.common.error.SqlState;
+import io.lepanto.sql.ast.ValueExpression.FunctionCall;
 import io.lepanto.sql.ast.WindowSpecification;
-import io.lepanto.sql.analyzer.QueryLevel.Origin;
 import io.lepanto.sql.ast.WindowSpecification.Frame;
 import io.lepanto.sql.ast.WindowSpecification.FrameBound;
+import io.lepanto.sql.function.FunctionSignature;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.Call;
+import io.lepanto.sql.plan.Expression.Cast;
+import io.lepanto.sql.plan.Expression.Constant;
 import io.lepanto.sql.plan.WindowCall.BoundKind;
 import io.lepanto.sql.plan.WindowCall.FrameUnit;
+import java.math.BigDecimal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves named windows, OVER clauses and frames. */
 final class WindowAnalyzer {
@@ -38,7 +39,8 @@ final class WindowAnalyzer {
 
   void defineWindow(Query.NamedWindow window) {
     Identifier name = window.name();
-    if (scope.level().getNamedWindows().put(name.name(), mergeBaseWindow(window.window())) != null) {
+    if (scope.level().getNamedWindows().put(name.name(), mergeBaseWindow(window.window()))
+        != null) {
       throw createWindowError("window \"" + name.name() + "\" is already defined", window.window());
     }
   }
@@ -79,7 +81,9 @@ final class WindowAnalyzer {
         new WindowUse.Definition(
             window.partitionBy().stream().map(expressions::analyzeValue).toList(),
             window.orderBy().stream()
-                .map(item -> Ordering.createForItem(item, expressions.analyzeValue(item.expression())))
+                .map(
+                    item ->
+                        Ordering.createForItem(item, expressions.analyzeValue(item.expression())))
                 .toList());
     FrameUnit unit = FrameUnit.RANGE;
     WindowUse.Bound start = new WindowUse.Bound(BoundKind.UNBOUNDED_PRECEDING, null);
@@ -98,9 +102,12 @@ final class WindowAnalyzer {
       }
     }
     WindowUse use =
-        new WindowUse(resolved.function(), resolved.arguments(), filter, definition, unit, start, end);
+        new WindowUse(
+            resolved.function(), resolved.arguments(), filter, definition, unit, start, end);
     Column output = scope.getContext().createColumn(call.name(), resolved.type());
-    return scope.level().addUse(use, Origin.WINDOW, output, Trees.isVolatile(resolved), call.position());
+    return scope
+        .level()
+        .addUse(use, Origin.WINDOW, output, Trees.isVolatile(resolved), call.position());
   }
 
   private void checkCall(FunctionCall call, Call resolved) {
@@ -115,11 +122,15 @@ final class WindowAnalyzer {
           "DISTINCT or ORDER BY in the arguments of a window function", call.position());
     }
     if (call.filter() != null && resolved.function().kind() == FunctionSignature.Kind.WINDOW) {
-      throw AnalysisErrors.createUnsupported("FILTER on a non-aggregate window function", call.position());
+      throw AnalysisErrors.createUnsupported(
+          "FILTER on a non-aggregate window function", call.position());
     }
     QueryLevel level = scope.level();
     level.rejectOrigin(
-        resolved.arguments(), Origin.WINDOW, SqlState.WINDOWING_ERROR, "window function calls cannot be nested");
+        resolved.arguments(),
+        Origin.WINDOW,
+        SqlState.WINDOWING_ERROR,
+        "window function calls cannot be nested");
     level.rejectOrigin(
         resolved.arguments(),
         Origin.SET_RETURNING,
@@ -127,7 +138,8 @@ final class WindowAnalyzer {
         "window function calls cannot contain set-returning function calls");
   }
 
-  private WindowUse.Bound analyzeBound(FrameBound bound, FrameUnit unit, WindowSpecification window) {
+  private WindowUse.Bound analyzeBound(
+      FrameBound bound, FrameUnit unit, WindowSpecification window) {
     BoundKind kind = BoundKind.valueOf(bound.kind().name());
     if (bound.offset() == null) {
       return new WindowUse.Bound(kind, null);
@@ -143,7 +155,8 @@ final class WindowAnalyzer {
               "argument of " + unit + " must not contain variables");
     }
     if (unit != FrameUnit.RANGE) {
-      return new WindowUse.Bound(kind, coercer.coerceArgument(offset, DataType.BIGINT, unit.name()));
+      return new WindowUse.Bound(
+          kind, coercer.coerceArgument(offset, DataType.BIGINT, unit.name()));
     }
     if (window.orderBy().size() != 1) {
       throw createWindowError(
@@ -165,9 +178,11 @@ final class WindowAnalyzer {
           case NUMBER, DATETIME, TIMESPAN -> true;
           default -> false;
         };
-    if (!hasArithmetic || !TypeRules.canCast(offset.getType(), offsetType, TypeRules.CastContext.IMPLICIT)) {
+    if (!hasArithmetic
+        || !TypeRules.canCast(offset.getType(), offsetType, TypeRules.CastContext.IMPLICIT)) {
       throw AnalysisErrors.createUnsupported(
-          "RANGE with an offset of type %s on a column of type %s".formatted(offset.getType(), keyType),
+          "RANGE with an offset of type %s on a column of type %s"
+              .formatted(offset.getType(), keyType),
           offset.position());
     }
     Expression distance = coercer.coerce(offset, offsetType);
@@ -176,8 +191,7 @@ final class WindowAnalyzer {
         .resolveCall(
             symbol,
             List.of(
-                new Operand(value, offset.position()),
-                new Operand(distance, offset.position())),
+                new Operand(value, offset.position()), new Operand(distance, offset.position())),
             offset.position());
   }
 

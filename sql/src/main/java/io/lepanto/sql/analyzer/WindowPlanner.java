@@ -1,27 +1,32 @@
 package io.lepanto.sql.analyzer;
 
-import java.util.ArrayList;
-import io.lepanto.sql.plan.Column;
 import io.lepanto.common.type.DataType;
-import io.lepanto.sql.plan.Expression;
-import java.util.function.Function;
 import io.lepanto.sql.function.FunctionSignature;
+import io.lepanto.sql.parser.SyntaxLimits;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.SortKey;
+import io.lepanto.sql.plan.WindowCall;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.lepanto.sql.plan.PlanNode;
-import io.lepanto.sql.plan.SortKey;
-import io.lepanto.sql.parser.SyntaxLimits;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import io.lepanto.sql.plan.WindowCall;
+
 /** Builds the plan nodes for window functions. */
 final class WindowPlanner {
   private WindowPlanner() {}
 
   /** Returns {@code uses} with {@code mapper} applied to each of their expressions. */
-  static Map<Column, WindowUse> mapUses(Map<Column, WindowUse> uses, UnaryOperator<Expression> mapper) {
+  static Map<Column, WindowUse> mapUses(
+      Map<Column, WindowUse> uses, UnaryOperator<Expression> mapper) {
     UnaryOperator<WindowUse.Bound> boundMapper =
-        bound -> bound.operand() == null ? bound : new WindowUse.Bound(bound.kind(), mapper.apply(bound.operand()));
+        bound ->
+            bound.operand() == null
+                ? bound
+                : new WindowUse.Bound(bound.kind(), mapper.apply(bound.operand()));
     Map<Column, WindowUse> mapped = new LinkedHashMap<>();
     uses.forEach(
         (output, use) ->
@@ -33,7 +38,9 @@ final class WindowPlanner {
                     use.filter() == null ? null : mapper.apply(use.filter()),
                     new WindowUse.Definition(
                         use.window().partitionBy().stream().map(mapper).toList(),
-                        use.window().orderBy().stream().map(key -> key.mapExpression(mapper)).toList()),
+                        use.window().orderBy().stream()
+                            .map(key -> key.mapExpression(mapper))
+                            .toList()),
                     use.unit(),
                     boundMapper.apply(use.start()),
                     boundMapper.apply(use.end()))));
@@ -51,9 +58,13 @@ final class WindowPlanner {
         (output, use) -> {
           WindowKeys keys =
               new WindowKeys(
-                  projection.addColumns(use.window().partitionBy(), "partition_key").stream().distinct().toList(),
+                  projection.addColumns(use.window().partitionBy(), "partition_key").stream()
+                      .distinct()
+                      .toList(),
                   projection.addSortKeys(use.window().orderBy()));
-          callsByKeys.computeIfAbsent(keys, _ -> new ArrayList<>()).add(createCall(projection, output, use));
+          callsByKeys
+              .computeIfAbsent(keys, _ -> new ArrayList<>())
+              .add(createCall(projection, output, use));
         });
     PlanNode plan = projection.buildPlan();
     if (callsByKeys.size() > SyntaxLimits.MAX_DEPTH) {
@@ -61,7 +72,9 @@ final class WindowPlanner {
     }
     for (Map.Entry<WindowKeys, List<WindowCall>> entry : callsByKeys.entrySet()) {
       WindowKeys keys = entry.getKey();
-      plan = new PlanNode.Window(plan, keys.partitionBy(), keys.orderBy(), List.copyOf(entry.getValue()));
+      plan =
+          new PlanNode.Window(
+              plan, keys.partitionBy(), keys.orderBy(), List.copyOf(entry.getValue()));
     }
     return plan;
   }
@@ -70,13 +83,24 @@ final class WindowPlanner {
 
   private static WindowCall createCall(ProjectionBuilder projection, Column output, WindowUse use) {
     Function<WindowUse.Bound, WindowCall.Bound> projectBound =
-        bound -> new WindowCall.Bound(bound.kind(), projection.addOptionalColumn(bound.operand(), "bound"));
+        bound ->
+            new WindowCall.Bound(
+                bound.kind(), projection.addOptionalColumn(bound.operand(), "bound"));
     return new WindowCall(
         output,
         use.function(),
         projection.addColumns(use.arguments(), "argument"),
         projection.addOptionalColumn(use.filter(), "filter"),
-        new WindowCall.Frame(use.unit(), projectBound.apply(use.start()), projectBound.apply(use.end())));
+        new WindowCall.Frame(
+            use.unit(), projectBound.apply(use.start()), projectBound.apply(use.end())));
+  }
+
+  /** Keeps the first row of each partition of {@code window}. */
+  static PlanNode keepFirstRows(
+      AnalysisContext context, PlanNode input, WindowUse.Definition window) {
+    PlanNode numbered = addCounter(context, input, "row_number", window);
+    return new PlanNode.Filter(
+        numbered, Predicates.createBigintEquality(numbered.getOutputs().getLast(), 1));
   }
 
   /**
@@ -86,7 +110,10 @@ final class WindowPlanner {
   static PlanNode addCounter(
       AnalysisContext context, PlanNode input, String functionName, WindowUse.Definition window) {
     FunctionSignature function =
-        context.getOverloads().resolveOverload(functionName, List.of(), AnalysisErrors.NO_POSITION).signature();
+        context
+            .getOverloads()
+            .resolveOverload(functionName, List.of(), AnalysisErrors.NO_POSITION)
+            .signature();
     WindowUse use =
         new WindowUse(
             function,
@@ -96,6 +123,7 @@ final class WindowPlanner {
             WindowCall.FrameUnit.ROWS,
             new WindowUse.Bound(WindowCall.BoundKind.UNBOUNDED_PRECEDING, null),
             new WindowUse.Bound(WindowCall.BoundKind.UNBOUNDED_FOLLOWING, null));
-    return addWindows(context, input, Map.of(context.createColumn(functionName, DataType.BIGINT), use));
+    return addWindows(
+        context, input, Map.of(context.createColumn(functionName, DataType.BIGINT), use));
   }
 }

@@ -1,10 +1,11 @@
 package io.lepanto.sql.analyzer;
 
-import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.function.FunctionSignature;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.WindowCall;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.lepanto.sql.plan.WindowCall;
+
 /** A call with an OVER clause, whose operands have not been projected yet. */
 record WindowUse(
     FunctionSignature function,

@@ -1,32 +1,34 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
-import java.util.ArrayList;
-import io.lepanto.sql.catalog.TableDescriptor.CheckConstraint;
-import io.lepanto.sql.plan.Column;
-import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
-import io.lepanto.sql.plan.Expression.ColumnReference;
+
+import io.lepanto.common.error.SqlState;
 import io.lepanto.sql.analyzer.AnalyzedStatement.Command;
-import java.util.Comparator;
-import io.lepanto.sql.plan.Expression.Constant;
 import io.lepanto.sql.ast.DataStatement;
-import io.lepanto.sql.ast.ValueExpression.DefaultValue;
-import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.ast.FromItem;
-import java.util.HashSet;
 import io.lepanto.sql.ast.Identifier;
-import java.util.stream.IntStream;
+import io.lepanto.sql.ast.SelectItem;
+import io.lepanto.sql.ast.ValueExpression;
+import io.lepanto.sql.ast.ValueExpression.DefaultValue;
+import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.catalog.TableDescriptor.CheckConstraint;
+import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
+import io.lepanto.sql.catalog.TableDescriptor.UniqueIndex;
+import io.lepanto.sql.parser.Parser;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.Expression.Constant;
+import io.lepanto.sql.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import io.lepanto.sql.parser.Parser;
-import io.lepanto.sql.plan.PlanNode;
-import io.lepanto.sql.ast.SelectItem;
 import java.util.Set;
-import io.lepanto.common.error.SqlState;
-import io.lepanto.sql.catalog.TableDescriptor;
-import io.lepanto.sql.catalog.TableDescriptor.UniqueIndex;
-import io.lepanto.sql.ast.ValueExpression;
+import java.util.stream.IntStream;
+
 /** Builds what all writes to one table share: defaults, constraints, indexes and RETURNING. */
 final class WritePlanner {
   private final AnalysisContext context;
@@ -43,6 +45,10 @@ final class WritePlanner {
 
   static <T> List<T> selectByIndex(List<T> row, List<Integer> indexes) {
     return indexes.stream().map(row::get).toList();
+  }
+
+  static List<Expression> selectReferences(List<Column> row, List<Integer> indexes) {
+    return selectByIndex(row, indexes).stream().<Expression>map(ColumnReference::new).toList();
   }
 
   static String getVariableName(FromItem.Table target) {
@@ -89,26 +95,32 @@ final class WritePlanner {
         : analyzeDefault(context, Parser.parseExpression(column.defaultSql()), column);
   }
 
-  static Expression analyzeDefault(AnalysisContext context, ValueExpression value, ColumnDescriptor column) {
+  static Expression analyzeDefault(
+      AnalysisContext context, ValueExpression value, ColumnDescriptor column) {
     Scope scope = Scope.createRoot(context, null).withClause(Clause.DEFAULT);
     return context
         .getCoercer()
-        .coerceToColumn(new ExpressionAnalyzer(scope).analyzeOperand(value), column, "default expression");
+        .coerceToColumn(
+            new ExpressionAnalyzer(scope).analyzeOperand(value), column, "default expression");
   }
 
   /** Analyzes a value, or the keyword DEFAULT, that is assigned to a column. */
-  Expression analyzeAssignedValue(ExpressionAnalyzer expressions, ValueExpression value, int columnIndex) {
+  Expression analyzeAssignedValue(
+      ExpressionAnalyzer expressions, ValueExpression value, int columnIndex) {
     return value instanceof DefaultValue
         ? createDefault(columnIndex)
         : convertValue(expressions.analyzeOperand(value), columnIndex);
   }
 
   Expression convertValue(Operand value, int columnIndex) {
-    return context.getCoercer().coerceToColumn(value, table.columns().get(columnIndex), "expression");
+    return context
+        .getCoercer()
+        .coerceToColumn(value, table.columns().get(columnIndex), "expression");
   }
 
   /** Returns the row that results from applying a SET list to {@code oldRow}. */
-  List<Expression> analyzeAssignments(Scope scope, List<DataStatement.Assignment> assignments, List<Column> oldRow) {
+  List<Expression> analyzeAssignments(
+      Scope scope, List<DataStatement.Assignment> assignments, List<Column> oldRow) {
     ExpressionAnalyzer expressions = new ExpressionAnalyzer(scope.withClause(Clause.UPDATE));
     List<Expression> newRow = new ArrayList<>(oldRow.stream().map(ColumnReference::new).toList());
     Set<Integer> assignedIndexes = new HashSet<>();
@@ -116,7 +128,8 @@ final class WritePlanner {
       int index = resolveColumn(assignment.column());
       if (!assignedIndexes.add(index)) {
         throw createError(
-            SqlState.SYNTAX_ERROR, "multiple assignments to same column \"" + assignment.column().name() + "\"");
+            SqlState.SYNTAX_ERROR,
+            "multiple assignments to same column \"" + assignment.column().name() + "\"");
       }
       newRow.set(index, analyzeAssignedValue(expressions, assignment.value(), index));
     }
@@ -129,7 +142,10 @@ final class WritePlanner {
     for (ColumnDescriptor column : table.columns()) {
       Expression value = values.get(outputs.size());
       outputs.add(
-          new Output(column.name(), value == null ? createDefault(outputs.size()) : value, AnalysisErrors.NO_POSITION));
+          new Output(
+              column.name(),
+              value == null ? createDefault(outputs.size()) : value,
+              AnalysisErrors.NO_POSITION));
     }
     outputs.addAll(extraOutputs);
     return new QueryResult(input, outputs).createPlan(context);
@@ -151,7 +167,9 @@ final class WritePlanner {
     ProjectionBuilder projection = new ProjectionBuilder(context, input);
     List<Column> newRow =
         IntStream.range(0, newValues.size())
-            .mapToObj(index -> projection.addColumn(newValues.get(index), table.columns().get(index).name()))
+            .mapToObj(
+                index ->
+                    projection.addColumn(newValues.get(index), table.columns().get(index).name()))
             .toList();
     return createWrite(projection.buildPlan(), oldRow, newRow);
   }
@@ -163,9 +181,14 @@ final class WritePlanner {
             ? List.of()
             : table.checks().stream()
                 .sorted(Comparator.comparing(CheckConstraint::name))
-                .map(check -> new PlanNode.Check(check.name(), analyzeCheck(Parser.parseExpression(check.conditionSql()), newRow)))
+                .map(
+                    check ->
+                        new PlanNode.Check(
+                            check.name(),
+                            analyzeCheck(Parser.parseExpression(check.conditionSql()), newRow)))
                 .toList();
-    return new PlanNode.Write(input, table, selectKey(oldRow, table.schema().keyColumns()), List.copyOf(newRow), checks);
+    return new PlanNode.Write(
+        input, table, selectKey(oldRow, table.schema().keyColumns()), List.copyOf(newRow), checks);
   }
 
   /** Stacks on {@code write} a write to each unique index whose columns may change. */
@@ -195,7 +218,8 @@ final class WritePlanner {
 
   /** Returns the result of a write whose {@code RETURNING} list, if any, is {@code items}. */
   QueryResult analyzeReturning(Scope scope, PlanNode write, List<SelectItem> items) {
-    List<Output> outputs = new ExpressionAnalyzer(scope.withClause(Clause.RETURNING)).analyzeSelectItems(items);
+    List<Output> outputs =
+        new ExpressionAnalyzer(scope.withClause(Clause.RETURNING)).analyzeSelectItems(items);
     // Projecting here keeps subqueries inside the plan to which a WITH clause is bound.
     return QueryResult.createForPlan(new QueryResult(write, outputs).createPlan(context), outputs);
   }

@@ -3,7 +3,6 @@ package io.lepanto.sql.plan;
 import io.lepanto.sql.plan.Expression.And;
 import io.lepanto.sql.plan.Expression.AnySubquery;
 import io.lepanto.sql.plan.Expression.ArrayAny;
-import java.util.ArrayList;
 import io.lepanto.sql.plan.Expression.Call;
 import io.lepanto.sql.plan.Expression.Case;
 import io.lepanto.sql.plan.Expression.Cast;
@@ -13,13 +12,15 @@ import io.lepanto.sql.plan.Expression.Comparison;
 import io.lepanto.sql.plan.Expression.Constant;
 import io.lepanto.sql.plan.Expression.ExistsSubquery;
 import io.lepanto.sql.plan.Expression.IsNull;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.lepanto.sql.plan.Expression.Or;
 import io.lepanto.sql.plan.Expression.Parameter;
 import io.lepanto.sql.plan.Expression.ScalarSubquery;
-import java.util.function.UnaryOperator;
 import io.lepanto.sql.plan.Expression.When;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
 /** Traverses and rebuilds {@link Expression}s without regard to their kind. */
 public final class ExpressionTrees {
   private ExpressionTrees() {}
@@ -39,23 +40,32 @@ public final class ExpressionTrees {
   /** Returns {@code expression} with {@code mapper} applied to each direct operand, in order. */
   public static Expression mapOperands(Expression expression, UnaryOperator<Expression> mapper) {
     return switch (expression) {
-      case ColumnReference _, Constant _, Parameter _, ScalarSubquery _, ExistsSubquery _ -> expression;
+      case ColumnReference _, Constant _, Parameter _, ScalarSubquery _, ExistsSubquery _ ->
+          expression;
       case Call call -> new Call(call.function(), mapList(call.arguments(), mapper), call.type());
       case Cast cast -> new Cast(mapper.apply(cast.operand()), cast.type(), cast.isExplicit());
       case Case choice ->
           new Case(
-              mapList(choice.branches(), branch -> new When(mapper.apply(branch.condition()), mapper.apply(branch.result()))),
+              mapList(
+                  choice.branches(),
+                  branch ->
+                      new When(mapper.apply(branch.condition()), mapper.apply(branch.result()))),
               mapper.apply(choice.otherwise()),
               choice.type());
       case Coalesce coalesce -> new Coalesce(mapList(coalesce.operands(), mapper), coalesce.type());
       case Comparison comparison ->
-          new Comparison(comparison.operator(), mapper.apply(comparison.left()), mapper.apply(comparison.right()));
+          new Comparison(
+              comparison.operator(),
+              mapper.apply(comparison.left()),
+              mapper.apply(comparison.right()));
       case And and -> new And(mapList(and.operands(), mapper));
       case Or or -> new Or(mapList(or.operands(), mapper));
       case Expression.Not not -> new Expression.Not(mapper.apply(not.operand()));
       case IsNull test -> new IsNull(mapper.apply(test.operand()));
-      case Expression.InList in -> new Expression.InList(mapper.apply(in.operand()), mapList(in.candidates(), mapper));
-      case ArrayAny any -> new ArrayAny(any.operator(), mapper.apply(any.operand()), mapper.apply(any.array()));
+      case Expression.InList in ->
+          new Expression.InList(mapper.apply(in.operand()), mapList(in.candidates(), mapper));
+      case ArrayAny any ->
+          new ArrayAny(any.operator(), mapper.apply(any.operand()), mapper.apply(any.array()));
       case AnySubquery any -> new AnySubquery(any.query(), mapper.apply(any.condition()));
     };
   }
@@ -73,9 +83,11 @@ public final class ExpressionTrees {
   /** Applies {@code mapper} to the plan of {@code expression} if it is a subquery. */
   public static Expression mapSubquery(Expression expression, UnaryOperator<PlanNode> mapper) {
     return switch (expression) {
-      case ScalarSubquery subquery -> new ScalarSubquery(mapper.apply(subquery.query()), subquery.type());
+      case ScalarSubquery subquery ->
+          new ScalarSubquery(mapper.apply(subquery.query()), subquery.type());
       case ExistsSubquery subquery -> new ExistsSubquery(mapper.apply(subquery.query()));
-      case AnySubquery subquery -> new AnySubquery(mapper.apply(subquery.query()), subquery.condition());
+      case AnySubquery subquery ->
+          new AnySubquery(mapper.apply(subquery.query()), subquery.condition());
       default -> expression;
     };
   }

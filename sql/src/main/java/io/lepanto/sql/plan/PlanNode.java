@@ -219,11 +219,11 @@ public sealed interface PlanNode {
   /**
    * INSERT, UPDATE or DELETE. For each input row it removes the old row and adds the new one, after
    * checking NOT NULL, {@code checks} and the primary key, and emits the input row for RETURNING.
-   * An old row that occurs several times in the input is changed and emitted once.
+   * No old row occurs twice in the input.
    *
-   * <p>An old key that contains a NULL removes nothing and is never such a repetition, which lets
-   * ON CONFLICT mix inserts with updates. If {@code table} is an index, a new row whose key
-   * contains a NULL adds nothing. The input of a write to an index is the write to its table.
+   * <p>An old key that contains a NULL removes nothing, which lets ON CONFLICT mix inserts with
+   * updates. If {@code table} is an index, a new row whose key contains a NULL adds nothing. The
+   * input of a write to an index is the write to its table.
    *
    * @param oldKey the primary key of the row to remove, in key order; empty for INSERT
    * @param newRow one column for each column of the table; empty for DELETE
