@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It supports records, sealed interfaces, enums, {@code List}, {@code Set}, {@code Map}, {@code
  * boolean}, {@code int}, {@code long}, {@code double}, {@code String}, {@code byte[]}, {@code
- * long[]}, {@link ByteString}, and {@code Object} for a SQL scalar. Any reference may be null.
+ * int[]}, {@code long[]}, {@link ByteString}, and {@code Object} for a SQL scalar. Any reference
+ * may be null.
  *
  * <p>The encoding follows declaration order and carries no version, so it suits peers that run the
  * same protocol version and never a file.
@@ -43,6 +44,11 @@ public final class RecordCodec {
           defineBasic(String.class, BinaryWriter::writeString, BinaryReader::readString),
           defineBasic(byte[].class, BinaryWriter::writeBytes, BinaryReader::readBytes),
           defineBasic(long[].class, RecordCodec::writeLongArray, RecordCodec::readLongArray),
+          defineBasic(
+              int[].class,
+              (writer, values) ->
+                  writeLongArray(writer, Arrays.stream(values).asLongStream().toArray()),
+              reader -> Arrays.stream(readLongArray(reader)).mapToInt(Math::toIntExact).toArray()),
           defineBasic(
               Double.class,
               (writer, value) -> writer.writeLong(Double.doubleToRawLongBits(value)),
