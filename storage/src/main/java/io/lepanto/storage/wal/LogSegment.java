@@ -1,0 +1,123 @@
+package io.lepanto.storage.wal;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.DiskFile;
+import io.lepanto.common.io.IoPriority;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * A run of consecutive entries in one file. The event loop owns the table of offsets and prepares
+ * reads and writes, which then run on a blocking executor.
+ */
+final class LogSegment {
+  private final SegmentFile file;
+  private final LogFormat.Header header;
+
+  /** Element i is where the segment ends when it has i entries. */
+  private int[] endOffsets = {LogFormat.HEADER_BYTES};
+
+  private int entryCount;
+
+  /** Belongs to the write in progress, of which there is at most one. */
+  private int lastChecksum;
+
+  LogSegment(SegmentFile file, LogFormat.Header header) {
+    this.file = file;
+    this.header = header;
+  }
+
+  SegmentFile getFile() {
+    return file;
+  }
+
+  long getSequence() {
+    return header.sequence();
+  }
+
+  LogPosition getPreviousPosition() {
+    return header.previous();
+  }
+
+  long getLastIndex() {
+    return header.previous().index() + entryCount;
+  }
+
+  long getDiskBytes() {
+    return Math.max(file.getCapacityBytes(), endOffsets[entryCount]);
+  }
+
+  boolean hasRoomFor(LogEntry entry) {
+    return endOffsets[entryCount] + LogFormat.getRecordBytes(entry) <= file.getCapacityBytes();
+  }
+
+  /** Assigns the next offset to {@code entry}. */
+  void addEntry(LogEntry entry) {
+    if (entryCount + 1 == endOffsets.length) {
+      endOffsets = Arrays.copyOf(endOffsets, 2 * endOffsets.length);
+    }
+    endOffsets[entryCount + 1] = endOffsets[entryCount] + LogFormat.getRecordBytes(entry);
+    entryCount++;
+  }
+
+  /**
+   * Returns the blocking action that writes the last added {@code entries}, after the header if they
+   * are the first. It may be repeated after a failure.
+   */
+  Runnable prepareWrite(List<LogEntry> entries, boolean includesHeader) {
+    int start = includesHeader ? 0 : endOffsets[entryCount - entries.size()];
+    int length = endOffsets[entryCount] - start;
+    return () -> {
+      ByteBuffer buffer = ByteBuffer.allocate(LogFormat.CHECKSUM_BYTES + length);
+      buffer.putInt(lastChecksum);
+      if (includesHeader) {
+        LogFormat.writeHeader(buffer, header);
+      }
+      entries.forEach(entry -> LogFormat.writeRecord(buffer, entry));
+      DiskFile diskFile = file.getFile();
+      diskFile.write(start, buffer.position(LogFormat.CHECKSUM_BYTES), IoPriority.LOG);
+      try {
+        diskFile.sync();
+      } catch (DatabaseException failure) {
+        // The kernel may have dropped the pages, so not even a full disk makes this retryable.
+        throw new DatabaseException(SqlState.IO_ERROR, failure.getMessage(), failure);
+      }
+      lastChecksum = buffer.getInt(length);
+    };
+  }
+
+  /** Returns the blocking read of at least one entry, and about {@code maxBytes} at most. */
+  Supplier<List<LogEntry>> prepareRead(long firstIndex, long lastIndex, int maxBytes) {
+    int firstSlot = (int) (firstIndex - header.previous().index() - 1);
+    int slotLimit = (int) (lastIndex - header.previous().index());
+    int start = endOffsets[firstSlot] - LogFormat.CHECKSUM_BYTES;
+    int endSlot = firstSlot + 1;
+    while (endSlot < slotLimit && endOffsets[endSlot] - start < maxBytes) {
+      endSlot++;
+    }
+    int length = endOffsets[endSlot] - start;
+    return () -> readEntries(start, length, firstIndex);
+  }
+
+  private List<LogEntry> readEntries(int start, int length, long firstIndex) {
+    ByteBuffer buffer = ByteBuffer.allocate(length);
+    file.getFile().read(start, buffer, IoPriority.BACKGROUND);
+    buffer.position(LogFormat.CHECKSUM_BYTES);
+    List<LogEntry> entries = new ArrayList<>();
+    while (buffer.hasRemaining()) {
+      long index = firstIndex + entries.size();
+      LogEntry entry = LogFormat.readRecord(buffer, index);
+      if (entry == null) {
+        throw new DatabaseException(
+            SqlState.DATA_CORRUPTED,
+            "invalid log record: path=%s, index=%d".formatted(file.getPath(), index));
+      }
+      entries.add(entry);
+    }
+    return entries;
+  }
+}

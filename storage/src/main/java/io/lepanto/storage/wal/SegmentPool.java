@@ -1,0 +1,119 @@
+package io.lepanto.storage.wal;
+
+import io.lepanto.common.io.BlockingTasks;
+import io.lepanto.common.io.Disk;
+import io.lepanto.common.io.DiskFile;
+import io.lepanto.common.io.IoPriority;
+import io.lepanto.common.io.NodeEnvironment;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HexFormat;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Supplies a log with files whose blocks are already written, so that a sync never waits for the
+ * file system's journal. Files start small and grow while the log is busy. Runs on the event loop.
+ */
+final class SegmentPool {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentPool.class);
+  private static final int MAX_SPARE_FILES = 8;
+  private static final int GROWTH_FACTOR = 4;
+  private static final int INITIAL_SIZE_DIVISOR = 64;
+
+  /** Bounds the dirty data behind which a concurrent log sync may have to wait. */
+  private static final int FILL_CHUNK_BYTES = 1 << 20;
+
+  private final Disk disk;
+  private final RandomGenerator random;
+  private final BlockingTasks backgroundTasks;
+  private final String directory;
+  private final int maxFileBytes;
+  private final Deque<SegmentFile> spareFiles = new ArrayDeque<>();
+  private int fileBytes;
+  private boolean isFilling;
+
+  SegmentPool(NodeEnvironment environment, String directory, int maxFileBytes) {
+    disk = environment.disk();
+    random = environment.random();
+    backgroundTasks = BlockingTasks.createForBackground(environment);
+    this.directory = directory;
+    this.maxFileBytes = maxFileBytes;
+    fileBytes = maxFileBytes / INITIAL_SIZE_DIVISOR;
+  }
+
+  /** Returns a spare file, or one that grows as it is written if none is ready. */
+  SegmentFile takeFile(boolean isPreviousFileFull) {
+    if (isPreviousFileFull) {
+      fileBytes = Math.min(maxFileBytes, GROWTH_FACTOR * fileBytes);
+    }
+    SegmentFile file = spareFiles.isEmpty() ? createFile() : spareFiles.removeFirst();
+    ensureSpareFile();
+    return file;
+  }
+
+  /** Takes back a file. Its old entries are harmless, because later segments supersede them. */
+  void recycleFile(SegmentFile file) {
+    if (file.getCapacityBytes() == fileBytes && spareFiles.size() < MAX_SPARE_FILES) {
+      spareFiles.addLast(file);
+    } else {
+      deleteFile(file);
+    }
+  }
+
+  /** Returns to the initial file size, and frees the space of larger files. */
+  void shrinkFiles() {
+    fileBytes = maxFileBytes / INITIAL_SIZE_DIVISOR;
+    for (int count = spareFiles.size(); count > 0; count--) {
+      recycleFile(spareFiles.removeFirst());
+    }
+  }
+
+  void ensureSpareFile() {
+    if (isFilling || !spareFiles.isEmpty()) {
+      return;
+    }
+    isFilling = true;
+    SegmentFile file = createFile();
+    backgroundTasks.submitAction(
+        () -> fillFile(file),
+        () -> {
+          isFilling = false;
+          spareFiles.addLast(file);
+        },
+        failure -> {
+          LOGGER.warn("Could not prepare a log segment: {}", failure.getMessage());
+          isFilling = false;
+          deleteFile(file);
+        });
+  }
+
+  void close() {
+    spareFiles.forEach(SegmentFile::close);
+  }
+
+  private SegmentFile createFile() {
+    String name = HexFormat.of().toHexDigits(random.nextLong()) + ".log";
+    return new SegmentFile(disk, directory + "/" + name, fileBytes);
+  }
+
+  private void deleteFile(SegmentFile file) {
+    backgroundTasks.submitAction(
+        file::delete,
+        () -> {},
+        failure -> LOGGER.warn("Could not delete a log segment: {}", failure.getMessage()));
+  }
+
+  private static void fillFile(SegmentFile file) {
+    DiskFile diskFile = file.getFile();
+    int capacityBytes = file.getCapacityBytes();
+    byte[] zeros = new byte[Math.min(capacityBytes, FILL_CHUNK_BYTES)];
+    for (int offset = 0; offset < capacityBytes; offset += zeros.length) {
+      int length = Math.min(zeros.length, capacityBytes - offset);
+      diskFile.write(offset, ByteBuffer.wrap(zeros, 0, length), IoPriority.BACKGROUND);
+      diskFile.sync();
+    }
+  }
+}

@@ -1,0 +1,327 @@
+package io.lepanto.storage.wal;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.BlockingTasks;
+import io.lepanto.common.io.NodeEnvironment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A durable sequence of entries with group commit. After {@link #openLog}, every method runs on the
+ * event loop and takes effect in memory at once. One write and one sync are in progress at a time,
+ * and whatever is appended meanwhile forms the next group.
+ *
+ * <p>A write to a full disk is repeated until it succeeds. Any other failure to write or sync stops
+ * the node.
+ */
+public final class WriteAheadLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
+  private static final int MAX_GROUP_BYTES = 1 << 20;
+  private static final long MAX_CACHED_BYTES = 32 << 20;
+  private static final Duration FULL_DISK_RETRY_DELAY = Duration.ofMillis(200);
+
+  private final NodeEnvironment environment;
+  private final BlockingTasks logTasks;
+  private final BlockingTasks backgroundTasks;
+  private final SegmentPool pool;
+  private final List<LogSegment> segments;
+  private final EntryCache cache = new EntryCache();
+  private Runnable syncListener = () -> {};
+
+  /** Omits entries of the last epoch, so that an append does not rebuild it. */
+  private LogOutline outline;
+
+  private LogPosition lastPosition;
+  private long durableIndex;
+
+  /** The last index that is durable or part of the write in progress. */
+  private long writtenIndex;
+
+  /** Whether the last segment may be continued; a recovered one may end in a torn write. */
+  private boolean canContinueSegment;
+
+  /** Whether a truncation is waiting for the segment header that records it. */
+  private boolean isTruncationPending;
+
+  private long truncationCount;
+  private long durableSequence;
+  private boolean isWriting;
+  private long writeStartNanos;
+
+  private WriteAheadLog(NodeEnvironment environment, SegmentPool pool, RecoveredLog recovered) {
+    this.environment = environment;
+    this.pool = pool;
+    logTasks = BlockingTasks.createForLog(environment);
+    backgroundTasks = BlockingTasks.createForBackground(environment);
+    segments = new ArrayList<>(recovered.segments());
+    outline = recovered.outline();
+    lastPosition = outline.getLastPosition();
+    durableIndex = lastPosition.index();
+    writtenIndex = durableIndex;
+    durableSequence = getLastSequence();
+  }
+
+  /** Recovers the log in {@code directory}, which need not exist. Blocks. */
+  public static WriteAheadLog openLog(
+      NodeEnvironment environment, String directory, int maxSegmentBytes) {
+    return new WriteAheadLog(
+        environment,
+        new SegmentPool(environment, directory, maxSegmentBytes),
+        RecoveredLog.recoverLog(environment.disk(), directory));
+  }
+
+  /** Prepares the first file. {@code listener} runs after each sync. */
+  public void start(Runnable listener) {
+    syncListener = listener;
+    pool.ensureSpareFile();
+  }
+
+  public LogOutline getOutline() {
+    return outline.extendTo(lastPosition);
+  }
+
+  /** Returns the index just before the first entry that can be read. */
+  public long getBaseIndex() {
+    return outline.base().index();
+  }
+
+  public LogPosition getLastPosition() {
+    return lastPosition;
+  }
+
+  public long getDurableIndex() {
+    return durableIndex;
+  }
+
+  /** Returns whether every append and truncation is durable. */
+  public boolean isSynced() {
+    return !isWriting;
+  }
+
+  /** Returns how long the write in progress has taken, or 0. */
+  public long getStallNanos() {
+    return isWriting ? environment.clock().getNanos() - writeStartNanos : 0;
+  }
+
+  /** Returns the size of the finished segments that have an entry after {@code index}. */
+  public long getBytesAfter(long index) {
+    long byteCount = 0;
+    for (int slot = segments.size() - 1; slot > 0 && getPreviousIndex(slot) > index; slot--) {
+      byteCount += segments.get(slot - 1).getDiskBytes();
+    }
+    return byteCount;
+  }
+
+  /** Appends the entry that follows the last one. */
+  public void appendEntry(LogEntry entry) {
+    if (entry.index() != lastPosition.index() + 1 || entry.epoch() < lastPosition.epoch()) {
+      throw new IllegalArgumentException(
+          "entry is out of order: position=%s, lastPosition=%s"
+              .formatted(entry.getPosition(), lastPosition));
+    }
+    if (entry.epoch() != lastPosition.epoch()) {
+      outline = getOutline();
+    }
+    lastPosition = entry.getPosition();
+    cache.addEntry(entry);
+    scheduleWrite();
+  }
+
+  /** Removes the entries after {@code index}, which the log must contain. */
+  public void truncateAfter(long index) {
+    if (index == lastPosition.index()) {
+      return;
+    }
+    outline = getOutline().truncateAfter(index);
+    lastPosition = outline.getLastPosition();
+    cache.truncateAfter(index);
+    if (index < writtenIndex) {
+      restartWritingAfter(index);
+      durableIndex = Math.min(durableIndex, index);
+    }
+  }
+
+  /** Removes every entry, and continues after {@code base}. */
+  public void resetLog(LogPosition base) {
+    outline = LogOutline.createEmpty(base);
+    lastPosition = base;
+    cache.truncateAfter(0);
+    pool.shrinkFiles();
+    restartWritingAfter(base.index());
+    durableIndex = base.index();
+  }
+
+  /** Frees the segments that have no entry after {@code index}, which must be durable. */
+  public void discardThrough(long index) {
+    int slot = segments.size() - 1;
+    while (slot > 0
+        && (segments.get(slot).getSequence() > durableSequence || getPreviousIndex(slot) > index)) {
+      slot--;
+    }
+    if (slot > 0) {
+      advanceBase(getPreviousIndex(slot));
+      List<LogSegment> discarded = segments.subList(0, slot);
+      discarded.forEach(segment -> pool.recycleFile(segment.getFile()));
+      discarded.clear();
+    }
+  }
+
+  /** Frees the memory of the entries up to {@code index}. Later reads of them use the disk. */
+  public void evictThrough(long index) {
+    cache.evictThrough(Math.min(index, durableIndex), 0);
+  }
+
+  /** Returns the entries in memory from {@code firstIndex}, up to about {@code maxBytes}. */
+  public List<LogEntry> getCachedEntries(long firstIndex, long lastIndex, int maxBytes) {
+    List<LogEntry> entries = new ArrayList<>();
+    long byteCount = 0;
+    for (long index = firstIndex;
+        index <= lastIndex && byteCount < maxBytes && cache.containsIndex(index);
+        index++) {
+      entries.add(cache.getEntry(index));
+      byteCount += LogFormat.getRecordBytes(entries.getLast());
+    }
+    return entries;
+  }
+
+  /**
+   * Passes entries from {@code firstIndex}, up to about {@code maxBytes}, to {@code callback} in a
+   * later task. It receives none if the log does not hold that index, or was truncated meanwhile.
+   * Unreadable entries are given up, together with all before them: the base advances.
+   */
+  public void readEntries(long firstIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+    long expectedTruncationCount = truncationCount;
+    Consumer<List<LogEntry>> deliverIfCurrent =
+        entries -> {
+          boolean isCurrent =
+              truncationCount == expectedTruncationCount
+                  && firstIndex > getBaseIndex()
+                  && (entries.isEmpty()
+                      || getOutline().containsPosition(entries.getLast().getPosition()));
+          callback.accept(isCurrent ? entries : List.of());
+        };
+    if (firstIndex <= getBaseIndex()
+        || firstIndex > durableIndex
+        || cache.containsIndex(firstIndex)) {
+      List<LogEntry> entries = getCachedEntries(firstIndex, Long.MAX_VALUE, maxBytes);
+      environment.eventLoop().execute(() -> deliverIfCurrent.accept(entries));
+      return;
+    }
+    long lastIndex = durableIndex;
+    int slot = segments.size() - 1;
+    while (getPreviousIndex(slot) >= firstIndex) {
+      lastIndex = Math.min(lastIndex, getPreviousIndex(slot--));
+    }
+    long lastSegmentIndex = lastIndex;
+    backgroundTasks.submitTask(
+        segments.get(slot).prepareRead(firstIndex, lastIndex, maxBytes),
+        deliverIfCurrent,
+        failure -> {
+          if (truncationCount == expectedTruncationCount && firstIndex > getBaseIndex()) {
+            LOGGER.error("Giving up damaged log entries: {}", failure.getMessage());
+            advanceBase(lastSegmentIndex);
+            canContinueSegment = false;
+          }
+          callback.accept(List.of());
+        });
+  }
+
+  /** Closes the files, after the event loop and the executors have stopped. */
+  public void close() {
+    segments.forEach(segment -> segment.getFile().close());
+    pool.close();
+  }
+
+  private long getPreviousIndex(int slot) {
+    return segments.get(slot).getPreviousPosition().index();
+  }
+
+  private long getLastSequence() {
+    return segments.isEmpty() ? 0 : segments.getLast().getSequence();
+  }
+
+  private void advanceBase(long index) {
+    if (index > getBaseIndex()) {
+      outline = getOutline().discardThrough(index);
+    }
+  }
+
+  private void restartWritingAfter(long index) {
+    writtenIndex = index;
+    canContinueSegment = false;
+    isTruncationPending = true;
+    truncationCount++;
+    scheduleWrite();
+  }
+
+  /** Defers the write, so that the appends of the current round of tasks share one sync. */
+  private void scheduleWrite() {
+    if (!isWriting) {
+      isWriting = true;
+      writeStartNanos = environment.clock().getNanos();
+      environment.eventLoop().execute(this::continueWriting);
+    }
+  }
+
+  private void continueWriting() {
+    isWriting = writtenIndex < lastPosition.index() || isTruncationPending;
+    if (isWriting) {
+      writeStartNanos = environment.clock().getNanos();
+      writeGroup();
+    }
+    syncListener.run();
+  }
+
+  private void writeGroup() {
+    List<LogEntry> entries = getCachedEntries(writtenIndex + 1, Long.MAX_VALUE, MAX_GROUP_BYTES);
+    boolean startsSegment =
+        !canContinueSegment || !segments.getLast().hasRoomFor(entries.getFirst());
+    if (startsSegment) {
+      LogFormat.Header header =
+          new LogFormat.Header(
+              getLastSequence() + 1,
+              environment.random().nextLong(),
+              getOutline().getPosition(writtenIndex));
+      segments.add(new LogSegment(pool.takeFile(canContinueSegment), header));
+      canContinueSegment = true;
+      isTruncationPending = false;
+    }
+    LogSegment segment = segments.getLast();
+    int entryCount = 0;
+    while (entryCount < entries.size()
+        && (entryCount == 0 || segment.hasRoomFor(entries.get(entryCount)))) {
+      segment.addEntry(entries.get(entryCount++));
+    }
+    writtenIndex = segment.getLastIndex();
+    submitWrite(segment.prepareWrite(entries.subList(0, entryCount), startsSegment));
+  }
+
+  private void submitWrite(Runnable write) {
+    logTasks.submitAction(
+        write,
+        this::finishWrite,
+        failure -> {
+          if (DatabaseException.fromThrowable(failure).getSqlState() == SqlState.DISK_FULL) {
+            environment.eventLoop().schedule(FULL_DISK_RETRY_DELAY, () -> submitWrite(write));
+          } else {
+            environment.fatalErrorHandler().accept(failure);
+          }
+        });
+  }
+
+  private void finishWrite() {
+    // A truncation during the write has lowered writtenIndex to what is still part of the log.
+    durableIndex = writtenIndex;
+    cache.evictThrough(durableIndex, MAX_CACHED_BYTES);
+    if (durableSequence < getLastSequence()) {
+      durableSequence = getLastSequence();
+      discardThrough(getBaseIndex());
+    }
+    continueWriting();
+  }
+}
