@@ -20,6 +20,13 @@ public interface StateMachine {
      * Throws a {@code DatabaseException} if the files are damaged; the copy is then rebuilt.
      */
     StateMachine openStateMachine(ReplicatedLog log, String directory);
+
+    /**
+     * Reads a checkpoint that has been copied into {@code directory}, and throws a {@code
+     * DatabaseException} if any of it is damaged, so that it does not replace an older but intact
+     * state. Runs on the background executor. The default suits state that has no files.
+     */
+    default void verifyCheckpoint(String directory) {}
   }
 
   /** Returns the index of the checkpoint that was opened, or 0 for an empty state. */

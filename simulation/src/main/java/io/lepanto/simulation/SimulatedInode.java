@@ -91,6 +91,17 @@ final class SimulatedInode {
     visible.copyFrom(durable);
   }
 
+  boolean containsDurably(byte[] pattern) {
+    for (int start = 0; start + pattern.length <= durable.size; start++) {
+      if (durable.bytes[start] == pattern[0]
+          && Arrays.equals(
+              durable.bytes, start, start + pattern.length, pattern, 0, pattern.length)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void flipBit(int position) {
     sync();
     addChange(new Change(position, new byte[] {(byte) (visible.bytes[position] ^ 1)}));

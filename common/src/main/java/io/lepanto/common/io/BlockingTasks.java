@@ -5,8 +5,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Runs blocking work for event-loop code. Unlike a future's callback, a callback here runs as a task
- * of the event loop, so an exception in it stops the node and cannot go unnoticed.
+ * Runs blocking work for event-loop code. Unlike a future's callback, a callback here runs as a
+ * task of the event loop, so an exception in it stops the node and cannot go unnoticed.
  */
 public record BlockingTasks(Executor executor, EventLoop eventLoop) {
   /** Returns the runner of writes on which commits wait. */

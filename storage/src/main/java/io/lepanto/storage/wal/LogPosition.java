@@ -1,8 +1,8 @@
 package io.lepanto.storage.wal;
 
 /**
- * Identifies a log entry. One primary writes each epoch, so two logs that share a position are equal
- * up to it. Positions are ordered by epoch and then by index.
+ * Identifies a log entry. One primary writes each epoch, so two logs that share a position are
+ * equal up to it. Positions are ordered by epoch and then by index.
  */
 public record LogPosition(long epoch, long index) implements Comparable<LogPosition> {
   /** The position before the first entry. */

@@ -65,8 +65,8 @@ final class LogSegment {
   }
 
   /**
-   * Returns the blocking action that writes the last added {@code entries}, after the header if they
-   * are the first. It may be repeated after a failure.
+   * Returns the blocking action that writes the last added {@code entries}, after the header if
+   * they are the first. It may be repeated after a failure.
    */
   Runnable prepareWrite(List<LogEntry> entries, boolean includesHeader) {
     int start = includesHeader ? 0 : endOffsets[entryCount - entries.size()];

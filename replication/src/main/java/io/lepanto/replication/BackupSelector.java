@@ -1,0 +1,51 @@
+package io.lepanto.replication;
+
+import io.lepanto.replication.membership.NodeIdentity;
+import io.lepanto.replication.register.FragmentConfiguration;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Chooses the backup of a new epoch: the reachable node that can acknowledge entries soonest. */
+final class BackupSelector {
+  private enum Readiness {
+    /** Its log is current. */
+    CURRENT,
+    /** It holds nothing that is needed, so it can start at the commit index. */
+    UNUSED,
+    /** It must first receive the entries that it missed as a temporary backup. */
+    FORMER_TEMPORARY,
+    /** It may be far behind, or need a rebuild. */
+    LAGGING_HOME
+  }
+
+  private BackupSelector() {}
+
+  /**
+   * Returns the best candidate, if there is any.
+   *
+   * @param currentPeer a run of a node whose log is known to be about as long as this replica's
+   */
+  static Optional<NodeIdentity> selectBackup(
+      ReplicaContext context, FragmentConfiguration configuration, NodeIdentity currentPeer) {
+    return context.group().getNodeIds().stream()
+        .map(context.detector()::findReachableIdentity)
+        .filter(Objects::nonNull)
+        .min(
+            Comparator.comparing(
+                candidate ->
+                    candidate.equals(currentPeer)
+                        ? Readiness.CURRENT
+                        : getReadiness(context, configuration, candidate.nodeId())));
+  }
+
+  private static Readiness getReadiness(
+      ReplicaContext context, FragmentConfiguration configuration, int nodeId) {
+    if (context.group().isHomeNode(nodeId)) {
+      return Readiness.LAGGING_HOME;
+    }
+    return configuration.getHolderNodeIds().contains(nodeId)
+        ? Readiness.FORMER_TEMPORARY
+        : Readiness.UNUSED;
+  }
+}

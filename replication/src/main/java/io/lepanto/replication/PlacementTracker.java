@@ -1,0 +1,141 @@
+package io.lepanto.replication;
+
+import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.io.TrafficClass;
+import io.lepanto.replication.register.FragmentConfiguration;
+import io.lepanto.replication.register.FragmentGroup;
+import io.lepanto.rpc.MessageType;
+import io.lepanto.rpc.Rpc;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/**
+ * The latest known configuration of every fragment. A primary announces each new configuration to
+ * all nodes, and members repeat theirs to one node after another, which repairs any loss. Apart
+ * from the methods of {@link PlacementMap}, it runs on the event loop.
+ */
+final class PlacementTracker implements PlacementMap {
+  private static final int TICKS_PER_REPETITION = 2;
+
+  record Announcement(List<FragmentConfiguration> configurations) {}
+
+  private static final MessageType<Announcement> ANNOUNCE =
+      new MessageType<>("placement.announce", Announcement.class, TrafficClass.CONTROL);
+
+  private final NodeEnvironment environment;
+  private final Rpc rpc;
+  private final List<FragmentConfiguration> configurations = new ArrayList<>();
+  private final SortedSet<Integer> liveNodeIds = new TreeSet<>();
+  private final List<Consumer<Placement>> listeners = new CopyOnWriteArrayList<>();
+  private Consumer<FragmentConfiguration> configurationListener = _ -> {};
+  private volatile Placement placement;
+  private boolean isPublicationScheduled;
+  private long tickCount;
+
+  PlacementTracker(NodeEnvironment environment, Rpc rpc) {
+    this.environment = environment;
+    this.rpc = rpc;
+    int nodeCount = environment.nodeCount();
+    for (int fragmentId = 0; fragmentId < nodeCount; fragmentId++) {
+      configurations.add(
+          FragmentConfiguration.createInitial(new FragmentGroup(fragmentId, nodeCount)));
+    }
+    liveNodeIds.add(environment.nodeId());
+    placement = createPlacement();
+  }
+
+  /** Starts receiving announcements. {@code listener} learns each later configuration at once. */
+  void start(Consumer<FragmentConfiguration> listener) {
+    configurationListener = listener;
+    rpc.registerMessageHandler(
+        ANNOUNCE,
+        (_, announcement) -> announcement.configurations().forEach(this::learnConfiguration));
+  }
+
+  @Override
+  public Placement getPlacement() {
+    return placement;
+  }
+
+  @Override
+  public void addListener(Consumer<Placement> listener) {
+    listeners.add(listener);
+  }
+
+  /** Records a chosen configuration, unless a later one is known. */
+  void learnConfiguration(FragmentConfiguration configuration) {
+    if (!configurations.get(configuration.fragmentId()).isBefore(configuration)) {
+      return;
+    }
+    configurations.set(configuration.fragmentId(), configuration);
+    configurationListener.accept(configuration);
+    schedulePublication();
+    if (configuration.primary().nodeId() == environment.nodeId()) {
+      Announcement announcement = new Announcement(List.of(configuration));
+      liveNodeIds.forEach(nodeId -> rpc.sendMessage(nodeId, ANNOUNCE, announcement));
+    }
+  }
+
+  void setLiveness(int nodeId, boolean isLive) {
+    if (isLive) {
+      liveNodeIds.add(nodeId);
+      repeatConfigurations(nodeId);
+    } else {
+      liveNodeIds.remove(nodeId);
+    }
+    schedulePublication();
+  }
+
+  void onTick() {
+    if (++tickCount % TICKS_PER_REPETITION == 0) {
+      long offset = tickCount / TICKS_PER_REPETITION;
+      int nodeId = (int) ((environment.nodeId() + offset) % environment.nodeCount());
+      if (liveNodeIds.contains(nodeId)) {
+        repeatConfigurations(nodeId);
+      }
+    }
+  }
+
+  private void repeatConfigurations(int destinationNodeId) {
+    List<FragmentConfiguration> ownConfigurations =
+        FragmentGroup.listGroupsOfNode(environment.nodeId(), environment.nodeCount()).stream()
+            .map(group -> configurations.get(group.fragmentId()))
+            .filter(configuration -> configuration.hasMemberOnNode(environment.nodeId()))
+            .toList();
+    rpc.sendMessage(destinationNodeId, ANNOUNCE, new Announcement(ownConfigurations));
+  }
+
+  private void schedulePublication() {
+    if (!isPublicationScheduled) {
+      isPublicationScheduled = true;
+      environment.eventLoop().execute(this::publishPlacement);
+    }
+  }
+
+  private void publishPlacement() {
+    isPublicationScheduled = false;
+    Placement newPlacement = createPlacement();
+    if (!newPlacement.equals(placement)) {
+      placement = newPlacement;
+      listeners.forEach(listener -> listener.accept(newPlacement));
+    }
+  }
+
+  private Placement createPlacement() {
+    List<FragmentPlacement> fragments =
+        configurations.stream()
+            .map(
+                configuration ->
+                    new FragmentPlacement(
+                        configuration.epoch(),
+                        configuration.primary().nodeId(),
+                        configuration.backup().nodeId(),
+                        configuration.isBackupComplete()))
+            .toList();
+    return new Placement(fragments, List.copyOf(liveNodeIds));
+  }
+}

@@ -1,0 +1,327 @@
+package io.lepanto.replication;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.replication.ReplicaProtocol.Acknowledgement;
+import io.lepanto.replication.membership.FailureDetector;
+import io.lepanto.replication.membership.NodeIdentity;
+import io.lepanto.replication.register.FragmentConfiguration;
+import io.lepanto.replication.register.FragmentGroup;
+import io.lepanto.storage.wal.LogEntry;
+import io.lepanto.storage.wal.LogPosition;
+import io.lepanto.storage.wal.WriteAheadLog;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's term as primary, which spans one epoch for each backup that it has.
+ *
+ * <p>Each epoch starts with a marker entry. An entry is committed when it and that marker are
+ * durable here and on the backup, and the state machine serves once the first marker is applied. To
+ * replace the backup, the primary stops committing and proposes the next epoch; appends continue
+ * meanwhile. A missing home copy first follows as a learner, on which no commit waits.
+ */
+final class Primary {
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(3);
+
+  /** How long a commit index waits for an append on which to travel to the backup. */
+  private static final Duration COMMIT_NOTICE_DELAY = Duration.ofMillis(2);
+
+  /** What the replica must do after a tick. */
+  enum Verdict {
+    CONTINUE,
+    /** Step down, so that the backup takes over. */
+    HAND_OVER,
+    /** Step down and drop the damaged state, so that a former member recovers without it. */
+    ABANDON_STATE,
+    /** Step down, so that requests are refused until a second disk is found. */
+    GIVE_UP
+  }
+
+  private final ReplicaContext context;
+  private final ReplicaStore store;
+  private final WriteAheadLog log;
+  private final StateMachine stateMachine;
+  private final PendingOperations pending = new PendingOperations();
+  private FragmentConfiguration configuration;
+  private LogShipper backup;
+  private @Nullable LogShipper learner;
+  private long markerIndex;
+  private long sessionCount;
+  private long confirmationRound;
+  private boolean isServing;
+  private boolean isClosed;
+
+  /** Whether this epoch commits nothing more, because the next one has been proposed. */
+  private boolean isFenced;
+
+  private boolean isFlushScheduled;
+  private boolean isCommitNoticeScheduled;
+  private long lastProgressNanos;
+
+  /** The commit index two ticks ago. A follower that has applied it has caught up. */
+  private long recentCommitIndex;
+
+  private long lastTickCommitIndex;
+
+  Primary(ReplicaContext context, FragmentConfiguration configuration) {
+    this.context = context;
+    this.configuration = configuration;
+    store = context.store();
+    log = store.getLog();
+    stateMachine = store.getDriver().getStateMachine();
+    lastProgressNanos = context.getNanos();
+    backup = startEpoch();
+  }
+
+  boolean isServing() {
+    return isServing;
+  }
+
+  boolean isInSync() {
+    return isServing
+        && !isFenced
+        && backup.isStreaming()
+        && context.detector().isHealthy(configuration.backup());
+  }
+
+  long getPendingBytes() {
+    return pending.getPendingBytes();
+  }
+
+  /** Returns the index up to which no follower needs entries from this log. */
+  long getShippedIndex() {
+    return Math.min(
+        backup.getShippedIndex(), learner == null ? Long.MAX_VALUE : learner.getShippedIndex());
+  }
+
+  /** Continues the term in a later revision or epoch that has this replica as its primary. */
+  void adoptConfiguration(FragmentConfiguration newConfiguration) {
+    boolean isNewEpoch = newConfiguration.epoch() != configuration.epoch();
+    configuration = newConfiguration;
+    if (isNewEpoch) {
+      closeShippers();
+      backup = startEpoch();
+    }
+  }
+
+  CompletableFuture<Long> appendEntry(byte[] payload) {
+    long index = appendToLog(payload);
+    if (learner != null) {
+      learner.recordAppendedBytes(payload.length);
+    }
+    scheduleFlush();
+    return pending.addAppend(index, payload.length);
+  }
+
+  CompletableFuture<Void> confirmEpoch() {
+    backup.requestReply(++confirmationRound);
+    scheduleFlush();
+    return pending.addConfirmation(confirmationRound);
+  }
+
+  void handleAcknowledgement(Acknowledgement acknowledgement) {
+    forEachShipper(shipper -> shipper.handleAcknowledgement(acknowledgement));
+    advanceCommitIndex();
+    // Once the next epoch is proposed, it may be chosen and end without this backup's knowledge.
+    if (!isFenced && pending.completeConfirmations(backup.getProgress().confirmationRound())) {
+      lastProgressNanos = context.getNanos();
+    }
+  }
+
+  void forEachShipper(Consumer<LogShipper> action) {
+    action.accept(backup);
+    if (learner != null) {
+      action.accept(learner);
+    }
+  }
+
+  void advanceCommitIndex() {
+    long index = Math.min(log.getDurableIndex(), backup.getProgress().durableIndex());
+    if (isFenced || index < markerIndex || index <= store.getCommitIndex()) {
+      return;
+    }
+    lastProgressNanos = context.getNanos();
+    store.advanceCommitIndex(index);
+    if (!isCommitNoticeScheduled) {
+      isCommitNoticeScheduled = true;
+      context.environment().eventLoop().schedule(COMMIT_NOTICE_DELAY, this::sendCommitNotice);
+    }
+  }
+
+  void onApplied(long index) {
+    if (!isServing && index >= markerIndex) {
+      isServing = true;
+      stateMachine.onBecomePrimary(configuration.epoch());
+    }
+    pending.completeAppends(index);
+  }
+
+  Verdict onTick(boolean isStateDamaged) {
+    if (!isServing
+        || (store.getCommitIndex() == log.getLastPosition().index()
+            && !pending.hasConfirmations())) {
+      lastProgressNanos = context.getNanos();
+    }
+    if (context.hasElapsed(lastProgressNanos, COMMIT_TIMEOUT)) {
+      return Verdict.GIVE_UP;
+    }
+    Verdict verdict = reviewMembers(isStateDamaged);
+    recentCommitIndex = lastTickCommitIndex;
+    lastTickCommitIndex = store.getCommitIndex();
+    if (!configuration.isBackupComplete() || isBackupPreferred(isStateDamaged) || learner != null) {
+      forEachShipper(shipper -> shipper.requestReply(confirmationRound));
+    }
+    forEachShipper(LogShipper::onTick);
+    return verdict;
+  }
+
+  /** Ends the term. Entries already appended still go to the backup, which may commit them. */
+  void close(DatabaseException refusal) {
+    backup.sendEntries();
+    backup.sendCommitIndex();
+    closeShippers();
+    isClosed = true;
+    context.register().withdrawProposal();
+    if (isServing) {
+      isServing = false;
+      stateMachine.onStepDown();
+    }
+    pending.failAll(context.getFragmentId(), refusal);
+  }
+
+  private LogShipper startEpoch() {
+    isFenced = false;
+    markerIndex = appendToLog(new byte[0]);
+    recentCommitIndex = markerIndex;
+    lastTickCommitIndex = markerIndex;
+    LogShipper shipper = createShipper(configuration.backup());
+    shipper.requestReply(confirmationRound);
+    shipper.onTick();
+    return shipper;
+  }
+
+  private LogShipper createShipper(NodeIdentity follower) {
+    return new LogShipper(context, configuration, follower, () -> ++sessionCount);
+  }
+
+  private long appendToLog(byte[] payload) {
+    long index = log.getLastPosition().index() + 1;
+    log.appendEntry(new LogEntry(configuration.epoch(), index, payload));
+    return index;
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      context
+          .environment()
+          .eventLoop()
+          .execute(
+              () -> {
+                isFlushScheduled = false;
+                forEachShipper(LogShipper::sendEntries);
+              });
+    }
+  }
+
+  private void sendCommitNotice() {
+    isCommitNoticeScheduled = false;
+    if (!isClosed) {
+      forEachShipper(LogShipper::sendCommitIndex);
+    }
+  }
+
+  private void closeShippers() {
+    forEachShipper(LogShipper::close);
+    learner = null;
+  }
+
+  private Verdict reviewMembers(boolean isStateDamaged) {
+    FailureDetector detector = context.detector();
+    if (!detector.isHealthy(context.self())) {
+      return Verdict.CONTINUE;
+    }
+    if (isFenced || backup.isFenced() || !detector.isHealthy(configuration.backup())) {
+      Optional<NodeIdentity> replacement =
+          BackupSelector.selectBackup(context, configuration, configuration.backup());
+      if (replacement.isEmpty()) {
+        return detector.isLive(configuration.backup().nodeId())
+            ? Verdict.CONTINUE
+            : Verdict.GIVE_UP;
+      }
+      if (!isFenced || !context.register().hasViableProposal(detector)) {
+        proposeBackup(replacement.get());
+      }
+      return Verdict.CONTINUE;
+    }
+    boolean isBackupComplete = hasCaughtUp(backup);
+    if (isBackupComplete && isBackupPreferred(isStateDamaged)) {
+      return Verdict.HAND_OVER;
+    }
+    if (configuration.isBackupComplete() ? !backup.getProgress().hasState() : isBackupComplete) {
+      context.register().proposeConfiguration(configuration.withBackupComplete(isBackupComplete));
+    }
+    reviewLearner();
+    boolean canLearnerRecover =
+        learner != null
+            && learner.isStateTooOld()
+            && configuration.formerNodeIds().contains(learner.getFollower().nodeId());
+    return isStateDamaged && canLearnerRecover ? Verdict.ABANDON_STATE : Verdict.CONTINUE;
+  }
+
+  /** Returns whether the backup should be the primary, once it is able to. */
+  private boolean isBackupPreferred(boolean isStateDamaged) {
+    FragmentGroup group = context.group();
+    int backupNodeId = configuration.backup().nodeId();
+    boolean isCloserToHome =
+        group.isHomeNode(backupNodeId)
+            && group.getSlot(backupNodeId) < group.getSlot(context.self().nodeId());
+    return isStateDamaged || (isCloserToHome && context.detector().isStable(backupNodeId));
+  }
+
+  private boolean hasCaughtUp(LogShipper shipper) {
+    Acknowledgement progress = shipper.getProgress();
+    return shipper.isStreaming()
+        && progress.hasState()
+        && progress.appliedIndex() >= Math.max(markerIndex, recentCommitIndex);
+  }
+
+  /** Brings a returning home node up to date, and then makes it the backup. */
+  private void reviewLearner() {
+    FailureDetector detector = context.detector();
+    if (learner != null && (learner.isFenced() || !detector.isHealthy(learner.getFollower()))) {
+      learner.close();
+      learner = null;
+    }
+    FragmentGroup group = context.group();
+    if (learner == null && !group.isHomeNode(configuration.backup().nodeId())) {
+      learner =
+          group.getNodeIds().stream()
+              .filter(nodeId -> group.isHomeNode(nodeId) && detector.isStable(nodeId))
+              .findFirst()
+              .map(detector::findReachableIdentity)
+              .map(this::createShipper)
+              .orElse(null);
+    }
+    if (learner != null && hasCaughtUp(learner)) {
+      proposeBackup(learner.getFollower());
+    }
+  }
+
+  private void proposeBackup(NodeIdentity newBackup) {
+    isFenced = true;
+    LogPosition committed = store.getCommittedPosition();
+    // Before this term's first commit, entries of earlier primaries may be committed unknown to it.
+    LogPosition start =
+        committed.isBefore(configuration.startPosition())
+            ? configuration.startPosition()
+            : committed;
+    context
+        .register()
+        .proposeConfiguration(
+            configuration.createNextEpoch(context.self(), newBackup, start, committed));
+  }
+}

@@ -1,0 +1,186 @@
+package io.lepanto.replication;
+
+import io.lepanto.common.io.BlockingTasks;
+import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.replication.membership.FailureDetector;
+import io.lepanto.replication.membership.NodeIdentity;
+import io.lepanto.replication.register.AcceptorStore;
+import io.lepanto.replication.register.ConfigurationRegister;
+import io.lepanto.replication.register.FragmentConfiguration;
+import io.lepanto.replication.register.FragmentGroup;
+import io.lepanto.rpc.Rpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's share of replication: its replicas, configuration registers and failure detector. Every
+ * method may be called from any thread.
+ */
+public final class ReplicationService {
+  /** How long a starting node waits for a whole cluster before it serves what it can. */
+  private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(5);
+
+  private record OpenedFiles(AcceptorStore acceptors, List<ReplicaStore> stores) {}
+
+  private final NodeEnvironment environment;
+  private final Rpc rpc;
+  private final ReplicationOptions options;
+  private final StateMachine.Factory factory;
+  private final List<FragmentGroup> groups;
+  private final PlacementTracker tracker;
+  private final Map<Integer, Replica> replicas = new TreeMap<>();
+  private final Map<Integer, ConfigurationRegister> registers = new TreeMap<>();
+  private long startNanos;
+  private volatile @Nullable OpenedFiles openedFiles;
+  private volatile List<ReplicaStatus> statuses;
+  private volatile boolean isReady;
+
+  public ReplicationService(
+      NodeEnvironment environment,
+      Rpc rpc,
+      ReplicationOptions options,
+      StateMachine.Factory factory) {
+    if (environment.nodeCount() < 2) {
+      throw new IllegalArgumentException(
+          "a cluster needs at least two nodes: nodeCount=" + environment.nodeCount());
+    }
+    this.environment = environment;
+    this.rpc = rpc;
+    this.options = options;
+    this.factory = factory;
+    groups = FragmentGroup.listGroupsOfNode(environment.nodeId(), environment.nodeCount());
+    tracker = new PlacementTracker(environment, rpc);
+    statuses =
+        groups.stream()
+            .filter(group -> group.isHomeNode(environment.nodeId()))
+            .map(
+                group ->
+                    new ReplicaStatus(
+                        group.fragmentId(), ReplicaStatus.Role.RECOVERING, 0, false, 0, 0, 0, 0))
+            .toList();
+  }
+
+  /** Opens the node's files in the background, and then joins the cluster. */
+  public void start() {
+    BlockingTasks.createForBackground(environment)
+        .submitTask(this::openFiles, this::joinCluster, environment.fatalErrorHandler()::accept);
+  }
+
+  public PlacementMap getPlacementMap() {
+    return tracker;
+  }
+
+  /** Returns whether the node should take clients. Once true, it stays true. */
+  public boolean isReady() {
+    return isReady;
+  }
+
+  /** Returns the home replicas and any temporary ones, as of the last few milliseconds. */
+  public List<ReplicaStatus> getReplicaStatuses() {
+    return statuses;
+  }
+
+  /** Closes the logs, after the event loop and the executors have stopped. */
+  public void close() {
+    OpenedFiles files = openedFiles;
+    if (files != null) {
+      files.acceptors().close();
+      files.stores().forEach(store -> store.getLog().close());
+    }
+  }
+
+  private OpenedFiles openFiles() {
+    OpenedFiles files =
+        new OpenedFiles(
+            AcceptorStore.openStore(environment),
+            groups.stream()
+                .map(group -> new ReplicaStore(environment, group, options, factory))
+                .toList());
+    openedFiles = files;
+    return files;
+  }
+
+  private void joinCluster(OpenedFiles files) {
+    startNanos = environment.clock().getNanos();
+    NodeIdentity self =
+        new NodeIdentity(
+            environment.nodeId(), files.acceptors().getDiskId(), environment.random().nextLong());
+    FailureDetector detector =
+        new FailureDetector(
+            environment,
+            rpc,
+            self,
+            new DetectorHost(),
+            options.suspicionTimeout(),
+            options.stabilityPeriod());
+    registers.putAll(
+        ConfigurationRegister.startRegisters(
+            environment, rpc, files.acceptors(), tracker::learnConfiguration));
+    for (int slot = 0; slot < groups.size(); slot++) {
+      FragmentGroup group = groups.get(slot);
+      ConfigurationRegister register = Objects.requireNonNull(registers.get(group.fragmentId()));
+      ReplicaStore store = files.stores().get(slot);
+      Replica replica =
+          new Replica(
+              new ReplicaContext(
+                  environment, rpc, options, self, detector, group, register, store));
+      replicas.put(group.fragmentId(), replica);
+      store.start(replica);
+    }
+    new ReplicaRouter(rpc, environment.eventLoop(), replicas, tracker).registerHandlers();
+    tracker.start(this::deliverConfiguration);
+    detector.start();
+  }
+
+  private void deliverConfiguration(FragmentConfiguration configuration) {
+    Replica replica = replicas.get(configuration.fragmentId());
+    if (replica != null) {
+      replica.adoptConfiguration(configuration);
+    }
+  }
+
+  private boolean isClusterWhole() {
+    Placement placement = tracker.getPlacement();
+    return placement.liveNodeIds().size() == environment.nodeCount()
+        && placement.fragments().stream().allMatch(FragmentPlacement::isBackupComplete)
+        && registers.values().stream().allMatch(ConfigurationRegister::isRecovered);
+  }
+
+  private final class DetectorHost implements FailureDetector.Host {
+    @Override
+    public boolean isPartner(int peerNodeId) {
+      return replicas.values().stream().anyMatch(replica -> replica.isPartner(peerNodeId));
+    }
+
+    @Override
+    public long getDiskStallNanos() {
+      long stallNanos = 0;
+      for (Replica replica : replicas.values()) {
+        stallNanos = Math.max(stallNanos, replica.getStore().getLog().getStallNanos());
+      }
+      return stallNanos;
+    }
+
+    @Override
+    public void onTick() {
+      replicas.values().forEach(Replica::onTick);
+      tracker.onTick();
+      statuses = replicas.values().stream().flatMap(r -> r.findStatus().stream()).toList();
+      if (!isReady) {
+        boolean isOverdue =
+            environment.clock().getNanos() - startNanos >= READINESS_TIMEOUT.toNanos();
+        isReady =
+            isOverdue || (isClusterWhole() && statuses.stream().allMatch(ReplicaStatus::isInSync));
+      }
+    }
+
+    @Override
+    public void onLivenessChange(int peerNodeId, boolean isLive) {
+      tracker.setLiveness(peerNodeId, isLive);
+    }
+  }
+}

@@ -1,0 +1,303 @@
+package io.lepanto.replication.membership;
+
+import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.io.TrafficClass;
+import io.lepanto.rpc.MessageType;
+import io.lepanto.rpc.Rpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Judges other nodes by their heartbeats, on the event loop. Its verdicts decide only when to act;
+ * no guarantee depends on them.
+ *
+ * <ul>
+ *   <li>A node is <em>healthy</em> unless its connection closed, or its heartbeat or its log write
+ *       is later than the {@link SuspicionTimeout}. An unhealthy node loses its roles.
+ *   <li>It is <em>stable</em> after a period of healthy two-way contact, and then regains them.
+ *   <li>It is <em>live</em> unless its connection closed or it has been silent several times as
+ *       long. Queries use live nodes, because rerunning one costs more than a failover.
+ * </ul>
+ *
+ * <p>Partners hear from a node at every tick, nearby nodes less often, and distant nodes at a fixed
+ * total rate. Distant nodes learn of a silence from the silent node's neighbours.
+ */
+public final class FailureDetector {
+  /** The period of heartbeats between partners, and of {@link Host#onTick}. */
+  public static final Duration TICK_INTERVAL = Duration.ofMillis(15);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(FailureDetector.class);
+  private static final long TICK_NANOS = TICK_INTERVAL.toNanos();
+  private static final long NEARBY_INTERVAL_NANOS = 7 * TICK_NANOS;
+  private static final int NEARBY_DISTANCE = 4;
+  private static final int LIVENESS_TIMEOUT_FACTOR = 6;
+
+  /** The node that this detector serves. */
+  public interface Host {
+    /** Returns whether the two nodes are the primary and the backup of some fragment. */
+    boolean isPartner(int peerNodeId);
+
+    /** Returns how long the oldest unfinished log write has taken. */
+    long getDiskStallNanos();
+
+    /** Runs periodically, and at once when a connection closes. */
+    void onTick();
+
+    void onLivenessChange(int peerNodeId, boolean isLive);
+  }
+
+  /**
+   * A sign of life.
+   *
+   * @param intervalNanos the time until the next one
+   */
+  record Heartbeat(
+      NodeIdentity sender, long intervalNanos, long diskStallNanos, boolean hearsReceiver) {}
+
+  record SilenceReport(int silentNodeId) {}
+
+  private static final MessageType<Heartbeat> HEARTBEAT =
+      new MessageType<>("membership.heartbeat", Heartbeat.class, TrafficClass.CONTROL);
+  private static final MessageType<SilenceReport> SILENCE_REPORT =
+      new MessageType<>("membership.silence", SilenceReport.class, TrafficClass.CONTROL);
+
+  private static final class Peer {
+    final int nodeId;
+
+    /** The last heartbeat, or null if the connection has failed since. */
+    @Nullable Heartbeat heartbeat;
+
+    long heardNanos;
+    long sentNanos;
+    long announcedIntervalNanos;
+    boolean isLive;
+    boolean isHealthy;
+    long healthChangeNanos;
+    long contactStartNanos;
+
+    /** Whether the peer is suspected of something that may turn out to be a mere stall. */
+    boolean isSuspectedOfStall;
+
+    Peer(int nodeId) {
+      this.nodeId = nodeId;
+    }
+  }
+
+  private final NodeEnvironment environment;
+  private final Rpc rpc;
+  private final NodeIdentity self;
+  private final Host host;
+  private final SuspicionTimeout timeout;
+  private final long stabilityNanos;
+  private final List<Peer> peers;
+  private long lastTickNanos;
+
+  public FailureDetector(
+      NodeEnvironment environment,
+      Rpc rpc,
+      NodeIdentity self,
+      Host host,
+      Duration minimumTimeout,
+      Duration stabilityPeriod) {
+    this.environment = environment;
+    this.rpc = rpc;
+    this.self = self;
+    this.host = host;
+    timeout = new SuspicionTimeout(minimumTimeout);
+    stabilityNanos = stabilityPeriod.toNanos();
+    peers = IntStream.range(0, environment.nodeCount()).mapToObj(Peer::new).toList();
+  }
+
+  public void start() {
+    rpc.registerMessageHandler(HEARTBEAT, this::handleHeartbeat);
+    rpc.registerMessageHandler(SILENCE_REPORT, (_, report) -> handleSilenceReport(report));
+    rpc.addConnectionListener(this::handleConnectionLoss);
+    lastTickNanos = getNanos();
+    runTick();
+  }
+
+  public boolean isLive(int nodeId) {
+    return nodeId == self.nodeId() || peers.get(nodeId).isLive;
+  }
+
+  public boolean isHealthy(int nodeId) {
+    return nodeId == self.nodeId()
+        ? host.getDiskStallNanos() <= timeout.getNanos()
+        : peers.get(nodeId).isHealthy;
+  }
+
+  /** Returns whether the node is healthy and has not restarted since it had {@code identity}. */
+  public boolean isHealthy(NodeIdentity identity) {
+    return isHealthy(identity.nodeId()) && identity.equals(findIdentity(identity.nodeId()));
+  }
+
+  /** Returns the identity of a healthy peer that also hears this node, and otherwise null. */
+  public @Nullable NodeIdentity findReachableIdentity(int nodeId) {
+    Heartbeat heartbeat = peers.get(nodeId).heartbeat;
+    return heartbeat != null && heartbeat.hearsReceiver() && isHealthy(nodeId)
+        ? heartbeat.sender()
+        : null;
+  }
+
+  public boolean isStable(int nodeId) {
+    return findReachableIdentity(nodeId) != null
+        && getNanos() - peers.get(nodeId).contactStartNanos >= stabilityNanos;
+  }
+
+  private @Nullable NodeIdentity findIdentity(int nodeId) {
+    if (nodeId == self.nodeId()) {
+      return self;
+    }
+    Heartbeat heartbeat = peers.get(nodeId).heartbeat;
+    return heartbeat == null ? null : heartbeat.sender();
+  }
+
+  private long getNanos() {
+    return environment.clock().getNanos();
+  }
+
+  private void runTick() {
+    environment.eventLoop().schedule(TICK_INTERVAL, this::runTick);
+    long nowNanos = getNanos();
+    long latenessNanos = Math.max(0, nowNanos - lastTickNanos - TICK_NANOS);
+    lastTickNanos = nowNanos;
+    timeout.decay(TICK_NANOS + latenessNanos);
+    timeout.recordDelay(Math.max(latenessNanos, host.getDiskStallNanos()));
+    for (Peer peer : peers) {
+      if (peer.nodeId != self.nodeId()) {
+        // While this node was stalled it could hear nobody, which is no evidence against them.
+        if (latenessNanos > TICK_NANOS) {
+          peer.heardNanos = Math.min(nowNanos, peer.heardNanos + latenessNanos);
+        }
+        updateVerdicts(peer);
+        long intervalNanos = Math.min(peer.announcedIntervalNanos, getIntervalNanos(peer));
+        if (nowNanos - peer.sentNanos > intervalNanos - TICK_NANOS / 2 || intervalNanos == 0) {
+          sendHeartbeat(peer);
+        }
+      }
+    }
+    host.onTick();
+  }
+
+  private int getDistance(Peer peer) {
+    int distance = Math.abs(peer.nodeId - self.nodeId());
+    return Math.min(distance, peers.size() - distance);
+  }
+
+  private long getIntervalNanos(Peer peer) {
+    if (getDistance(peer) > NEARBY_DISTANCE) {
+      return peers.size() * TICK_NANOS;
+    }
+    return getDistance(peer) == 1 || host.isPartner(peer.nodeId)
+        ? TICK_NANOS
+        : NEARBY_INTERVAL_NANOS;
+  }
+
+  private void sendHeartbeat(Peer peer) {
+    peer.sentNanos = getNanos();
+    peer.announcedIntervalNanos = getIntervalNanos(peer);
+    boolean hearsPeer = getLatenessNanos(peer) <= timeout.getNanos();
+    rpc.sendMessage(
+        peer.nodeId,
+        HEARTBEAT,
+        new Heartbeat(self, peer.announcedIntervalNanos, host.getDiskStallNanos(), hearsPeer));
+  }
+
+  private long getLatenessNanos(Peer peer) {
+    Heartbeat heartbeat = peer.heartbeat;
+    return heartbeat == null
+        ? Long.MAX_VALUE
+        : getNanos() - peer.heardNanos - heartbeat.intervalNanos();
+  }
+
+  private void handleHeartbeat(int sourceNodeId, Heartbeat heartbeat) {
+    Peer peer = peers.get(sourceNodeId);
+    boolean isSameRun = heartbeat.sender().equals(findIdentity(sourceNodeId));
+    if (isSameRun) {
+      timeout.recordDelay(Math.max(getLatenessNanos(peer), heartbeat.diskStallNanos()));
+    } else {
+      handleLossOfContact(peer);
+    }
+    boolean wasLive = peer.isLive;
+    peer.heartbeat = heartbeat;
+    peer.heardNanos = getNanos();
+    updateVerdicts(peer);
+    if (!wasLive || !heartbeat.hearsReceiver()) {
+      sendHeartbeat(peer);
+    }
+  }
+
+  /** Trusts a neighbour's report until the node answers a heartbeat that does not hear it. */
+  private void handleSilenceReport(SilenceReport report) {
+    Peer peer = peers.get(report.silentNodeId());
+    if (getDistance(peer) > NEARBY_DISTANCE) {
+      handleLossOfContact(peer);
+      sendHeartbeat(peer);
+    }
+  }
+
+  private void handleConnectionLoss(int peerNodeId, TrafficClass trafficClass) {
+    if (trafficClass == TrafficClass.CONTROL && peers.get(peerNodeId).heartbeat != null) {
+      handleLossOfContact(peers.get(peerNodeId));
+      host.onTick();
+    }
+  }
+
+  private void handleLossOfContact(Peer peer) {
+    peer.heartbeat = null;
+    peer.isSuspectedOfStall = false;
+    updateVerdicts(peer);
+  }
+
+  private void updateVerdicts(Peer peer) {
+    Heartbeat heartbeat = peer.heartbeat;
+    long latenessNanos = getLatenessNanos(peer);
+    long diskStallNanos = heartbeat == null ? 0 : heartbeat.diskStallNanos();
+    boolean isHealthy = Math.max(latenessNanos, diskStallNanos) <= timeout.getNanos();
+    if (!isHealthy || !peer.isHealthy || heartbeat == null || !heartbeat.hearsReceiver()) {
+      peer.contactStartNanos = getNanos();
+    }
+    if (isHealthy != peer.isHealthy) {
+      changeHealth(peer, isHealthy);
+    }
+    boolean isLive = latenessNanos <= LIVENESS_TIMEOUT_FACTOR * timeout.getNanos();
+    if (isLive != peer.isLive) {
+      peer.isLive = isLive;
+      if (!isLive && heartbeat != null && getDistance(peer) == 1) {
+        reportSilence(peer);
+      }
+      host.onLivenessChange(peer.nodeId, isLive);
+    }
+  }
+
+  private void changeHealth(Peer peer, boolean isHealthy) {
+    Heartbeat heartbeat = peer.heartbeat;
+    if (isHealthy && peer.isSuspectedOfStall) {
+      timeout.recordFalseAlarm(getNanos() - peer.healthChangeNanos);
+    }
+    peer.isSuspectedOfStall = false;
+    if (!isHealthy && heartbeat != null && host.isPartner(peer.nodeId)) {
+      peer.isSuspectedOfStall = true;
+      LOGGER.warn(
+          "Suspecting node {}: heartbeatDelayMillis={}, diskStallMillis={}, timeoutMillis={}",
+          peer.nodeId,
+          Duration.ofNanos(getLatenessNanos(peer)).toMillis(),
+          Duration.ofNanos(heartbeat.diskStallNanos()).toMillis(),
+          Duration.ofNanos(timeout.getNanos()).toMillis());
+    }
+    peer.isHealthy = isHealthy;
+    peer.healthChangeNanos = getNanos();
+  }
+
+  private void reportSilence(Peer silentPeer) {
+    for (Peer peer : peers) {
+      if (peer.isLive) {
+        rpc.sendMessage(peer.nodeId, SILENCE_REPORT, new SilenceReport(silentPeer.nodeId));
+      }
+    }
+  }
+}

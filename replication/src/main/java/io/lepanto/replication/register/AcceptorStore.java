@@ -1,0 +1,144 @@
+package io.lepanto.replication.register;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.BlockingTasks;
+import io.lepanto.common.io.Disk;
+import io.lepanto.common.io.DiskFile;
+import io.lepanto.common.io.IoPriority;
+import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.replication.register.RegisterProtocol.AcceptorState;
+import io.lepanto.replication.register.RegisterProtocol.RegisterValue;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable state of a node's acceptors, and the identity of its disk. The file has two slots
+ * that are overwritten in turn, so a vote costs one sync and needs no free space. After {@link
+ * #openStore}, it runs on the event loop.
+ */
+public final class AcceptorStore {
+  private static final String PATH = "acceptors";
+  private static final int SLOT_BYTES = 4_096;
+  private static final int SLOT_COUNT = 2;
+
+  private final NodeEnvironment environment;
+  private final DiskFile file;
+  private final long diskId;
+
+  /** Indexed by this node's slot in the fragment's group. */
+  private final List<AcceptorState> states;
+
+  private long sequence;
+  private List<Runnable> waitingCallbacks = new ArrayList<>();
+  private boolean isWriting;
+
+  private AcceptorStore(NodeEnvironment environment, AcceptorImage image) {
+    this.environment = environment;
+    file = environment.disk().openFile(PATH);
+    // A killed process may have left the latest image in the page cache only.
+    file.sync();
+    environment.disk().syncDirectory("");
+    diskId = image.diskId();
+    states = new ArrayList<>(image.states());
+    sequence = image.sequence();
+  }
+
+  /** Opens the file, or creates it with a new disk id if it is missing or unreadable. Blocks. */
+  public static AcceptorStore openStore(NodeEnvironment environment) {
+    List<FragmentGroup> groups =
+        FragmentGroup.listGroupsOfNode(environment.nodeId(), environment.nodeCount());
+    AcceptorImage image = readLatestImage(environment.disk());
+    if (image == null) {
+      image = createFile(environment, groups);
+    }
+    List<Integer> expectedIds = groups.stream().map(FragmentGroup::fragmentId).toList();
+    List<Integer> actualIds =
+        image.states().stream().map(state -> state.value().configuration().fragmentId()).toList();
+    if (!actualIds.equals(expectedIds)) {
+      throw new DatabaseException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "data directory belongs to another node: fragmentIds=%s, expectedFragmentIds=%s"
+              .formatted(actualIds, expectedIds));
+    }
+    return new AcceptorStore(environment, image);
+  }
+
+  public long getDiskId() {
+    return diskId;
+  }
+
+  /** Closes the file, after the event loop and the executors have stopped. */
+  public void close() {
+    file.close();
+  }
+
+  AcceptorState getState(FragmentGroup group) {
+    return states.get(group.getSlot(environment.nodeId()));
+  }
+
+  /** Changes a state at once, and runs {@code onDurable} when the change is on disk. */
+  void setState(FragmentGroup group, AcceptorState state, Runnable onDurable) {
+    states.set(group.getSlot(environment.nodeId()), state);
+    waitingCallbacks.add(onDurable);
+    if (!isWriting) {
+      isWriting = true;
+      environment.eventLoop().execute(this::writeImage);
+    }
+  }
+
+  private void writeImage() {
+    List<Runnable> callbacks = waitingCallbacks;
+    waitingCallbacks = new ArrayList<>();
+    ByteBuffer image = ByteBuffer.wrap(new AcceptorImage(++sequence, diskId, states).encode());
+    long position = sequence % SLOT_COUNT * SLOT_BYTES;
+    BlockingTasks.createForLog(environment)
+        .submitAction(
+            () -> {
+              file.write(position, image, IoPriority.LOG);
+              file.sync();
+            },
+            () -> {
+              callbacks.forEach(Runnable::run);
+              isWriting = !waitingCallbacks.isEmpty();
+              if (isWriting) {
+                writeImage();
+              }
+            },
+            environment.fatalErrorHandler()::accept);
+  }
+
+  private static @Nullable AcceptorImage readLatestImage(Disk disk) {
+    byte[] content = disk.exists(PATH) ? disk.readFile(PATH, IoPriority.LOG) : new byte[0];
+    AcceptorImage latest = null;
+    for (int start = 0; start < content.length; start += SLOT_BYTES) {
+      AcceptorImage image =
+          AcceptorImage.decode(Arrays.copyOfRange(content, start, start + SLOT_BYTES));
+      if (image != null && (latest == null || image.sequence() > latest.sequence())) {
+        latest = image;
+      }
+    }
+    return latest;
+  }
+
+  private static AcceptorImage createFile(NodeEnvironment environment, List<FragmentGroup> groups) {
+    long noBallot = RegisterProtocol.NO_BALLOT;
+    List<AcceptorState> states =
+        groups.stream()
+            .map(
+                group ->
+                    new AcceptorState(
+                        noBallot, noBallot, RegisterValue.createInitial(group), false))
+            .toList();
+    AcceptorImage image = new AcceptorImage(0, environment.random().nextLong(), states);
+    ByteBuffer content = ByteBuffer.allocate(SLOT_COUNT * SLOT_BYTES);
+    for (int slot = 0; slot < SLOT_COUNT; slot++) {
+      content.put(slot * SLOT_BYTES, image.encode());
+    }
+    environment.disk().replaceFile(PATH, content.array(), IoPriority.LOG);
+    return image;
+  }
+}

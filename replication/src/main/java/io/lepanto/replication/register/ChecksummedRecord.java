@@ -1,0 +1,56 @@
+package io.lepanto.replication.register;
+
+import io.lepanto.common.codec.BinaryReader;
+import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** The envelope of a small piece of durable state: CRC32C, length, magic, version, body. */
+public record ChecksummedRecord(int magic, int version) {
+  private static final int PREFIX_BYTES = 2 * Integer.BYTES;
+
+  public byte[] encode(Consumer<BinaryWriter> bodyWriter) {
+    BinaryWriter writer = new BinaryWriter();
+    writer.reserveBytes(PREFIX_BYTES);
+    writer.writeInt(magic);
+    writer.writeInt(version);
+    bodyWriter.accept(writer);
+    int length = writer.getSize() - PREFIX_BYTES;
+    writer.overwriteInt(0, computeChecksum(writer.getBuffer(), length));
+    writer.overwriteInt(Integer.BYTES, length);
+    return writer.toByteArray();
+  }
+
+  /** Returns a reader of the body, or null if {@code bytes} do not start with a valid record. */
+  public @Nullable BinaryReader decode(byte[] bytes) {
+    if (bytes.length < PREFIX_BYTES) {
+      return null;
+    }
+    BinaryReader reader = new BinaryReader(bytes);
+    int checksum = reader.readInt();
+    int length = reader.readInt();
+    if (length < 2 * Integer.BYTES
+        || length > reader.getRemainingBytes()
+        || checksum != computeChecksum(bytes, length)
+        || reader.readInt() != magic) {
+      return null;
+    }
+    int actualVersion = reader.readInt();
+    if (actualVersion != version) {
+      throw new DatabaseException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "unsupported file format: magic=%08x, version=%d, expectedVersion=%d"
+              .formatted(magic, actualVersion, version));
+    }
+    return reader;
+  }
+
+  private static int computeChecksum(byte[] bytes, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, PREFIX_BYTES, length);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,151 @@
+package io.lepanto.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lepanto.common.error.SqlState;
+import io.lepanto.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which fragments serve, and how soon, after specific failures. All times are simulated. */
+class FailoverTest {
+  private static final Duration SECOND = Duration.ofSeconds(1);
+  private static final Duration OUTAGE_LIMIT = Duration.ofMillis(150);
+
+  enum Failure {
+    KILL(SimulatedNode::kill),
+    POWER_LOSS(SimulatedNode::losePower),
+    PAUSE(SimulatedNode::pause),
+    STALLED_DISK(node -> node.stallDisk(Duration.ofSeconds(5)));
+
+    private final Consumer<SimulatedNode> action;
+
+    Failure(Consumer<SimulatedNode> action) {
+      this.action = action;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(Failure.class)
+  void failsOverAndBackWithinLatencyBudget(Failure failure) {
+    for (int nodeCount : new int[] {3, 4, 8}) {
+      SimulatedCluster cluster = new SimulatedCluster(1, nodeCount);
+      cluster.takeLongestOutage();
+      failure.action.accept(cluster.getNode(1));
+      cluster.getSimulation().runFor(Duration.ofSeconds(5));
+      assertThat(cluster.takeLongestOutage()).isLessThan(OUTAGE_LIMIT);
+      cluster.getNode(1).resume();
+      cluster.startStoppedNodes();
+      cluster.waitUntilRecovered();
+      assertThat(cluster.takeLongestOutage()).isLessThan(OUTAGE_LIMIT.dividedBy(2));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 8})
+  void refusesOnlySharedFragmentOfTwoAdjacentNodes(int nodeCount) {
+    SimulatedCluster cluster = new SimulatedCluster(1, nodeCount);
+    cluster.getNode(2).losePower();
+    cluster.getNode(3).losePower();
+    cluster.getSimulation().runFor(SECOND);
+    Placement placement = cluster.getService(0).getPlacementMap().getPlacement();
+    assertThat(placement.getReaderNodeIds(2)).isEmpty();
+    assertThat(placement.createUnavailableError(2))
+        .hasMessage("fragment 2 is unavailable: node 2 is down, node 3 is down")
+        .returns(SqlState.CANNOT_CONNECT_NOW, error -> error.getSqlState());
+    assertThat(cluster.findServingFragments(SECOND)).hasSize(nodeCount - 1).doesNotContain(2);
+    cluster.startStoppedNodes();
+    cluster.waitUntilRecovered();
+  }
+
+  @Test
+  void refusesWritesWhileOneOfTwoNodesIsDown() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 2);
+    cluster.getNode(1).kill();
+    cluster.getSimulation().runFor(Duration.ofMillis(10));
+    assertThat(cluster.findServingFragments(SECOND)).isEmpty();
+    cluster.getNode(1).getDisk().erase();
+    cluster.startStoppedNodes();
+    cluster.waitUntilRecovered();
+  }
+
+  @Test
+  void recoversFromOldHomeCopyAndTemporaryLogAfterDiskLoss() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 6);
+    cluster.getNode(1).kill();
+    assertThat(cluster.findServingFragments(SECOND)).hasSize(6);
+    cluster.getNode(2).losePower();
+    cluster.getNode(2).getDisk().erase();
+    cluster.recordDiskFault();
+    cluster.startStoppedNodes();
+    cluster.waitUntilRecovered();
+  }
+
+  @Test
+  void survivesSecondFailureOnceTemporaryBackupHasHistory() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 6);
+    cluster.getNode(1).kill();
+    cluster.getSimulation().runFor(Duration.ofSeconds(4));
+    cluster.getNode(2).kill();
+    cluster.getSimulation().runFor(OUTAGE_LIMIT);
+    assertThat(cluster.findServingFragments(SECOND)).hasSize(6);
+    cluster.startStoppedNodes();
+    cluster.waitUntilRecovered();
+  }
+
+  @Test
+  void refusesFragmentWhoseTwoDisksAreLost() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 6);
+    for (int nodeId = 2; nodeId <= 3; nodeId++) {
+      cluster.getNode(nodeId).losePower();
+      cluster.getNode(nodeId).getDisk().erase();
+    }
+    cluster.recordDiskFault();
+    cluster.startStoppedNodes();
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+    assertThat(cluster.findServingFragments(SECOND)).containsExactly(0, 1, 3, 4, 5);
+  }
+
+  @Test
+  void restartsAfterPowerLossWithoutOneNode() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 6);
+    cluster.getSimulation().getNodes().forEach(SimulatedNode::losePower);
+    for (int nodeId = 1; nodeId < 6; nodeId++) {
+      cluster.startNode(nodeId);
+    }
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+    // A restarted copy cannot know that its disk is current, so it waits for the other one.
+    assertThat(cluster.findServingFragments(SECOND)).containsExactly(1, 2, 3, 4);
+    cluster.startStoppedNodes();
+    cluster.waitUntilRecovered();
+  }
+
+  @Test
+  void stopsFailingOverWhenNodeStallsRepeatedly() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 5);
+    for (int stall = 0; stall < 60; stall++) {
+      cluster.getNode(1).pause();
+      cluster.getSimulation().runFor(Duration.ofMillis(180));
+      cluster.getNode(1).resume();
+      cluster.getSimulation().runFor(Duration.ofMillis(820));
+    }
+    Placement placement = cluster.getService(0).getPlacementMap().getPlacement();
+    // Each failover and return of fragment 1 takes three epochs.
+    assertThat(placement.fragments().get(1).epoch()).isLessThan(3 * 15);
+  }
+
+  @Test
+  void tellsDistantNodesOfPausedNodeWithinOneSecond() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 48);
+    cluster.getNode(24).pause();
+    cluster.getSimulation().runFor(Duration.ofMillis(600));
+    Placement placement = cluster.getService(0).getPlacementMap().getPlacement();
+    assertThat(placement.isNodeLive(24)).isFalse();
+    assertThat(placement.getReaderNodeIds(24)).containsExactly(25);
+    assertThat(placement.getReaderNodeIds(23)).containsExactly(23);
+  }
+}
