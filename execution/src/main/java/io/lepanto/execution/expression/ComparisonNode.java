@@ -1,0 +1,155 @@
+package io.lepanto.execution.expression;
+
+import io.lepanto.common.type.DataType;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.DecimalVector;
+import io.lepanto.common.vector.LongVector;
+import io.lepanto.execution.function.ValueOrder;
+import io.lepanto.sql.plan.Expression;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Comparator;
+
+/** A comparison. A filter that compares longs with a scalar runs as one range test. */
+final class ComparisonNode extends Node {
+  private static final int LESS_BIT = 1;
+  private static final int EQUAL_BIT = 2;
+  private static final int GREATER_BIT = 4;
+
+  private final Expression.ComparisonOperator operator;
+  private final Node left;
+  private final Node right;
+  private final DataType type;
+  private final LongVector result = new LongVector();
+
+  /** Compares operands of {@code type}, and puts one that is a scalar on the right. */
+  ComparisonNode(Expression.ComparisonOperator operator, Node left, Node right, DataType type) {
+    boolean swapsOperands = left instanceof ScalarNode;
+    this.operator = swapsOperands ? mirror(operator) : operator;
+    this.left = swapsOperands ? right : left;
+    this.right = swapsOperands ? left : right;
+    this.type = type;
+  }
+
+  /** Returns the operator that gives the same result with the operands exchanged. */
+  static Expression.ComparisonOperator mirror(Expression.ComparisonOperator operator) {
+    return switch (operator) {
+      case LESS -> Expression.ComparisonOperator.GREATER;
+      case LESS_OR_EQUAL -> Expression.ComparisonOperator.GREATER_OR_EQUAL;
+      case GREATER -> Expression.ComparisonOperator.LESS;
+      case GREATER_OR_EQUAL -> Expression.ComparisonOperator.LESS_OR_EQUAL;
+      default -> operator;
+    };
+  }
+
+  /** Returns the orders that satisfy {@code operator}, as a mask for {@link #testOrder}. */
+  static int getOrderMask(Expression.ComparisonOperator operator) {
+    return switch (operator) {
+      case EQUAL, NOT_DISTINCT -> EQUAL_BIT;
+      case NOT_EQUAL, DISTINCT -> LESS_BIT | GREATER_BIT;
+      case LESS -> LESS_BIT;
+      case LESS_OR_EQUAL -> LESS_BIT | EQUAL_BIT;
+      case GREATER -> GREATER_BIT;
+      case GREATER_OR_EQUAL -> GREATER_BIT | EQUAL_BIT;
+    };
+  }
+
+  /** Returns 1 if {@code orderMask} accepts {@code order}, a comparator's result, or else 0. */
+  static int testOrder(int orderMask, int order) {
+    return (orderMask >> (Integer.signum(order) + 1)) & 1;
+  }
+
+  @Override
+  ColumnVector evaluate(Frame frame, int[] rows, int count) {
+    return compare(left.evaluate(frame, rows, count), right.evaluate(frame, rows, count));
+  }
+
+  @Override
+  int selectRows(Frame frame, int[] rows, int count, int[] output) {
+    ColumnVector values = left.evaluate(frame, rows, count);
+    if (right instanceof ScalarNode scalar && !comparesNulls(operator)) {
+      Object bound = scalar.getValue(frame.context());
+      if (bound instanceof Long number) {
+        return selectLongs(values, ((LongVector) values).getValues(), number, rows, output);
+      } else if (bound instanceof BigDecimal decimal
+          && values instanceof DecimalVector decimals
+          && decimals.isCompact()
+          && decimal.scale() <= decimals.getScale()) {
+        BigInteger unscaled = decimal.setScale(decimals.getScale()).unscaledValue();
+        if (unscaled.bitLength() < Long.SIZE) {
+          return selectLongs(
+              values, decimals.getUnscaledValues(), unscaled.longValue(), rows, output);
+        }
+      }
+    }
+    return selectRange(compare(values, right.evaluate(frame, rows, count)), 1, 1, rows, output);
+  }
+
+  private int selectLongs(
+      ColumnVector vector, long[] values, long bound, int[] rows, int[] output) {
+    long min = Long.MIN_VALUE;
+    long max = Long.MAX_VALUE;
+    return switch (operator) {
+      case EQUAL, NOT_DISTINCT -> selectRange(vector, values, bound, bound, rows, output);
+      case NOT_EQUAL, DISTINCT -> selectRange(vector, values, bound + 1, bound - 1, rows, output);
+      case LESS -> bound == min ? 0 : selectRange(vector, values, min, bound - 1, rows, output);
+      case LESS_OR_EQUAL -> selectRange(vector, values, min, bound, rows, output);
+      case GREATER -> bound == max ? 0 : selectRange(vector, values, bound + 1, max, rows, output);
+      case GREATER_OR_EQUAL -> selectRange(vector, values, bound, max, rows, output);
+    };
+  }
+
+  /** Returns whether {@code operator} treats NULL as a value. */
+  static boolean comparesNulls(Expression.ComparisonOperator operator) {
+    return operator == Expression.ComparisonOperator.DISTINCT
+        || operator == Expression.ComparisonOperator.NOT_DISTINCT;
+  }
+
+  private LongVector compare(ColumnVector leftValues, ColumnVector rightValues) {
+    result.reset(leftValues.getSize());
+    int orderMask = getOrderMask(operator);
+    if (leftValues instanceof LongVector longs) {
+      compareLongs(longs.getValues(), ((LongVector) rightValues).getValues(), orderMask);
+    } else {
+      compareObjects(leftValues, rightValues, orderMask);
+    }
+    if (!comparesNulls(operator)) {
+      addNulls(leftValues, result);
+      addNulls(rightValues, result);
+    } else if (leftValues.mayHaveNulls() || rightValues.mayHaveNulls()) {
+      for (int index = 0; index < result.getSize(); index++) {
+        if (leftValues.isNull(index) || rightValues.isNull(index)) {
+          int order = Boolean.compare(leftValues.isNull(index), rightValues.isNull(index));
+          result.getValues()[index] = testOrder(orderMask, order);
+        }
+      }
+    }
+    return result;
+  }
+
+  private void compareLongs(long[] leftValues, long[] rightValues, int orderMask) {
+    long[] output = result.getValues();
+    for (int index = 0; index < result.getSize(); index++) {
+      int bitIndex =
+          1
+              + isAtMost(rightValues[index], leftValues[index])
+              - isAtMost(leftValues[index], rightValues[index]);
+      output[index] = (orderMask >> bitIndex) & 1;
+    }
+  }
+
+  private void compareObjects(ColumnVector leftValues, ColumnVector rightValues, int orderMask) {
+    Comparator<Object> comparator =
+        ValueOrder.isNatural(type) ? null : ValueOrder.getComparator(type);
+    long[] output = result.getValues();
+    for (int index = 0; index < result.getSize(); index++) {
+      if (!leftValues.isNull(index) && !rightValues.isNull(index)) {
+        int order =
+            comparator == null
+                ? leftValues.compareValues(index, rightValues, index)
+                : comparator.compare(leftValues.getValue(index), rightValues.getValue(index));
+        output[index] = testOrder(orderMask, order);
+      }
+    }
+  }
+}

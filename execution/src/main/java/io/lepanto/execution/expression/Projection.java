@@ -1,0 +1,36 @@
+package io.lepanto.execution.expression;
+
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.function.StatementContext;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import java.util.List;
+
+/** Evaluates a list of expressions on batches, as {@link ExpressionEvaluator} does for one. */
+public final class Projection {
+  private final List<ExpressionEvaluator> evaluators;
+  private final RowBatch output;
+
+  private Projection(List<ExpressionEvaluator> evaluators) {
+    this.evaluators = evaluators;
+    output = new RowBatch(new ColumnVector[evaluators.size()], 0);
+  }
+
+  /** Compiles {@code expressions} for batches whose columns are {@code layout}. */
+  public static Projection compile(List<Expression> expressions, List<Column> layout) {
+    return new Projection(
+        expressions.stream()
+            .map(expression -> ExpressionEvaluator.compile(expression, layout))
+            .toList());
+  }
+
+  /** Returns a read-only batch that is valid until the next call or until {@code batch} changes. */
+  public RowBatch project(RowBatch batch, StatementContext context) {
+    for (int index = 0; index < evaluators.size(); index++) {
+      output.setColumn(index, evaluators.get(index).evaluate(batch, context));
+    }
+    output.setRowCount(batch.getRowCount());
+    return output;
+  }
+}

@@ -1,0 +1,59 @@
+package io.lepanto.execution.function;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.ErrorField;
+import io.lepanto.common.error.SqlState;
+import java.util.function.Predicate;
+
+/** LIKE, SIMILAR TO and regular expressions. */
+final class PatternFunctions {
+  private PatternFunctions() {}
+
+  static void define(Definitions functions) {
+    defineOperator(
+        functions,
+        "~~",
+        call -> call.applyToBytes(0, call.getParsed(1, LikePattern::new)::matches));
+    defineOperator(functions, "~~*", PatternFunctions::matchesIgnoringCase);
+    functions.define(
+        "like_escape(text, text) text", call -> replaceEscape(call.getText(0), call.getText(1)));
+  }
+
+  /** Defines an operator and its negation. */
+  private static void defineOperator(
+      Definitions functions, String symbol, Predicate<Arguments> predicate) {
+    functions.define(symbol + "(text, text) bool", predicate::test);
+    functions.define("!" + symbol + "(text, text) bool", call -> !predicate.test(call));
+  }
+
+  private static boolean matchesIgnoringCase(Arguments call) {
+    byte[] text = StringFunctions.convertToLowerCase(call.getText(0)).getBytes(UTF_8);
+    return call.getParsed(
+            1, pattern -> new LikePattern(StringFunctions.convertToLowerCase(pattern)))
+        .matches(text, 0, text.length);
+  }
+
+  /** Rewrites {@code pattern} so that its escape character is the backslash. */
+  private static String replaceEscape(String pattern, String escape) {
+    if (escape.codePointCount(0, escape.length()) > 1) {
+      throw new DatabaseException(SqlState.INVALID_ESCAPE_SEQUENCE, "invalid escape string")
+          .withField(ErrorField.HINT, "Escape string must be empty or one character.");
+    }
+    int escapeCharacter = escape.isEmpty() ? -1 : escape.codePointAt(0);
+    StringBuilder result = new StringBuilder();
+    boolean isEscaped = false;
+    for (int character : pattern.codePoints().toArray()) {
+      boolean isEscape = !isEscaped && character == escapeCharacter;
+      if (isEscape || (!isEscaped && character == '\\')) {
+        result.append('\\');
+      }
+      if (!isEscape) {
+        result.appendCodePoint(character);
+      }
+      isEscaped = isEscape;
+    }
+    return result.toString();
+  }
+}
