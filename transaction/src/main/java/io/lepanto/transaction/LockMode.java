@@ -6,7 +6,7 @@ public enum LockMode {
   /** For rows that the transaction expects to write, which saves a later upgrade. */
   EXCLUSIVE;
 
-  boolean conflictsWith(LockMode other) {
+  public boolean conflictsWith(LockMode other) {
     return this == EXCLUSIVE || other == EXCLUSIVE;
   }
 }

@@ -6,5 +6,4 @@ package io.lepanto.transaction;
  * @param response opaque; a commit logs it, so that the gateway can fetch it after a failover
  * @param isFailed whether the procedure failed, which aborts its transaction on every fragment
  */
-@SuppressWarnings("ArrayRecordComponent") // An opaque payload that is never compared.
 public record ProcedureResult(byte[] response, boolean isFailed) {}

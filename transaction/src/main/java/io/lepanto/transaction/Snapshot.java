@@ -7,13 +7,17 @@ import java.util.List;
  * timestamp}. It includes everything that was acknowledged before it was taken.
  *
  * @param skippedFragmentIds the fragments that were unavailable; reading one gives 57P03
- * @param inDoubtTransactionIds prepared transactions whose decision was unavailable; reading what
- *     they wrote gives an error
+ * @param inDoubtWrites those whose decider was skipped. They may have been acknowledged above
+ *     {@code timestamp}, so reading their rows gives an error.
  */
 public record Snapshot(
-    long timestamp, List<Integer> skippedFragmentIds, List<TransactionId> inDoubtTransactionIds) {
+    long timestamp, List<Integer> skippedFragmentIds, List<PreparedWrite> inDoubtWrites) {
+
+  /** A transaction that has prepared writes on {@code fragmentId}. */
+  public record PreparedWrite(int fragmentId, TransactionId transactionId, int deciderFragmentId) {}
+
   public Snapshot {
     skippedFragmentIds = List.copyOf(skippedFragmentIds);
-    inDoubtTransactionIds = List.copyOf(inDoubtTransactionIds);
+    inDoubtWrites = List.copyOf(inDoubtWrites);
   }
 }

@@ -81,6 +81,7 @@ public enum SqlState {
   TOO_MANY_COLUMNS("54011"),
   OBJECT_NOT_IN_PREREQUISITE_STATE("55000"),
   CANT_CHANGE_RUNTIME_PARAM("55P02"),
+  LOCK_NOT_AVAILABLE("55P03"),
   QUERY_CANCELED("57014"),
   ADMIN_SHUTDOWN("57P01"),
   /** A fragment or this node is unavailable; the statement was definitely not applied. */

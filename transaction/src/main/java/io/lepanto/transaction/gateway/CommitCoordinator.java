@@ -1,0 +1,212 @@
+package io.lepanto.transaction.gateway;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.transaction.ProcedureResult;
+import io.lepanto.transaction.TransactionId;
+import io.lepanto.transaction.protocol.CommitId;
+import io.lepanto.transaction.protocol.Futures;
+import io.lepanto.transaction.protocol.Messages;
+import io.lepanto.transaction.protocol.Messages.Abort;
+import io.lepanto.transaction.protocol.Messages.Execute;
+import io.lepanto.transaction.protocol.Messages.Executed;
+import io.lepanto.transaction.protocol.Messages.Outcome;
+import io.lepanto.transaction.protocol.Messages.Resolve;
+import io.lepanto.transaction.protocol.Messages.Step;
+import io.lepanto.transaction.protocol.NodeContext;
+import io.lepanto.transaction.protocol.PrimaryRouter;
+import io.lepanto.transaction.protocol.ReadSet;
+import io.lepanto.transaction.protocol.TransactionErrors;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one commit attempt on the gateway's event loop.
+ *
+ * <p>All participants but the last prepare in parallel. The last, the decider, then logs its own
+ * writes and the decision in one entry, and delivers the decision itself. So one fragment takes one
+ * round trip, and any greater number takes two. If the decider's answer is lost, the outcome is
+ * fetched from its log.
+ */
+final class CommitCoordinator {
+  /** The limit for a request that validates scans or bulk writes of any size. */
+  private static final Duration VALIDATION_TIMEOUT = Duration.ofHours(1);
+
+  /** One fragment's share of a commit. The fields are those of {@link Execute}. */
+  record Part(int fragmentId, boolean isFirst, byte @Nullable [] procedure, ReadSet reads) {}
+
+  private final NodeContext node;
+  private final GatewayState state;
+  private final TransactionId id;
+  private final long priority;
+  private final long snapshotTimestamp;
+  private final List<Part> parts;
+  private final long commitSequence;
+  private final List<ProcedureResult> results = new ArrayList<>();
+  private final CompletableFuture<List<ProcedureResult>> completion = new CompletableFuture<>();
+  private Part decider;
+
+  CommitCoordinator(
+      NodeContext node,
+      GatewayState state,
+      TransactionId id,
+      long priority,
+      long snapshotTimestamp,
+      List<Part> parts) {
+    this.node = node;
+    this.state = state;
+    this.id = id;
+    this.priority = priority;
+    this.snapshotTimestamp = snapshotTimestamp;
+    this.parts = parts;
+    decider = parts.getLast();
+    commitSequence = state.startCommit(id);
+  }
+
+  /** Returns the results of the parts that have procedures; it has committed unless one failed. */
+  CompletableFuture<List<ProcedureResult>> commit() {
+    if (parts.size() == 1) {
+      decide(Messages.NO_TIMESTAMP, List.of());
+    } else {
+      prepare();
+    }
+    return completion;
+  }
+
+  private void prepare() {
+    List<Part> preparers = parts.subList(0, parts.size() - 1);
+    Step step = new Step.Prepare(commitSequence, decider.fragmentId());
+    List<CompletableFuture<Executed>> answers = new ArrayList<>();
+    List<Integer> preparedFragmentIds = new ArrayList<>();
+    for (Part part : preparers) {
+      answers.add(send(part, step));
+      preparedFragmentIds.add(part.fragmentId());
+    }
+    if (snapshotTimestamp != Messages.NO_TIMESTAMP) {
+      answers.add(send(decider, new Step.Validate()));
+      decider = new Part(decider.fragmentId(), false, null, ReadSet.EMPTY);
+    }
+    node.scheduler()
+        .addCallbacks(
+            Futures.collectAll(answers), all -> onPrepared(all, preparedFragmentIds), this::abort);
+  }
+
+  private void onPrepared(List<Executed> answers, List<Integer> preparedFragmentIds) {
+    long prepareTimestamp = Messages.NO_TIMESTAMP;
+    for (Executed answer : answers) {
+      prepareTimestamp = Math.max(prepareTimestamp, answer.timestamp());
+      addResult(answer.result());
+    }
+    if (hasFailedResult()) {
+      // The decider may hold an earlier statement's error, so it runs, but does not commit.
+      node.scheduler()
+          .addCallbacks(send(decider, new Step.Continue()), this::onDecided, this::abort);
+    } else {
+      decide(prepareTimestamp, preparedFragmentIds);
+    }
+  }
+
+  private void decide(long prepareTimestamp, List<Integer> preparedFragmentIds) {
+    node.clock().observeTimestamp(prepareTimestamp);
+    Step step =
+        new Step.Commit(
+            commitSequence,
+            state.getWatermark(),
+            node.clock().generateTimestamp(),
+            preparedFragmentIds);
+    node.scheduler().addCallbacks(send(decider, step), this::onDecided, this::onDecisionFailure);
+  }
+
+  private void onDecided(Executed answer) {
+    finish(answer.result(), answer.timestamp());
+  }
+
+  private void onDecisionFailure(DatabaseException error) {
+    if (!TransactionErrors.isOutcomeUnknown(error)) {
+      abort(error);
+      return;
+    }
+    Resolve request = new Resolve(decider.fragmentId(), new CommitId(id, commitSequence));
+    node.scheduler()
+        .addCallbacks(
+            node.router().sendIdempotent(Messages.RESOLVE, request),
+            outcome -> onResolved(outcome, error),
+            this::reportUnknownOutcome);
+  }
+
+  private void onResolved(Outcome outcome, DatabaseException cause) {
+    if (outcome.isCommitted()) {
+      byte[] response = outcome.response();
+      finish(
+          response == null ? null : new ProcedureResult(response, false),
+          outcome.commitTimestamp());
+    } else {
+      abort(cause);
+    }
+  }
+
+  private void reportUnknownOutcome(DatabaseException cause) {
+    state.finishCommit(id, commitSequence);
+    completion.completeExceptionally(
+        new DatabaseException(
+            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+            "the transaction may or may not have committed: " + cause.getMessage()));
+  }
+
+  private void finish(@Nullable ProcedureResult deciderResult, long commitTimestamp) {
+    addResult(deciderResult);
+    node.clock().observeTimestamp(commitTimestamp);
+    if (hasFailedResult()) {
+      sendAborts();
+    }
+    state.finishCommit(id, commitSequence);
+    completion.complete(results);
+  }
+
+  /** Ends an attempt that is known never to commit. */
+  private void abort(DatabaseException error) {
+    sendAborts();
+    state.finishCommit(id, commitSequence);
+    completion.completeExceptionally(GatewayErrors.translateLostContact(error));
+  }
+
+  private void sendAborts() {
+    for (Part part : parts) {
+      node.router().sendIdempotent(Messages.ABORT, new Abort(part.fragmentId(), id));
+    }
+  }
+
+  private void addResult(@Nullable ProcedureResult result) {
+    if (result != null) {
+      results.add(result);
+    }
+  }
+
+  private boolean hasFailedResult() {
+    for (ProcedureResult result : results) {
+      if (result.isFailed()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private CompletableFuture<Executed> send(Part part, Step step) {
+    Execute request =
+        new Execute(
+            part.fragmentId(),
+            id,
+            priority,
+            part.isFirst(),
+            snapshotTimestamp,
+            part.procedure(),
+            part.reads(),
+            step);
+    boolean hasSnapshot = snapshotTimestamp != Messages.NO_TIMESTAMP;
+    Duration timeout = hasSnapshot ? VALIDATION_TIMEOUT : PrimaryRouter.REQUEST_TIMEOUT;
+    return node.router().sendOnce(Messages.EXECUTE, request, timeout);
+  }
+}

@@ -1,0 +1,103 @@
+package io.lepanto.transaction.gateway;
+
+import io.lepanto.common.error.SqlState;
+import io.lepanto.transaction.ProcedureCall;
+import io.lepanto.transaction.ProcedureResult;
+import io.lepanto.transaction.Transaction;
+import io.lepanto.transaction.TransactionManager;
+import io.lepanto.transaction.gateway.CommitCoordinator.Part;
+import io.lepanto.transaction.protocol.Messages;
+import io.lepanto.transaction.protocol.Messages.ProbeResult;
+import io.lepanto.transaction.protocol.Messages.Read;
+import io.lepanto.transaction.protocol.Messages.ReadResult;
+import io.lepanto.transaction.protocol.NodeContext;
+import io.lepanto.transaction.protocol.ReadSet;
+import io.lepanto.transaction.protocol.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The coordinating half of a node's transaction layer. */
+public final class Gateway implements TransactionManager {
+  /** The time after which {@link #executeAndCommit} starts no further attempt. */
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(1);
+
+  private final NodeContext node;
+  private final Scheduler scheduler;
+  private final GatewayState state;
+  private final SnapshotService snapshots;
+
+  public Gateway(NodeContext node) {
+    this.node = node;
+    scheduler = node.scheduler();
+    state = new GatewayState(node.getNodeId(), node.environment().random().nextLong());
+    snapshots = new SnapshotService(node);
+  }
+
+  /** Starts to answer probes and to renew pins. Runs on the event loop. */
+  public void start() {
+    node.rpc()
+        .registerRequestHandler(
+            Messages.PROBE,
+            (_, id) -> CompletableFuture.completedFuture(new ProbeResult(state.isActive(id))));
+    snapshots.start();
+  }
+
+  @Override
+  public Transaction beginTransaction() {
+    return new OpenTransaction(node, state, snapshots, node.clock().generateTimestamp());
+  }
+
+  @Override
+  public Transaction beginRetry(Transaction aborted) {
+    return new OpenTransaction(node, state, snapshots, ((OpenTransaction) aborted).getPriority());
+  }
+
+  @Override
+  public CompletableFuture<List<ProcedureResult>> executeAndCommit(List<ProcedureCall> calls) {
+    if (calls.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    List<Part> parts = new ArrayList<>(calls.size());
+    for (ProcedureCall call : calls) {
+      parts.add(new Part(call.fragmentId(), true, call.request(), ReadSet.EMPTY));
+    }
+    CompletableFuture<List<ProcedureResult>> result = new CompletableFuture<>();
+    long priority = node.clock().generateTimestamp();
+    long startNanos = scheduler.getNanos();
+    scheduler.dispatch(() -> attemptCommit(parts, priority, startNanos, result));
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<ProcedureResult> readLatest(ProcedureCall call) {
+    Read request = new Read(call.fragmentId(), call.request(), null, null);
+    return scheduler.callOnLoop(
+        () -> node.router().sendIdempotent(Messages.READ, request).thenApply(ReadResult::result));
+  }
+
+  private void attemptCommit(
+      List<Part> parts,
+      long priority,
+      long startNanos,
+      CompletableFuture<List<ProcedureResult>> result) {
+    CommitCoordinator coordinator =
+        new CommitCoordinator(
+            node, state, state.createTransactionId(), priority, Messages.NO_TIMESTAMP, parts);
+    scheduler.addCallbacks(
+        coordinator.commit(),
+        result::complete,
+        error -> {
+          if (error.getSqlState() == SqlState.SERIALIZATION_FAILURE
+              && !scheduler.hasElapsed(startNanos, RETRY_TIMEOUT)) {
+            scheduler.schedule(
+                RETRY_DELAY, () -> attemptCommit(parts, priority, startNanos, result));
+          } else {
+            result.completeExceptionally(error);
+          }
+        });
+  }
+}

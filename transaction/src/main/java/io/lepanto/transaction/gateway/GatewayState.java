@@ -1,0 +1,60 @@
+package io.lepanto.transaction.gateway;
+
+import io.lepanto.transaction.TransactionId;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The transactions and commits that a gateway is working on. Confined to the event loop, except for
+ * {@link #createTransactionId}. Nothing here is durable: a restart is a new incarnation.
+ */
+final class GatewayState {
+  private final int nodeId;
+  private final long incarnation;
+  private final AtomicLong lastTransactionSequence = new AtomicLong();
+  private final Set<TransactionId> activeTransactionIds = new HashSet<>();
+  private final SequencedSet<Long> openCommitSequences = new LinkedHashSet<>();
+  private long lastCommitSequence;
+
+  GatewayState(int nodeId, long incarnation) {
+    this.nodeId = nodeId;
+    this.incarnation = incarnation;
+  }
+
+  TransactionId createTransactionId() {
+    return new TransactionId(nodeId, incarnation, lastTransactionSequence.incrementAndGet());
+  }
+
+  /** Makes probes of {@code id} succeed, so that its participants keep their state. */
+  void activateTransaction(TransactionId id) {
+    activeTransactionIds.add(id);
+  }
+
+  void deactivateTransaction(TransactionId id) {
+    activeTransactionIds.remove(id);
+  }
+
+  boolean isActive(TransactionId id) {
+    return activeTransactionIds.contains(id);
+  }
+
+  /** Returns a commit sequence whose outcome deciders keep until {@link #finishCommit}. */
+  long startCommit(TransactionId id) {
+    activateTransaction(id);
+    openCommitSequences.add(++lastCommitSequence);
+    return lastCommitSequence;
+  }
+
+  void finishCommit(TransactionId id, long commitSequence) {
+    deactivateTransaction(id);
+    openCommitSequences.remove(commitSequence);
+  }
+
+  /** Returns the lowest open commit sequence, of which there must be one. */
+  long getWatermark() {
+    return openCommitSequences.getFirst();
+  }
+}

@@ -1,0 +1,315 @@
+package io.lepanto.transaction.gateway;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.table.ScanConstraint;
+import io.lepanto.transaction.ProcedureCall;
+import io.lepanto.transaction.ProcedureResult;
+import io.lepanto.transaction.Snapshot;
+import io.lepanto.transaction.Transaction;
+import io.lepanto.transaction.TransactionHandle;
+import io.lepanto.transaction.TransactionId;
+import io.lepanto.transaction.gateway.CommitCoordinator.Part;
+import io.lepanto.transaction.protocol.Futures;
+import io.lepanto.transaction.protocol.Messages;
+import io.lepanto.transaction.protocol.Messages.Abort;
+import io.lepanto.transaction.protocol.Messages.Execute;
+import io.lepanto.transaction.protocol.Messages.Executed;
+import io.lepanto.transaction.protocol.Messages.Read;
+import io.lepanto.transaction.protocol.Messages.Step;
+import io.lepanto.transaction.protocol.NodeContext;
+import io.lepanto.transaction.protocol.PrimaryRouter;
+import io.lepanto.transaction.protocol.ReadSet;
+import io.lepanto.transaction.protocol.ReadSet.ScanRead;
+import io.lepanto.transaction.protocol.Scheduler;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gateway's state of a transaction with several requests. All of it is confined to the event
+ * loop. Any error, or a failed result, aborts the transaction.
+ */
+final class OpenTransaction implements Transaction {
+  private final NodeContext node;
+  private final Scheduler scheduler;
+  private final GatewayState state;
+  private final SnapshotService snapshots;
+  private final TransactionId id;
+  private final long priority;
+
+  /** The fragments that have been sent an {@link Execute}, the most recent last. */
+  private final SequencedSet<Integer> participantFragmentIds = new LinkedHashSet<>();
+
+  private final Map<Integer, Integer> participantNodeIds = new TreeMap<>();
+  private final Map<Integer, ReadRecorder> readRecorders = new TreeMap<>();
+  private final List<CompletableFuture<?>> pendingOperations = new ArrayList<>();
+  private @Nullable CompletableFuture<Snapshot> snapshotFuture;
+  private @Nullable Snapshot snapshot;
+  private boolean isExported;
+
+  /** The error of every further operation; null while the transaction is open. */
+  private @Nullable DatabaseException endError;
+
+  OpenTransaction(NodeContext node, GatewayState state, SnapshotService snapshots, long priority) {
+    this.node = node;
+    this.state = state;
+    this.snapshots = snapshots;
+    this.priority = priority;
+    scheduler = node.scheduler();
+    id = state.createTransactionId();
+  }
+
+  long getPriority() {
+    return priority;
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> getSnapshot() {
+    return runOperation(this::ensureSnapshot);
+  }
+
+  @Override
+  public CompletableFuture<String> exportSnapshot() {
+    return runWithSnapshot(
+        current -> {
+          isExported = true;
+          snapshots.broadcastPin(current.timestamp());
+          return CompletableFuture.completedFuture(SnapshotIdentifiers.formatIdentifier(current));
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> importSnapshot(String identifier) {
+    return runOperation(
+        () -> {
+          if (snapshotFuture != null || !participantFragmentIds.isEmpty()) {
+            throw new DatabaseException(
+                SqlState.ACTIVE_SQL_TRANSACTION,
+                "SET TRANSACTION SNAPSHOT must be called before any query");
+          }
+          Snapshot imported = SnapshotIdentifiers.parseIdentifier(identifier);
+          snapshotFuture = CompletableFuture.completedFuture(adoptSnapshot(imported));
+          isExported = true;
+          snapshots.broadcastPin(imported.timestamp());
+          return CompletableFuture.allOf();
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<ProcedureResult>> execute(List<ProcedureCall> calls) {
+    return runOperation(() -> runCalls(calls, this::executeCall));
+  }
+
+  @Override
+  public CompletableFuture<List<ProcedureResult>> readSnapshot(List<ProcedureCall> calls) {
+    return runWithSnapshot(current -> runCalls(calls, call -> readCall(call, current)));
+  }
+
+  @Override
+  public void recordScan(long tableId, ScanConstraint constraint, Collection<Integer> fragmentIds) {
+    ScanRead read = new ScanRead(tableId, constraint);
+    List<Integer> copiedIds = List.copyOf(fragmentIds);
+    scheduler.dispatch(
+        () -> copiedIds.forEach(fragmentId -> getRecorder(fragmentId).addScanRead(read)));
+  }
+
+  @Override
+  public CompletableFuture<TransactionHandle> enlistFragments(Collection<Integer> fragmentIds) {
+    List<Integer> copiedIds = List.copyOf(fragmentIds);
+    return runWithSnapshot(
+        current -> {
+          List<CompletableFuture<Executed>> answers = new ArrayList<>();
+          for (int fragmentId : copiedIds) {
+            if (!participantFragmentIds.contains(fragmentId)) {
+              answers.add(sendExecute(fragmentId, null));
+            }
+          }
+          return Futures.collectAll(answers)
+              .thenApply(_ -> new TransactionHandle(id, current, participantNodeIds));
+        });
+  }
+
+  @Override
+  public CompletableFuture<TransactionHandle> getHandle() {
+    return enlistFragments(List.of());
+  }
+
+  @Override
+  public CompletableFuture<Void> commit() {
+    return scheduler.callOnLoop(this::startCommit);
+  }
+
+  @Override
+  public void rollback() {
+    scheduler.dispatch(
+        () -> abort(new DatabaseException(SqlState.QUERY_CANCELED, "transaction was rolled back")));
+  }
+
+  private CompletableFuture<Void> startCommit() {
+    if (!pendingOperations.isEmpty()) {
+      abort(new DatabaseException(SqlState.INTERNAL_ERROR, "commit during a statement"));
+    }
+    if (endError != null) {
+      return CompletableFuture.failedFuture(endError);
+    }
+    endError = new DatabaseException(SqlState.NO_ACTIVE_SQL_TRANSACTION, "transaction has ended");
+    if (participantFragmentIds.isEmpty()) {
+      // A transaction that only read the snapshot is serialized at the snapshot.
+      releaseSnapshot();
+      return CompletableFuture.allOf();
+    }
+    CommitCoordinator coordinator =
+        new CommitCoordinator(node, state, id, priority, getSnapshotTimestamp(), createParts());
+    return coordinator.commit().whenComplete((_, _) -> releaseSnapshot()).thenRun(() -> {});
+  }
+
+  /** Lists the fragments that were only read, and then the participants. */
+  private List<Part> createParts() {
+    List<Part> parts = new ArrayList<>();
+    readRecorders.forEach(
+        (fragmentId, recorder) -> {
+          if (!participantFragmentIds.contains(fragmentId)) {
+            parts.add(new Part(fragmentId, true, null, recorder.createReadSet()));
+          }
+        });
+    for (int fragmentId : participantFragmentIds) {
+      parts.add(new Part(fragmentId, false, null, getRecorder(fragmentId).createReadSet()));
+    }
+    return parts;
+  }
+
+  private <T> CompletableFuture<T> runOperation(Supplier<CompletableFuture<T>> operation) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    scheduler.dispatch(
+        () -> {
+          pendingOperations.add(result);
+          try {
+            checkOpen();
+            scheduler.addCallbacks(
+                operation.get(),
+                value -> {
+                  pendingOperations.remove(result);
+                  result.complete(value);
+                },
+                this::abort);
+          } catch (DatabaseException error) {
+            abort(error);
+          }
+        });
+    return result;
+  }
+
+  private <T> CompletableFuture<T> runWithSnapshot(
+      Function<Snapshot, CompletableFuture<T>> operation) {
+    return runOperation(() -> ensureSnapshot().thenCompose(operation));
+  }
+
+  private CompletableFuture<Snapshot> ensureSnapshot() {
+    if (snapshotFuture == null) {
+      snapshotFuture = snapshots.takeSnapshot().thenApply(this::adoptSnapshot);
+    }
+    return snapshotFuture;
+  }
+
+  private Snapshot adoptSnapshot(Snapshot adopted) {
+    checkOpen();
+    snapshot = adopted;
+    snapshots.retainSnapshot(adopted);
+    return adopted;
+  }
+
+  private void releaseSnapshot() {
+    if (snapshot != null) {
+      snapshots.releaseSnapshot(snapshot);
+      if (isExported) {
+        snapshots.broadcastPin(snapshot.timestamp());
+      }
+    }
+  }
+
+  private long getSnapshotTimestamp() {
+    return snapshot == null ? Messages.NO_TIMESTAMP : snapshot.timestamp();
+  }
+
+  private CompletableFuture<List<ProcedureResult>> runCalls(
+      List<ProcedureCall> calls,
+      Function<ProcedureCall, CompletableFuture<ProcedureResult>> runner) {
+    return Futures.collectAll(calls.stream().map(runner).toList());
+  }
+
+  private CompletableFuture<ProcedureResult> executeCall(ProcedureCall call) {
+    return sendExecute(call.fragmentId(), call.request())
+        .thenApply(answer -> Objects.requireNonNull(answer.result()));
+  }
+
+  private CompletableFuture<ProcedureResult> readCall(ProcedureCall call, Snapshot current) {
+    int fragmentId = call.fragmentId();
+    TransactionId writerId = participantFragmentIds.contains(fragmentId) ? id : null;
+    return node.router()
+        .sendIdempotent(Messages.READ, new Read(fragmentId, call.request(), current, writerId))
+        .thenApply(
+            answer -> {
+              getRecorder(fragmentId).addKeyReads(answer.keyReads());
+              return answer.result();
+            });
+  }
+
+  private CompletableFuture<Executed> sendExecute(int fragmentId, byte @Nullable [] procedure) {
+    boolean isFirst = !participantFragmentIds.contains(fragmentId);
+    participantFragmentIds.addLast(fragmentId);
+    state.activateTransaction(id);
+    Execute request =
+        new Execute(
+            fragmentId,
+            id,
+            priority,
+            isFirst,
+            getSnapshotTimestamp(),
+            procedure,
+            ReadSet.EMPTY,
+            new Step.Continue());
+    return node.router()
+        .sendOnce(Messages.EXECUTE, request, PrimaryRouter.REQUEST_TIMEOUT)
+        .thenApply(
+            answer -> {
+              participantNodeIds.put(fragmentId, answer.nodeId());
+              return answer;
+            });
+  }
+
+  private ReadRecorder getRecorder(int fragmentId) {
+    return readRecorders.computeIfAbsent(fragmentId, _ -> new ReadRecorder());
+  }
+
+  private void checkOpen() {
+    if (endError != null) {
+      throw endError;
+    }
+  }
+
+  /** Ends the transaction if it is open, and fails the operations in progress. */
+  private void abort(DatabaseException cause) {
+    if (endError == null) {
+      endError = GatewayErrors.translateLostContact(cause);
+      state.deactivateTransaction(id);
+      releaseSnapshot();
+      for (int fragmentId : participantFragmentIds) {
+        node.router().sendIdempotent(Messages.ABORT, new Abort(fragmentId, id));
+      }
+    }
+    DatabaseException error = endError;
+    List<CompletableFuture<?>> failed = List.copyOf(pendingOperations);
+    pendingOperations.clear();
+    failed.forEach(operation -> operation.completeExceptionally(error));
+  }
+}

@@ -1,0 +1,133 @@
+package io.lepanto.transaction.gateway;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.transaction.Snapshot;
+import io.lepanto.transaction.Snapshot.PreparedWrite;
+import io.lepanto.transaction.protocol.Futures;
+import io.lepanto.transaction.protocol.Messages;
+import io.lepanto.transaction.protocol.Messages.GetTimestamp;
+import io.lepanto.transaction.protocol.Messages.Pin;
+import io.lepanto.transaction.protocol.Messages.TimestampReport;
+import io.lepanto.transaction.protocol.NodeContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes cluster snapshots for a gateway and keeps them pinned. Confined to the event loop.
+ *
+ * <p>A snapshot is the greatest timestamp that the available fragments report. Requests that arrive
+ * during a round of reports share the next round; the current one may be stale for them.
+ */
+final class SnapshotService {
+  /** Replicas keep recent versions unasked, so a short query never sends a pin. */
+  private static final Duration PIN_INTERVAL = Duration.ofSeconds(2);
+
+  private final NodeContext node;
+  private final TreeMap<Long, Integer> useCounts = new TreeMap<>();
+  private long previousOldestTimestamp = Messages.NO_TIMESTAMP;
+  private boolean isRoundRunning;
+  private @Nullable CompletableFuture<Snapshot> nextRound;
+
+  SnapshotService(NodeContext node) {
+    this.node = node;
+  }
+
+  /** Starts to renew the pins. */
+  void start() {
+    long oldestTimestamp = useCounts.isEmpty() ? Messages.NO_TIMESTAMP : useCounts.firstKey();
+    if (!useCounts.isEmpty() && oldestTimestamp == previousOldestTimestamp) {
+      broadcastPin(oldestTimestamp);
+    }
+    previousOldestTimestamp = oldestTimestamp;
+    node.scheduler().schedule(PIN_INTERVAL, this::start);
+  }
+
+  CompletableFuture<Snapshot> takeSnapshot() {
+    CompletableFuture<Snapshot> round = nextRound == null ? new CompletableFuture<>() : nextRound;
+    nextRound = round;
+    if (!isRoundRunning) {
+      startNextRound();
+    }
+    return round;
+  }
+
+  /** Keeps {@code snapshot} readable until a matching {@link #releaseSnapshot}. */
+  void retainSnapshot(Snapshot snapshot) {
+    node.clock().observeTimestamp(snapshot.timestamp());
+    useCounts.merge(snapshot.timestamp(), 1, Integer::sum);
+  }
+
+  void releaseSnapshot(Snapshot snapshot) {
+    useCounts.computeIfPresent(snapshot.timestamp(), (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  /** Starts or renews the lease of {@code timestamp} on every node. */
+  void broadcastPin(long timestamp) {
+    for (int nodeId = 0; nodeId < node.environment().nodeCount(); nodeId++) {
+      node.rpc().sendMessage(nodeId, Messages.PIN, new Pin(timestamp));
+    }
+  }
+
+  private void startNextRound() {
+    CompletableFuture<Snapshot> round = nextRound;
+    nextRound = null;
+    isRoundRunning = round != null;
+    if (round == null) {
+      return;
+    }
+    List<CompletableFuture<Optional<TimestampReport>>> reports = new ArrayList<>();
+    for (int fragmentId = 0; fragmentId < node.environment().nodeCount(); fragmentId++) {
+      reports.add(requestReport(fragmentId));
+    }
+    node.scheduler()
+        .addCallbacks(
+            Futures.collectAll(reports),
+            all -> {
+              round.complete(combineReports(all));
+              startNextRound();
+            },
+            error -> {
+              round.completeExceptionally(error);
+              startNextRound();
+            });
+  }
+
+  /** Returns the fragment's report, or none if it is unavailable. */
+  private CompletableFuture<Optional<TimestampReport>> requestReport(int fragmentId) {
+    return node.router()
+        .sendIdempotent(Messages.GET_TIMESTAMP, new GetTimestamp(fragmentId))
+        .thenApply(Optional::of)
+        .exceptionally(
+            failure -> {
+              DatabaseException error = DatabaseException.fromThrowable(failure);
+              if (error.getSqlState() != SqlState.CANNOT_CONNECT_NOW) {
+                throw error;
+              }
+              return Optional.empty();
+            });
+  }
+
+  private static Snapshot combineReports(List<Optional<TimestampReport>> reports) {
+    long timestamp = 0;
+    List<Integer> skippedFragmentIds = new ArrayList<>();
+    List<PreparedWrite> inDoubtWrites = new ArrayList<>();
+    for (int fragmentId = 0; fragmentId < reports.size(); fragmentId++) {
+      TimestampReport report = reports.get(fragmentId).orElse(null);
+      if (report == null) {
+        skippedFragmentIds.add(fragmentId);
+      } else {
+        timestamp = Math.max(timestamp, report.timestamp());
+        inDoubtWrites.addAll(report.preparedWrites());
+      }
+    }
+    // If a prepared transaction has been acknowledged, its decider's report covers it.
+    inDoubtWrites.removeIf(write -> !skippedFragmentIds.contains(write.deciderFragmentId()));
+    return new Snapshot(timestamp, skippedFragmentIds, inDoubtWrites);
+  }
+}

@@ -1,0 +1,177 @@
+package io.lepanto.transaction.protocol;
+
+import static io.lepanto.common.io.TrafficClass.COMMIT;
+
+import io.lepanto.rpc.MessageType;
+import io.lepanto.rpc.RequestType;
+import io.lepanto.transaction.ProcedureResult;
+import io.lepanto.transaction.Snapshot;
+import io.lepanto.transaction.Snapshot.PreparedWrite;
+import io.lepanto.transaction.TransactionId;
+import io.lepanto.transaction.protocol.ReadSet.KeyRead;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages of the transaction protocol. A replica that is not the primary answers a {@link
+ * FragmentRequest} with 57P03, and the request then has no effect.
+ */
+public final class Messages {
+  /** The value of a timestamp field that is absent. Real timestamps are greater. */
+  public static final long NO_TIMESTAMP = -1;
+
+  public static final RequestType<Execute, Executed> EXECUTE =
+      new RequestType<>("transaction.execute", Execute.class, Executed.class, COMMIT);
+  public static final RequestType<Read, ReadResult> READ =
+      new RequestType<>("transaction.read", Read.class, ReadResult.class, COMMIT);
+  public static final RequestType<Resolve, Outcome> RESOLVE =
+      new RequestType<>("transaction.resolve", Resolve.class, Outcome.class, COMMIT);
+  public static final RequestType<CommitPrepared, Acknowledgement> COMMIT_PREPARED =
+      new RequestType<>("transaction.commit", CommitPrepared.class, Acknowledgement.class, COMMIT);
+  public static final RequestType<Abort, Acknowledgement> ABORT =
+      new RequestType<>("transaction.abort", Abort.class, Acknowledgement.class, COMMIT);
+  public static final RequestType<GetTimestamp, TimestampReport> GET_TIMESTAMP =
+      new RequestType<>("transaction.timestamp", GetTimestamp.class, TimestampReport.class, COMMIT);
+  public static final RequestType<Barrier, BarrierPosition> BARRIER =
+      new RequestType<>("transaction.barrier", Barrier.class, BarrierPosition.class, COMMIT);
+  public static final RequestType<Push, PushResult> PUSH =
+      new RequestType<>("transaction.push", Push.class, PushResult.class, COMMIT);
+  public static final RequestType<TransactionId, ProbeResult> PROBE =
+      new RequestType<>("transaction.probe", TransactionId.class, ProbeResult.class, COMMIT);
+  public static final MessageType<Pin> PIN =
+      new MessageType<>("transaction.pin", Pin.class, COMMIT);
+
+  private Messages() {}
+
+  /** A request for the primary of a fragment. */
+  public interface FragmentRequest {
+    int fragmentId();
+  }
+
+  /**
+   * Runs an optional procedure for a transaction and then takes {@code step}. It is never sent
+   * again once it may have arrived.
+   *
+   * @param priority the timestamp of the transaction's first attempt; lower is older
+   * @param isFirst whether the request creates the participant; otherwise it must still exist
+   * @param snapshotTimestamp the transaction's snapshot, or {@link #NO_TIMESTAMP}
+   * @param reads validated by every step but {@link Step.Continue}
+   */
+  public record Execute(
+      int fragmentId,
+      TransactionId transactionId,
+      long priority,
+      boolean isFirst,
+      long snapshotTimestamp,
+      byte @Nullable [] procedure,
+      ReadSet reads,
+      Step step)
+      implements FragmentRequest {}
+
+  /** What a participant does after a procedure that has not failed. */
+  public sealed interface Step {
+    /** Stays open for more requests. */
+    record Continue() implements Step {}
+
+    /** Checks for conflicts ahead of a {@link Commit}, while other participants prepare. */
+    record Validate() implements Step {}
+
+    /** Logs its writes and locks, and waits for the decision of {@code deciderFragmentId}. */
+    record Prepare(long commitSequence, int deciderFragmentId) implements Step {}
+
+    /**
+     * Logs its writes together with the decision, and then informs {@code preparedFragmentIds}.
+     *
+     * @param watermark the gateway will never ask about a lower commit sequence
+     * @param minimumTimestamp at least the prepare timestamp of every other participant
+     */
+    record Commit(
+        long commitSequence,
+        long watermark,
+        long minimumTimestamp,
+        List<Integer> preparedFragmentIds)
+        implements Step {}
+  }
+
+  /**
+   * The answer to {@link Execute}.
+   *
+   * @param timestamp of the prepare or commit, or {@link #NO_TIMESTAMP} if nothing was logged
+   */
+  public record Executed(int nodeId, @Nullable ProcedureResult result, long timestamp) {}
+
+  /**
+   * Runs a read-only procedure without locks.
+   *
+   * @param snapshot null for the latest state
+   * @param writerId the participant whose writes are visible too, if any
+   */
+  public record Read(
+      int fragmentId,
+      byte[] procedure,
+      @Nullable Snapshot snapshot,
+      @Nullable TransactionId writerId)
+      implements FragmentRequest {}
+
+  /** The answer to {@link Read}, with the keys that it read if it used a snapshot. */
+  public record ReadResult(ProcedureResult result, List<KeyRead> keyReads) {}
+
+  /** Asks the deciding fragment for an outcome, and aborts the commit if it has none yet. */
+  public record Resolve(int fragmentId, CommitId commitId) implements FragmentRequest {}
+
+  /**
+   * The final outcome of a commit.
+   *
+   * @param commitTimestamp {@link #NO_TIMESTAMP} for an abort
+   * @param response that of the deciding fragment's procedure, if it ran one
+   */
+  public record Outcome(long commitTimestamp, byte @Nullable [] response) {
+    public static final Outcome ABORTED = new Outcome(NO_TIMESTAMP, null);
+
+    public boolean isCommitted() {
+      return commitTimestamp != NO_TIMESTAMP;
+    }
+  }
+
+  /** Delivers a commit decision. It is acknowledged once the participant has applied it. */
+  public record CommitPrepared(int fragmentId, TransactionId transactionId, long commitTimestamp)
+      implements FragmentRequest {}
+
+  /** Ends a participant of a transaction that the gateway knows will never commit. */
+  public record Abort(int fragmentId, TransactionId transactionId) implements FragmentRequest {}
+
+  /** Asks for a timestamp that covers every transaction acknowledged so far. */
+  public record GetTimestamp(int fragmentId) implements FragmentRequest {}
+
+  /** The answer to {@link GetTimestamp}, with the writes that other fragments decide. */
+  public record TimestampReport(long timestamp, List<PreparedWrite> preparedWrites) {}
+
+  /** Asks for the log position at which a fragment's state at {@code timestamp} is final. */
+  public record Barrier(int fragmentId, long timestamp) implements FragmentRequest {}
+
+  /**
+   * The answer to {@link Barrier}: every transaction that commits at or below its timestamp has
+   * been applied by {@code logIndex}, except perhaps {@code inDoubtIds}, whose decider is
+   * unavailable.
+   */
+  public record BarrierPosition(long logIndex, List<TransactionId> inDoubtIds) {}
+
+  /**
+   * Asks the deciding fragment for a commit timestamp without aborting anything. Unless the answer
+   * is a commit, the transaction will not commit at or below {@code timestamp}.
+   */
+  public record Push(int fragmentId, TransactionId transactionId, long timestamp)
+      implements FragmentRequest {}
+
+  /** The answer to {@link Push}: the commit timestamp, or {@link #NO_TIMESTAMP}. */
+  public record PushResult(long commitTimestamp) {}
+
+  /** Whether a gateway is still working on a transaction. */
+  public record ProbeResult(boolean isActive) {}
+
+  /** Asks a node to keep the versions that snapshots from {@code timestamp} on can read. */
+  public record Pin(long timestamp) {}
+
+  /** An answer without content. */
+  public record Acknowledgement() {}
+}

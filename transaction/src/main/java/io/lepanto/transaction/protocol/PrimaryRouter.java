@@ -1,0 +1,167 @@
+package io.lepanto.transaction.protocol;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.replication.Placement;
+import io.lepanto.replication.PlacementMap;
+import io.lepanto.rpc.RequestType;
+import io.lepanto.rpc.Rpc;
+import io.lepanto.transaction.protocol.Messages.FragmentRequest;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends requests to the current primary of their fragment, waiting out failovers. Confined to the
+ * event loop.
+ *
+ * <p>A request fails with 57P03 at once if no copy of the fragment is live, and otherwise when no
+ * primary has accepted it for {@link #FAILOVER_TIMEOUT}.
+ */
+public final class PrimaryRouter {
+  /** The limit for a request that may wait for a lock or a decision. */
+  public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(5);
+  private static final int NO_NODE = -1;
+
+  private final Rpc rpc;
+  private final Scheduler scheduler;
+  private final Set<Call<?, ?>> sentCalls = new LinkedHashSet<>();
+  private @Nullable Placement placement;
+
+  public PrimaryRouter(Rpc rpc, Scheduler scheduler) {
+    this.rpc = rpc;
+    this.scheduler = scheduler;
+  }
+
+  /** Starts to follow {@code placementMap}. Requests wait until then. */
+  public void start(PlacementMap placementMap) {
+    placementMap.addListener(this::onPlacementChange);
+    placement = placementMap.getPlacement();
+  }
+
+  /**
+   * Delivers {@code request} at most once. It has had no effect if the future fails with 57P03, and
+   * {@link TransactionErrors#isOutcomeUnknown} tells whether it may have had one.
+   */
+  public <Q extends FragmentRequest, R> CompletableFuture<R> sendOnce(
+      RequestType<Q, R> type, Q request, Duration timeout) {
+    return new Call<>(type, request, timeout, false).start();
+  }
+
+  /** Delivers {@code request} again whenever its answer may have been lost. */
+  public <Q extends FragmentRequest, R> CompletableFuture<R> sendIdempotent(
+      RequestType<Q, R> type, Q request) {
+    return new Call<>(type, request, REQUEST_TIMEOUT, true).start();
+  }
+
+  private void onPlacementChange(Placement newPlacement) {
+    placement = newPlacement;
+    for (Call<?, ?> call : List.copyOf(sentCalls)) {
+      call.abandonIfMisrouted(newPlacement);
+    }
+  }
+
+  private final class Call<Q extends FragmentRequest, R> {
+    private final RequestType<Q, R> type;
+    private final Q request;
+    private final Duration timeout;
+    private final boolean isIdempotent;
+    private final CompletableFuture<R> result = new CompletableFuture<>();
+    private @Nullable CompletableFuture<R> response;
+    private int destinationNodeId = NO_NODE;
+    private boolean hasFailed;
+    private long firstFailureNanos;
+
+    Call(RequestType<Q, R> type, Q request, Duration timeout, boolean isIdempotent) {
+      this.type = type;
+      this.request = request;
+      this.timeout = timeout;
+      this.isIdempotent = isIdempotent;
+    }
+
+    CompletableFuture<R> start() {
+      send();
+      return result;
+    }
+
+    private void send() {
+      Placement current = placement;
+      if (current == null || !current.isNodeLive(current.getPrimaryNodeId(request.fragmentId()))) {
+        retryLater();
+        return;
+      }
+      destinationNodeId = current.getPrimaryNodeId(request.fragmentId());
+      CompletableFuture<R> sent = rpc.sendRequest(destinationNodeId, type, request, timeout);
+      response = sent;
+      sentCalls.add(this);
+      scheduler.addCallbacks(
+          sent,
+          value -> {
+            if (takeResponse(sent)) {
+              result.complete(value);
+            }
+          },
+          error -> {
+            if (takeResponse(sent)) {
+              onFailure(error);
+            }
+          });
+    }
+
+    /** Ends the wait for {@code sent}, or returns false if it has been abandoned. */
+    private boolean takeResponse(CompletableFuture<R> sent) {
+      if (!sent.equals(response)) {
+        return false;
+      }
+      response = null;
+      sentCalls.remove(this);
+      return true;
+    }
+
+    void abandonIfMisrouted(Placement current) {
+      CompletableFuture<R> sent = response;
+      boolean isMisrouted =
+          current.getPrimaryNodeId(request.fragmentId()) != destinationNodeId
+              || !current.isNodeLive(destinationNodeId);
+      if (isMisrouted && sent != null && takeResponse(sent)) {
+        sent.cancel(false);
+        onFailure(
+            new DatabaseException(
+                SqlState.CONNECTION_FAILURE,
+                "lost contact with node %d, the primary of fragment %d"
+                    .formatted(destinationNodeId, request.fragmentId())));
+      }
+    }
+
+    private void onFailure(DatabaseException error) {
+      if (error.getSqlState() == SqlState.CANNOT_CONNECT_NOW
+          || (isIdempotent && TransactionErrors.isOutcomeUnknown(error))) {
+        retryLater();
+      } else {
+        result.completeExceptionally(TransactionErrors.translateRefusal(error));
+      }
+    }
+
+    private void retryLater() {
+      if (!hasFailed) {
+        hasFailed = true;
+        firstFailureNanos = scheduler.getNanos();
+      }
+      Placement current = placement;
+      int fragmentId = request.fragmentId();
+      if (current != null
+          && (current.getReaderNodeIds(fragmentId).isEmpty()
+              || scheduler.hasElapsed(firstFailureNanos, FAILOVER_TIMEOUT))) {
+        result.completeExceptionally(current.createUnavailableError(fragmentId));
+      } else {
+        scheduler.schedule(RETRY_DELAY, this::send);
+      }
+    }
+  }
+}
