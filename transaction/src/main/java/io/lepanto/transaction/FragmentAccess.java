@@ -1,10 +1,19 @@
 package io.lepanto.transaction;
 
+import io.lepanto.storage.ReadView;
+
 /**
  * A query's access to the replicas on this node. Methods block, are interruptible (57014), and must
  * not be called on the event loop.
  */
 public interface FragmentAccess {
+  /**
+   * Opens the transaction's snapshot on this node's copy of a fragment, primary or backup, with the
+   * writes of its finished statements if the fragment is a participant. The caller closes the view.
+   * Fails with 57P03 if this node cannot serve it, in which case the other copy may.
+   */
+  ReadView openReadView(TransactionHandle handle, int fragmentId);
+
   /**
    * Opens a writer for the current statement at this node's participant. Fails with 40001 if the
    * participant has been aborted or lost in a failover.

@@ -4,9 +4,5 @@ package io.lepanto.transaction;
 public enum LockMode {
   SHARED,
   /** For rows that the transaction expects to write, which saves a later upgrade. */
-  EXCLUSIVE;
-
-  public boolean conflictsWith(LockMode other) {
-    return this == EXCLUSIVE || other == EXCLUSIVE;
-  }
+  EXCLUSIVE
 }

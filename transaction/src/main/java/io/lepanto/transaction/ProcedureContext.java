@@ -2,6 +2,7 @@ package io.lepanto.transaction;
 
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
+import io.lepanto.storage.KeyRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -9,7 +9,7 @@ import io.lepanto.transaction.gateway.CommitCoordinator.Part;
 import io.lepanto.transaction.protocol.Messages;
 import io.lepanto.transaction.protocol.Messages.ProbeResult;
 import io.lepanto.transaction.protocol.Messages.Read;
-import io.lepanto.transaction.protocol.Messages.ReadResult;
+import io.lepanto.transaction.protocol.Messages.ReadAnswer;
 import io.lepanto.transaction.protocol.NodeContext;
 import io.lepanto.transaction.protocol.ReadSet;
 import io.lepanto.transaction.protocol.Scheduler;
@@ -76,7 +76,7 @@ public final class Gateway implements TransactionManager {
   public CompletableFuture<ProcedureResult> readLatest(ProcedureCall call) {
     Read request = new Read(call.fragmentId(), call.request(), null, null);
     return scheduler.callOnLoop(
-        () -> node.router().sendIdempotent(Messages.READ, request).thenApply(ReadResult::result));
+        () -> node.router().sendIdempotent(Messages.READ, request).thenApply(ReadAnswer::result));
   }
 
   private void attemptCommit(

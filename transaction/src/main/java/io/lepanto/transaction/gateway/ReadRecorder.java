@@ -1,9 +1,8 @@
 package io.lepanto.transaction.gateway;
 
 import io.lepanto.common.table.ScanConstraint;
-import io.lepanto.transaction.KeyRange;
+import io.lepanto.transaction.protocol.KeySpan;
 import io.lepanto.transaction.protocol.ReadSet;
-import io.lepanto.transaction.protocol.ReadSet.KeyRead;
 import io.lepanto.transaction.protocol.ReadSet.ScanRead;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,15 +16,14 @@ final class ReadRecorder {
   private static final int MAX_KEY_READ_COUNT = 1024;
   private static final int MAX_SCAN_READ_COUNT = 64;
 
-  private Set<KeyRead> keyReads = new LinkedHashSet<>();
+  private final Set<KeySpan> keyReads = new LinkedHashSet<>();
   private Set<ScanRead> scanReads = new LinkedHashSet<>();
 
-  void addKeyReads(List<KeyRead> reads) {
+  void addKeyReads(List<KeySpan> reads) {
     keyReads.addAll(reads);
     if (keyReads.size() > MAX_KEY_READ_COUNT) {
-      Set<KeyRead> widened = new LinkedHashSet<>();
-      keyReads.forEach(read -> widened.add(new KeyRead(read.tableId(), KeyRange.ALL_KEYS)));
-      keyReads = widened;
+      keyReads.forEach(read -> addScanRead(new ScanRead(read.tableId(), ScanConstraint.ALL_ROWS)));
+      keyReads.clear();
     }
   }
 

@@ -30,7 +30,7 @@ final class SnapshotService {
 
   private final NodeContext node;
   private final TreeMap<Long, Integer> useCounts = new TreeMap<>();
-  private long previousOldestTimestamp = Messages.NO_TIMESTAMP;
+  private long previousNewestTimestamp = Messages.NO_TIMESTAMP;
   private boolean isRoundRunning;
   private @Nullable CompletableFuture<Snapshot> nextRound;
 
@@ -40,11 +40,10 @@ final class SnapshotService {
 
   /** Starts to renew the pins. */
   void start() {
-    long oldestTimestamp = useCounts.isEmpty() ? Messages.NO_TIMESTAMP : useCounts.firstKey();
-    if (!useCounts.isEmpty() && oldestTimestamp == previousOldestTimestamp) {
-      broadcastPin(oldestTimestamp);
+    if (!useCounts.isEmpty() && useCounts.firstKey() <= previousNewestTimestamp) {
+      broadcastPin(useCounts.firstKey());
     }
-    previousOldestTimestamp = oldestTimestamp;
+    previousNewestTimestamp = useCounts.isEmpty() ? Messages.NO_TIMESTAMP : useCounts.lastKey();
     node.scheduler().schedule(PIN_INTERVAL, this::start);
   }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 
 /** Combines and awaits futures. */
 public final class Futures {
@@ -33,6 +34,15 @@ public final class Futures {
           });
     }
     return combined;
+  }
+
+  /** Starts {@code operation}, turning a {@code DatabaseException} into a failed future. */
+  public static <T> CompletableFuture<T> startOperation(Supplier<CompletableFuture<T>> operation) {
+    try {
+      return operation.get();
+    } catch (DatabaseException error) {
+      return CompletableFuture.failedFuture(error);
+    }
   }
 
   /** Blocks until {@code future} completes. An interrupt gives 57014. */

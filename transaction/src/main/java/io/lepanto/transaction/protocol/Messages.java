@@ -8,7 +8,6 @@ import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.Snapshot;
 import io.lepanto.transaction.Snapshot.PreparedWrite;
 import io.lepanto.transaction.TransactionId;
-import io.lepanto.transaction.protocol.ReadSet.KeyRead;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +21,8 @@ public final class Messages {
 
   public static final RequestType<Execute, Executed> EXECUTE =
       new RequestType<>("transaction.execute", Execute.class, Executed.class, COMMIT);
-  public static final RequestType<Read, ReadResult> READ =
-      new RequestType<>("transaction.read", Read.class, ReadResult.class, COMMIT);
+  public static final RequestType<Read, ReadAnswer> READ =
+      new RequestType<>("transaction.read", Read.class, ReadAnswer.class, COMMIT);
   public static final RequestType<Resolve, Outcome> RESOLVE =
       new RequestType<>("transaction.resolve", Resolve.class, Outcome.class, COMMIT);
   public static final RequestType<CommitPrepared, Acknowledgement> COMMIT_PREPARED =
@@ -114,7 +113,7 @@ public final class Messages {
       implements FragmentRequest {}
 
   /** The answer to {@link Read}, with the keys that it read if it used a snapshot. */
-  public record ReadResult(ProcedureResult result, List<KeyRead> keyReads) {}
+  public record ReadAnswer(ProcedureResult result, List<KeySpan> keyReads) {}
 
   /** Asks the deciding fragment for an outcome, and aborts the commit if it has none yet. */
   public record Resolve(int fragmentId, CommitId commitId) implements FragmentRequest {}

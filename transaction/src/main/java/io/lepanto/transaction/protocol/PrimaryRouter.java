@@ -10,6 +10,7 @@ import io.lepanto.transaction.protocol.Messages.FragmentRequest;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,11 @@ public final class PrimaryRouter {
   public <Q extends FragmentRequest, R> CompletableFuture<R> sendIdempotent(
       RequestType<Q, R> type, Q request) {
     return new Call<>(type, request, REQUEST_TIMEOUT, true).start();
+  }
+
+  /** Returns the 57P03 error that names {@code fragmentId} and its nodes. */
+  public DatabaseException createUnavailableError(int fragmentId) {
+    return Objects.requireNonNull(placement).createUnavailableError(fragmentId);
   }
 
   private void onPlacementChange(Placement newPlacement) {
@@ -115,8 +121,9 @@ public final class PrimaryRouter {
     }
 
     /** Ends the wait for {@code sent}, or returns false if it has been abandoned. */
+    @SuppressWarnings("ReferenceEquality") // Each transmission has its own future.
     private boolean takeResponse(CompletableFuture<R> sent) {
-      if (!sent.equals(response)) {
+      if (sent != response) {
         return false;
       }
       response = null;

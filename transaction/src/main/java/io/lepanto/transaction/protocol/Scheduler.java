@@ -44,17 +44,33 @@ public final class Scheduler {
   /** Starts {@code operation} on the event loop, and returns a future of its result. */
   public <T> CompletableFuture<T> callOnLoop(Supplier<CompletableFuture<T>> operation) {
     if (eventLoop.isInEventLoop()) {
-      return operation.get();
+      return Futures.startOperation(operation);
     }
     CompletableFuture<T> result = new CompletableFuture<>();
     eventLoop.execute(
-        () -> addCallbacks(operation.get(), result::complete, result::completeExceptionally));
+        () ->
+            addCallbacks(
+                Futures.startOperation(operation),
+                result::complete,
+                result::completeExceptionally));
     return result;
   }
 
-  /** Runs blocking {@code work} on the background executor. */
+  /** Runs blocking {@code work} on the background executor; completes on the event loop. */
   public <T> CompletableFuture<T> callInBackground(Supplier<T> work) {
-    return CompletableFuture.supplyAsync(work, environment.backgroundExecutor());
+    CompletableFuture<T> result = new CompletableFuture<>();
+    environment
+        .backgroundExecutor()
+        .execute(
+            () -> {
+              try {
+                T value = work.get();
+                eventLoop.execute(() -> result.complete(value));
+              } catch (RuntimeException failure) {
+                eventLoop.execute(() -> result.completeExceptionally(failure));
+              }
+            });
+    return result;
   }
 
   /**

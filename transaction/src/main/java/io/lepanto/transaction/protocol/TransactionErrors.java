@@ -28,10 +28,10 @@ public final class TransactionErrors {
   }
 
   /** Returns the refusal for rows of a transaction whose decision cannot be reached. */
-  public static DatabaseException createInDoubt(TransactionId id, DatabaseException cause) {
+  public static DatabaseException createInDoubt(TransactionId id, DatabaseException unavailable) {
     return createRefusal(
         "%s, and the requested rows await its decision on transaction %d of node %d"
-            .formatted(cause.getMessage(), id.sequence(), id.gatewayNodeId()));
+            .formatted(unavailable.getMessage(), id.sequence(), id.gatewayNodeId()));
   }
 
   /** Returns {@code error} as a client should see it. */

@@ -1,0 +1,69 @@
+package io.lepanto.transaction;
+
+import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.table.TableSchema;
+import io.lepanto.replication.PlacementMap;
+import io.lepanto.replication.StateMachine;
+import io.lepanto.rpc.Rpc;
+import io.lepanto.storage.StoreMetrics;
+import io.lepanto.storage.engine.StorageEngine;
+import io.lepanto.transaction.gateway.Gateway;
+import io.lepanto.transaction.protocol.NodeContext;
+import io.lepanto.transaction.replica.ReplicaHost;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The transaction layer of one node. Give {@link #getStateMachineFactory} to the replication layer,
+ * and then call {@link #start} with its placement map. Thread-safe.
+ */
+public final class TransactionService {
+  private final NodeContext node;
+  private final Gateway gateway;
+  private final ReplicaHost replicas;
+
+  /**
+   * Creates the layer without starting it.
+   *
+   * @param bootstrapTables the tables that every new fragment has; equal on all nodes
+   */
+  public TransactionService(
+      NodeEnvironment environment,
+      Rpc rpc,
+      StorageEngine storage,
+      List<TableSchema> bootstrapTables,
+      ProcedureHandler handler) {
+    node = NodeContext.create(environment, rpc);
+    gateway = new Gateway(node);
+    replicas = new ReplicaHost(node, storage, bootstrapTables, handler);
+  }
+
+  public void start(PlacementMap placementMap) {
+    node.scheduler()
+        .dispatch(
+            () -> {
+              node.router().start(placementMap);
+              replicas.start();
+              gateway.start();
+            });
+  }
+
+  public StateMachine.Factory getStateMachineFactory() {
+    return replicas;
+  }
+
+  public TransactionManager getTransactionManager() {
+    return gateway;
+  }
+
+  public FragmentAccess getFragmentAccess() {
+    return replicas;
+  }
+
+  /** Yields the storage metrics of each local copy, by fragment id. */
+  public CompletableFuture<Map<Integer, StoreMetrics>> getStoreMetrics() {
+    return node.scheduler()
+        .callOnLoop(() -> CompletableFuture.completedFuture(replicas.getStoreMetrics()));
+  }
+}

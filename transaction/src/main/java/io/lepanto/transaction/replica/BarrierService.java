@@ -1,0 +1,119 @@
+package io.lepanto.transaction.replica;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.transaction.Snapshot.PreparedWrite;
+import io.lepanto.transaction.TransactionId;
+import io.lepanto.transaction.protocol.Futures;
+import io.lepanto.transaction.protocol.Messages;
+import io.lepanto.transaction.protocol.Messages.BarrierPosition;
+import io.lepanto.transaction.protocol.Messages.Push;
+import io.lepanto.transaction.protocol.Messages.PushResult;
+import io.lepanto.transaction.protocol.Messages.TimestampReport;
+import io.lepanto.transaction.replica.FragmentState.Prepared;
+import io.lepanto.transaction.replica.OutcomeTable.Decision;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A primary's side of the snapshot protocol. It neither waits for an undecided transaction nor
+ * aborts one: it pushes the decider's clock past the snapshot, which puts the commit after it.
+ */
+final class BarrierService {
+  private final Term term;
+  private final FragmentState state;
+  private final CommitService commits;
+  private long advancingTimestamp;
+  private CompletableFuture<?> advancement = CompletableFuture.allOf();
+
+  BarrierService(Term term, CommitService commits) {
+    this.term = term;
+    this.commits = commits;
+    state = term.state();
+  }
+
+  /** Reports a timestamp that covers every commit that this fragment has decided or applied. */
+  CompletableFuture<TimestampReport> reportTimestamp() {
+    List<PreparedWrite> preparedWrites = new ArrayList<>();
+    for (Prepared prepared : state.getPrepared()) {
+      PreparedTransaction transaction = prepared.transaction();
+      if (!transaction.writes().isEmpty()) {
+        preparedWrites.add(
+            new PreparedWrite(
+                term.getFragmentId(), transaction.getId(), transaction.deciderFragmentId()));
+      }
+    }
+    TimestampReport report = new TimestampReport(state.getClock(), preparedWrites);
+    return term.log().confirmEpoch().thenApply(_ -> report);
+  }
+
+  /** Makes the fragment's state at {@code timestamp} final. */
+  CompletableFuture<BarrierPosition> establishBarrier(long timestamp) {
+    return advanceClock(timestamp).thenCompose(_ -> pushPrepared(timestamp));
+  }
+
+  /** Answers a {@link Push} for a transaction that this fragment decides. */
+  CompletableFuture<PushResult> pushDecision(TransactionId id, long timestamp) {
+    return advanceClock(timestamp)
+        .thenApply(
+            _ -> {
+              Decision decision = state.getOutcomes().findDecision(id);
+              return new PushResult(
+                  decision == null ? Messages.NO_TIMESTAMP : decision.commitTimestamp());
+            });
+  }
+
+  private CompletableFuture<?> advanceClock(long timestamp) {
+    term.node().clock().observeTimestamp(timestamp);
+    if (state.getClock() >= timestamp) {
+      return CompletableFuture.allOf();
+    }
+    if (advancingTimestamp < timestamp) {
+      advancingTimestamp = timestamp;
+      advancement = term.log().appendRecord(new LogRecord.AdvanceClock(timestamp));
+    }
+    return advancement;
+  }
+
+  private CompletableFuture<BarrierPosition> pushPrepared(long timestamp) {
+    List<TransactionId> inDoubtIds = new ArrayList<>();
+    List<CompletableFuture<Boolean>> pushes = new ArrayList<>();
+    for (Prepared prepared : List.copyOf(state.getPrepared())) {
+      if (prepared.timestamp() <= timestamp && !prepared.transaction().writes().isEmpty()) {
+        pushes.add(pushTransaction(prepared.transaction(), timestamp, inDoubtIds));
+      }
+    }
+    if (pushes.isEmpty()) {
+      return CompletableFuture.completedFuture(
+          new BarrierPosition(state.getLastIndex(), inDoubtIds));
+    }
+    // A decider forgets a commit that a newer primary of this fragment has applied.
+    return Futures.collectAll(pushes)
+        .thenCompose(_ -> term.log().confirmEpoch())
+        .thenApply(_ -> new BarrierPosition(state.getLastIndex(), inDoubtIds));
+  }
+
+  private CompletableFuture<Boolean> pushTransaction(
+      PreparedTransaction transaction, long timestamp, List<TransactionId> inDoubtIds) {
+    TransactionId id = transaction.getId();
+    return term.node()
+        .router()
+        .sendIdempotent(Messages.PUSH, new Push(transaction.deciderFragmentId(), id, timestamp))
+        .exceptionally(
+            failure -> {
+              DatabaseException error = DatabaseException.fromThrowable(failure);
+              if (error.getSqlState() != SqlState.CANNOT_CONNECT_NOW) {
+                throw error;
+              }
+              inDoubtIds.add(id);
+              return new PushResult(Messages.NO_TIMESTAMP);
+            })
+        .thenCompose(
+            result ->
+                result.commitTimestamp() == Messages.NO_TIMESTAMP
+                        || result.commitTimestamp() > timestamp
+                    ? CompletableFuture.completedFuture(true)
+                    : commits.commitPrepared(id, result.commitTimestamp()).thenApply(_ -> true));
+  }
+}

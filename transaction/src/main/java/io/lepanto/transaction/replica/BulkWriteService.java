@@ -1,0 +1,214 @@
+package io.lepanto.transaction.replica;
+
+import io.lepanto.common.table.RowKeys;
+import io.lepanto.common.table.TableSchema;
+import io.lepanto.storage.DuplicateKey;
+import io.lepanto.storage.StagedChunk;
+import io.lepanto.transaction.LockMode;
+import io.lepanto.transaction.TransactionHandle;
+import io.lepanto.transaction.TransactionId;
+import io.lepanto.transaction.protocol.Futures;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The event loop's half of a {@link StatementWriter}. The results of a statement's end are the key
+ * values of a duplicate, if there is one.
+ *
+ * <p>All staged segments of a fragment share one window of chunks, so that a commit never finds
+ * more than that ahead of it in the log.
+ */
+final class BulkWriteService {
+  private static final int MAX_CHUNKS_IN_FLIGHT = 4;
+  private static final int ROWS_PER_STEP = 32;
+  private static final Duration BACK_PRESSURE_DELAY = Duration.ofMillis(5);
+
+  /** A segment on its way into the log. */
+  private static final class Upload {
+    final Participant participant;
+    final Queue<StagedChunk> chunks;
+    final CompletableFuture<Long> result;
+    long stagedId;
+
+    Upload(Participant participant, List<StagedChunk> chunks) {
+      this.participant = participant;
+      this.chunks = new ArrayDeque<>(chunks);
+      result = participant.beginOperation();
+    }
+  }
+
+  private final Term term;
+  private final ParticipantTable participants;
+  private final LockingRunner runner;
+  private final Queue<Upload> uploads = new ArrayDeque<>();
+  private int inFlightChunkCount;
+  private boolean isRetryScheduled;
+
+  BulkWriteService(Term term, ParticipantTable participants) {
+    this.term = term;
+    this.participants = participants;
+    runner = new LockingRunner(term, participants);
+  }
+
+  /** Locks a table against schema changes until the transaction ends, and yields its schema. */
+  CompletableFuture<TableSchema> openTable(TransactionHandle handle, long tableId) {
+    Participant participant = participants.getOpenParticipant(handle.id());
+    participant.snapshotTimestamp = handle.snapshot().timestamp();
+    CompletableFuture<TableSchema> result = participant.beginOperation();
+    runner.runWork(
+        participant,
+        context -> context.lockTable(tableId, LockMode.SHARED),
+        schema -> participant.completeOperation(result, schema));
+    return result;
+  }
+
+  /** Ends a small statement by writing its rows under key locks, as a procedure would. */
+  CompletableFuture<Optional<List<Object>>> writeRows(
+      TransactionId id,
+      TableSchema schema,
+      List<List<Object>> deletedKeys,
+      List<List<@Nullable Object>> insertedRows) {
+    Participant participant = participants.getOpenParticipant(id);
+    CompletableFuture<Optional<List<Object>>> result = participant.beginOperation();
+    List<List<Object>> duplicates = new ArrayList<>();
+    int rowCount = deletedKeys.size() + insertedRows.size();
+    LockingRunner.Step step =
+        (context, stepIndex) -> {
+          List<List<Object>> stepDuplicates = new ArrayList<>();
+          int end = Math.min(rowCount, (stepIndex + 1) * ROWS_PER_STEP);
+          for (int index = stepIndex * ROWS_PER_STEP; index < end; index++) {
+            if (index < deletedKeys.size()) {
+              context.deleteRow(
+                  schema.tableId(), RowKeys.encodeKey(schema, deletedKeys.get(index)));
+              continue;
+            }
+            List<@Nullable Object> row = insertedRows.get(index - deletedKeys.size());
+            List<Object> key = getKeyValues(schema, row);
+            if (!context.insertRow(schema.tableId(), RowKeys.encodeKey(schema, key), row)) {
+              stepDuplicates.add(key);
+            }
+          }
+          duplicates.addAll(stepDuplicates);
+        };
+    runner.runSteps(
+        participant,
+        Math.ceilDiv(rowCount, ROWS_PER_STEP),
+        step,
+        () -> finishStatement(participant, result, duplicates.stream().findFirst()));
+    return result;
+  }
+
+  /** Logs the chunks of a segment, and yields its staged id once both disks have them. */
+  CompletableFuture<Long> stageSegment(TransactionId id, List<StagedChunk> chunks) {
+    Upload upload = new Upload(participants.getOpenParticipant(id), chunks);
+    uploads.add(upload);
+    appendChunks();
+    return upload.result;
+  }
+
+  /** Ends a large statement by adding its staged segments to the transaction's writes. */
+  CompletableFuture<Optional<List<Object>>> writeSegments(
+      TransactionId id, long tableId, List<Long> stagedIds) {
+    Participant participant = participants.getOpenParticipant(id);
+    CompletableFuture<Optional<List<Object>>> result = participant.beginOperation();
+    // Rows that were committed after the snapshot are compared when the transaction is validated.
+    participant.writes.addStagedSegments(tableId, stagedIds);
+    CompletableFuture<Optional<DuplicateKey>> check =
+        Futures.startOperation(
+            () ->
+                participants.checkInBackground(
+                    term.getStore().createView(participant.snapshotTimestamp, participant.writes),
+                    view -> Optional.ofNullable(view.findDuplicateKey(stagedIds))));
+    participants.continueAfter(
+        participant,
+        check,
+        duplicate -> finishStatement(participant, result, duplicate.map(DuplicateKey::keyValues)));
+    return result;
+  }
+
+  private void finishStatement(
+      Participant participant,
+      CompletableFuture<Optional<List<Object>>> result,
+      Optional<List<Object>> duplicate) {
+    if (duplicate.isEmpty()) {
+      participant.completeOperation(result, duplicate);
+      return;
+    }
+    participant.hasFailedProcedure = true;
+    participants.continueAfter(
+        participant,
+        term.log().confirmEpoch(),
+        _ -> participant.completeOperation(result, duplicate));
+  }
+
+  private void appendChunks() {
+    while (inFlightChunkCount < MAX_CHUNKS_IN_FLIGHT && !uploads.isEmpty()) {
+      Upload upload = uploads.element();
+      if (upload.participant.isEnded()) {
+        uploads.remove();
+      } else if (term.getStore().canAcceptWrites()) {
+        appendNextChunk(upload);
+      } else {
+        scheduleRetry();
+        return;
+      }
+    }
+  }
+
+  private void appendNextChunk(Upload upload) {
+    StagedChunk chunk = upload.chunks.remove();
+    if (chunk.offset() == 0) {
+      // The log's indexes never repeat among applied records, so neither do these identifiers.
+      upload.stagedId = term.log().getLastIndex() + 1;
+      upload.participant.stagedIds.add(upload.stagedId);
+    }
+    boolean isLast = upload.chunks.isEmpty();
+    if (isLast) {
+      uploads.remove();
+    }
+    inFlightChunkCount++;
+    CompletableFuture<Long> applied =
+        term.log().appendRecord(new LogRecord.StageChunk(upload.stagedId, chunk));
+    participants.continueAfter(
+        upload.participant,
+        applied,
+        _ -> {
+          if (isLast) {
+            upload.participant.completeOperation(upload.result, upload.stagedId);
+          }
+        });
+    applied.whenComplete(
+        (_, _) -> {
+          inFlightChunkCount--;
+          term.getScheduler().execute(this::appendChunks);
+        });
+  }
+
+  private void scheduleRetry() {
+    if (!isRetryScheduled) {
+      isRetryScheduled = true;
+      term.getScheduler()
+          .schedule(
+              BACK_PRESSURE_DELAY,
+              () -> {
+                isRetryScheduled = false;
+                appendChunks();
+              });
+    }
+  }
+
+  private static List<Object> getKeyValues(TableSchema schema, List<@Nullable Object> row) {
+    List<Object> keyValues = new ArrayList<>(schema.keyColumns().size());
+    for (int columnIndex : schema.keyColumns()) {
+      keyValues.add(Objects.requireNonNull(row.get(columnIndex)));
+    }
+    return keyValues;
+  }
+}

@@ -1,0 +1,225 @@
+package io.lepanto.transaction.replica;
+
+import static io.lepanto.transaction.protocol.Messages.NO_TIMESTAMP;
+
+import io.lepanto.transaction.ProcedureHandler;
+import io.lepanto.transaction.ProcedureResult;
+import io.lepanto.transaction.TransactionId;
+import io.lepanto.transaction.protocol.CommitId;
+import io.lepanto.transaction.protocol.Messages.Execute;
+import io.lepanto.transaction.protocol.Messages.Executed;
+import io.lepanto.transaction.protocol.Messages.Outcome;
+import io.lepanto.transaction.protocol.Messages.Step;
+import io.lepanto.transaction.replica.OutcomeTable.Decision;
+import io.lepanto.transaction.replica.Participant.Phase;
+import io.lepanto.transaction.replica.PreparedTransaction.HeldLock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A primary's side of the commit protocol. Every answer follows a log record or a confirmation of
+ * the epoch, so a deposed primary reports nothing that it has read.
+ */
+final class CommitService {
+  private final Term term;
+  private final ParticipantTable participants;
+  private final LockingRunner runner;
+  private final Validator validator;
+  private final DecisionSender decisions;
+  private final ProcedureHandler handler;
+
+  CommitService(Term term, ParticipantTable participants, ProcedureHandler handler) {
+    this.term = term;
+    this.participants = participants;
+    this.handler = handler;
+    runner = new LockingRunner(term, participants);
+    validator = new Validator(term, participants, runner);
+    decisions = new DecisionSender(term);
+  }
+
+  /** Takes over the work that earlier primaries left in the log. */
+  void recoverTransactions() {
+    FragmentState state = term.state();
+    state.getPrepared().forEach(entry -> participants.restoreParticipant(entry.transaction()));
+    List.copyOf(state.getOutcomes().getDecisions()).forEach(decisions::deliverDecision);
+    List<Long> abandonedIds = state.getUnpreparedStagedIds();
+    if (!abandonedIds.isEmpty()) {
+      term.log().appendRecord(new LogRecord.DiscardStaged(abandonedIds));
+    }
+  }
+
+  CompletableFuture<Executed> executeRequest(Execute request) {
+    Participant participant =
+        request.isFirst()
+            ? participants.addParticipant(request.transactionId(), request.priority())
+            : participants.getOpenParticipant(request.transactionId());
+    participant.snapshotTimestamp = request.snapshotTimestamp();
+    Execution execution = new Execution(request, participant);
+    execution.start();
+    return execution.answer;
+  }
+
+  /** Returns the outcome of a commit that this fragment decides, aborting it if it has none. */
+  CompletableFuture<Outcome> resolveCommit(CommitId commitId) {
+    OutcomeTable outcomes = term.state().getOutcomes();
+    Outcome outcome = outcomes.findOutcome(commitId);
+    if (outcome != null) {
+      return CompletableFuture.completedFuture(outcome);
+    }
+    abortTransaction(commitId.transactionId());
+    return term.log()
+        .appendRecord(new LogRecord.AbortUndecided(commitId))
+        .thenApply(_ -> Objects.requireNonNull(outcomes.findOutcome(commitId)));
+  }
+
+  /** Completes once the commit of a transaction that prepared here has been applied. */
+  CompletableFuture<?> commitPrepared(TransactionId id, long commitTimestamp) {
+    Participant participant = participants.findParticipant(id);
+    if (participant == null) {
+      // It has been applied before, unless this primary was deposed before it prepared.
+      return term.log().confirmEpoch();
+    }
+    CompletableFuture<Long> applied = participant.appliedDecision;
+    if (applied == null) {
+      participant.phase = Phase.COMMITTING;
+      applied = term.log().appendRecord(new LogRecord.EndPrepared(id, commitTimestamp));
+      participant.appliedDecision = applied;
+      participants.continueAfter(
+          participant, applied, _ -> participants.endParticipant(participant));
+    }
+    return applied;
+  }
+
+  /** Ends the participant of a transaction that will not commit, unless its log says otherwise. */
+  void abortTransaction(TransactionId id) {
+    Participant participant = participants.findParticipant(id);
+    if (participant != null && participant.phase != Phase.COMMITTING) {
+      participants.abortParticipant(participant, term.createConflict("an abort request"));
+    }
+  }
+
+  /** The progress of one {@link Execute} request. */
+  private final class Execution {
+    private final Execute request;
+    private final Participant participant;
+    private final CompletableFuture<Executed> answer;
+    private @Nullable ProcedureResult result;
+
+    Execution(Execute request, Participant participant) {
+      this.request = request;
+      this.participant = participant;
+      answer = participant.beginOperation();
+    }
+
+    void start() {
+      byte[] procedure = request.procedure();
+      if (procedure == null) {
+        takeStep();
+        return;
+      }
+      runner.runWork(
+          participant,
+          context -> handler.runProcedure(context, procedure),
+          procedureResult -> {
+            result = procedureResult;
+            participant.hasFailedProcedure = procedureResult.isFailed();
+            if (procedureResult.isFailed() || request.step() instanceof Step.Continue) {
+              answerWithoutRecord();
+            } else {
+              takeStep();
+            }
+          });
+    }
+
+    private void takeStep() {
+      switch (request.step()) {
+        case Step.Continue _ -> sendAnswer(NO_TIMESTAMP);
+        case Step.Validate _ -> validate(() -> sendAnswer(NO_TIMESTAMP));
+        case Step.Prepare step -> validate(() -> prepare(step));
+        case Step.Commit step -> validate(() -> commit(step));
+      }
+    }
+
+    private void validate(Runnable next) {
+      validator.validateParticipant(participant, request.reads(), next);
+    }
+
+    private void prepare(Step.Prepare step) {
+      List<HeldLock> locks = new ArrayList<>(participant.locks.size());
+      participant.locks.values().forEach(lock -> locks.add(new HeldLock(lock.span, lock.mode)));
+      PreparedTransaction transaction =
+          new PreparedTransaction(
+              new CommitId(participant.id, step.commitSequence()),
+              step.deciderFragmentId(),
+              participant.priority,
+              participant.writes,
+              locks,
+              request.reads().scanReads());
+      participant.phase = Phase.PREPARING;
+      long minimumTimestamp = term.node().clock().generateTimestamp();
+      participants.continueAfter(
+          participant,
+          term.log().appendRecord(new LogRecord.Prepare(transaction, minimumTimestamp)),
+          _ -> {
+            participant.phase = Phase.PREPARED;
+            sendAnswer(term.state().getClock());
+          });
+    }
+
+    private void commit(Step.Commit step) {
+      if (participant.writes.isEmpty() && step.preparedFragmentIds().isEmpty()) {
+        answerWithoutRecord();
+        return;
+      }
+      CommitId commitId = new CommitId(participant.id, step.commitSequence());
+      term.node().clock().observeTimestamp(step.minimumTimestamp());
+      LogRecord record =
+          new LogRecord.Commit(
+              commitId,
+              step.watermark(),
+              term.node().clock().generateTimestamp(),
+              participant.writes,
+              result == null ? null : result.response(),
+              step.preparedFragmentIds(),
+              decisions.takeDeliveredIds());
+      participant.phase = Phase.COMMITTING;
+      participants.continueAfter(
+          participant, term.log().appendRecord(record), _ -> onCommitApplied(commitId));
+    }
+
+    private void onCommitApplied(CommitId commitId) {
+      OutcomeTable outcomes = term.state().getOutcomes();
+      Outcome outcome = Objects.requireNonNull(outcomes.findOutcome(commitId));
+      if (!outcome.isCommitted()) {
+        participants.abortParticipant(participant, term.createConflict("an abort request"));
+        return;
+      }
+      participants.endParticipant(participant);
+      Decision decision = outcomes.findDecision(participant.id);
+      sendAnswer(outcome.commitTimestamp());
+      if (decision != null) {
+        decisions.deliverDecision(decision);
+      }
+    }
+
+    private void answerWithoutRecord() {
+      participants.continueAfter(
+          participant,
+          term.log().confirmEpoch(),
+          _ -> {
+            if (request.step() instanceof Step.Commit) {
+              participants.endParticipant(participant);
+            }
+            sendAnswer(NO_TIMESTAMP);
+          });
+    }
+
+    private void sendAnswer(long timestamp) {
+      participant.completeOperation(
+          answer, new Executed(term.node().getNodeId(), result, timestamp));
+    }
+  }
+}

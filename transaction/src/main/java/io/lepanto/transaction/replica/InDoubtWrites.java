@@ -1,0 +1,90 @@
+package io.lepanto.transaction.replica;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.table.ScanConstraint;
+import io.lepanto.common.table.TableSchema;
+import io.lepanto.storage.DuplicateKey;
+import io.lepanto.storage.Morsel;
+import io.lepanto.storage.ReadView;
+import io.lepanto.storage.ScanCursor;
+import io.lepanto.storage.StagedSegment;
+import io.lepanto.storage.TableStatistics;
+import io.lepanto.storage.WriteSet;
+import io.lepanto.transaction.protocol.KeySpan;
+import io.lepanto.transaction.protocol.TransactionErrors;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The prepared writes that may or may not belong to a snapshot, because their deciders are
+ * unavailable. A read by key is refused only for their keys, and a scan only for their tables.
+ */
+record InDoubtWrites(List<Entry> entries) {
+  /** The writes of one transaction, which nobody modifies, and the refusal for reading them. */
+  record Entry(WriteSet writes, DatabaseException refusal) {}
+
+  void checkKeys(KeySpan span) {
+    for (Entry entry : entries) {
+      if (WriteSets.mayWriteKey(entry.writes(), span)) {
+        throw entry.refusal();
+      }
+    }
+  }
+
+  /** Returns a view that fails with 57P03 to plan a scan of an affected table. */
+  ReadView guardView(ReadView view) {
+    return entries.isEmpty() ? view : new GuardedView(view, entries);
+  }
+
+  private record GuardedView(ReadView view, List<Entry> entries) implements ReadView {
+    @Override
+    public List<Morsel> planScan(long tableId, int sliceMask, ScanConstraint constraint) {
+      for (Entry entry : entries) {
+        if (entry.writes().findTable(tableId) != null) {
+          throw TransactionErrors.translateRefusal(entry.refusal());
+        }
+      }
+      return view.planScan(tableId, sliceMask, constraint);
+    }
+
+    @Override
+    public TableSchema getSchema(long tableId) {
+      return view.getSchema(tableId);
+    }
+
+    @Override
+    public ScanCursor createCursor() {
+      return view.createCursor();
+    }
+
+    @Override
+    public long estimateRowCount(long tableId) {
+      return view.estimateRowCount(tableId);
+    }
+
+    @Override
+    public TableStatistics computeStatistics(long tableId) {
+      return view.computeStatistics(tableId);
+    }
+
+    @Override
+    public boolean hasChangesAfter(long tableId, ScanConstraint constraint, long timestamp) {
+      return view.hasChangesAfter(tableId, constraint, timestamp);
+    }
+
+    @Override
+    public @Nullable DuplicateKey findDuplicateKey(List<Long> stagedIds) {
+      return view.findDuplicateKey(stagedIds);
+    }
+
+    @Override
+    public @Nullable StagedSegment findStagedSegment(long stagedId) {
+      return view.findStagedSegment(stagedId);
+    }
+
+    @Override
+    public void close() {
+      view.close();
+    }
+  }
+}

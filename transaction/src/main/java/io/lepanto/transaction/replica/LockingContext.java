@@ -1,0 +1,217 @@
+package io.lepanto.transaction.replica;
+
+import static io.lepanto.storage.FragmentStore.LATEST;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.table.TableSchema;
+import io.lepanto.common.type.ByteString;
+import io.lepanto.storage.FragmentStore;
+import io.lepanto.storage.KeyRange;
+import io.lepanto.storage.ReadResult;
+import io.lepanto.storage.RowWrite;
+import io.lepanto.storage.StoredRow;
+import io.lepanto.storage.TableWrites;
+import io.lepanto.storage.WriteLayer;
+import io.lepanto.storage.WriteSet;
+import io.lepanto.transaction.LockMode;
+import io.lepanto.transaction.ProcedureContext;
+import io.lepanto.transaction.protocol.KeySpan;
+import io.lepanto.transaction.protocol.Messages;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a procedure on the latest rows, under locks. Locks outlive the run, but its writes
+ * reach the participant only through {@link #publishWrites}.
+ */
+final class LockingContext implements ProcedureContext {
+  /** The limit on a transaction's heap for writes by key to one fragment. */
+  private static final long MAX_BUFFERED_BYTES = 64 << 20;
+
+  private final Term term;
+  private final FragmentStore store;
+  private final ParticipantTable participants;
+  private final Participant participant;
+  private final @Nullable WriteSet earlierWrites;
+  private final WriteSet runWrites = new WriteSet();
+
+  LockingContext(Term term, ParticipantTable participants, Participant participant) {
+    this.term = term;
+    this.participants = participants;
+    this.participant = participant;
+    store = term.getStore();
+    earlierWrites = participant.writes.isEmpty() ? null : participant.writes;
+  }
+
+  @Override
+  public int getFragmentId() {
+    return term.getFragmentId();
+  }
+
+  @Override
+  public @Nullable List<@Nullable Object> getRow(long tableId, ByteString key, LockMode mode) {
+    return lockRow(tableId, key, mode, true);
+  }
+
+  @Override
+  public List<List<@Nullable Object>> getRows(
+      long tableId, KeyRange range, LockMode mode, int maxRowCount) {
+    if (range.low().compareTo(range.high()) >= 0) {
+      return List.of();
+    }
+    participants.acquireLock(participant, KeySpan.createForRange(tableId, range), mode);
+    Map<ByteString, RowWrite> overlay = getRunRows(tableId).subMap(range.low(), range.high());
+    TreeMap<ByteString, List<@Nullable Object>> rows = new TreeMap<>();
+    if (!isCreatedInRun(tableId)) {
+      int readCount = Math.clamp((long) maxRowCount + overlay.size(), 0, Integer.MAX_VALUE);
+      checkUnchanged(store.readRange(tableId, range, readCount, LATEST, earlierWrites))
+          .forEach(row -> rows.put(row.key(), row.values()));
+    }
+    overlay.forEach((key, write) -> rows.compute(key, (_, _) -> write.values()));
+    return rows.values().stream().limit(maxRowCount).toList();
+  }
+
+  @Override
+  public boolean insertRow(long tableId, ByteString key, List<@Nullable Object> row) {
+    lockSchema(tableId, LockMode.SHARED);
+    if (lockRow(tableId, key, LockMode.EXCLUSIVE, false) != null) {
+      return false;
+    }
+    runWrites.insertRow(tableId, key, row);
+    return true;
+  }
+
+  @Override
+  public void updateRow(long tableId, ByteString key, List<@Nullable Object> row) {
+    lockSchema(tableId, LockMode.SHARED);
+    if (lockRow(tableId, key, LockMode.EXCLUSIVE, false) == null) {
+      throw new IllegalStateException("no row to update: tableId=" + tableId + ", key=" + key);
+    }
+    runWrites.putRow(tableId, key, row);
+  }
+
+  @Override
+  public boolean deleteRow(long tableId, ByteString key) {
+    lockSchema(tableId, LockMode.SHARED);
+    if (lockRow(tableId, key, LockMode.EXCLUSIVE, false) == null) {
+      return false;
+    }
+    runWrites.deleteRow(tableId, key);
+    return true;
+  }
+
+  @Override
+  public void createTable(TableSchema schema) {
+    lockSchema(schema.tableId(), LockMode.EXCLUSIVE);
+    if (store.findSchema(schema.tableId(), earlierWrites) != null) {
+      throw new DatabaseException(
+          SqlState.DUPLICATE_TABLE, "table already exists: tableId=" + schema.tableId());
+    }
+    runWrites.putSchema(schema);
+  }
+
+  @Override
+  public void alterTable(TableSchema schema) {
+    lockTable(schema.tableId(), LockMode.EXCLUSIVE);
+    runWrites.putSchema(schema);
+  }
+
+  @Override
+  public void dropTable(long tableId) {
+    lockTable(tableId, LockMode.EXCLUSIVE);
+    runWrites.dropTable(tableId);
+  }
+
+  /** Locks the schema of a table that must exist, and returns it. */
+  TableSchema lockTable(long tableId, LockMode mode) {
+    lockSchema(tableId, mode);
+    TableSchema schema =
+        store.findSchema(tableId, isCreatedInRun(tableId) ? runWrites : earlierWrites);
+    if (schema == null) {
+      throw new DatabaseException(
+          SqlState.UNDEFINED_TABLE, "table does not exist: tableId=" + tableId);
+    }
+    return schema;
+  }
+
+  /** Locks what the transaction read from its snapshot, and fails if it has changed since. */
+  void revalidateRead(KeySpan span) {
+    long tableId = span.tableId();
+    participants.acquireLock(participant, span, LockMode.SHARED);
+    if (store.findSchema(tableId, null) != null) {
+      checkUnchanged(
+          span.high() == null
+              ? store.readKey(tableId, span.low(), LATEST, null)
+              : store.readRange(tableId, span.toRange(), Integer.MAX_VALUE, LATEST, null));
+    } else if (participant.writes.findTable(tableId) == null) {
+      throw term.createConflict("a concurrent drop of a table");
+    }
+  }
+
+  /** Adds the run's writes to the transaction's. */
+  void publishWrites() {
+    if (participant.writes.isEmpty()) {
+      participant.writes = runWrites;
+    } else {
+      participant.writes.appendWrites(runWrites);
+    }
+    if (participant.writes.getBufferedBytes() > MAX_BUFFERED_BYTES) {
+      throw new DatabaseException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "transaction writes too many rows by key, use COPY: bufferedBytes=%d, limitBytes=%d"
+              .formatted(participant.writes.getBufferedBytes(), MAX_BUFFERED_BYTES));
+    }
+  }
+
+  /** Writers hold this lock in shared mode, so that a commit never meets a dropped table. */
+  private void lockSchema(long tableId, LockMode mode) {
+    participants.acquireLock(participant, KeySpan.createForSchema(tableId), mode);
+  }
+
+  private @Nullable List<@Nullable Object> lockRow(
+      long tableId, ByteString key, LockMode mode, boolean needsValues) {
+    participants.acquireLock(participant, KeySpan.createForKey(tableId, key), mode);
+    RowWrite write = getRunRows(tableId).get(key);
+    if (write != null) {
+      return write.values();
+    }
+    if (isCreatedInRun(tableId)) {
+      return null;
+    }
+    return StoreReads.getOnlyRow(
+        checkUnchanged(
+            needsValues
+                ? store.readRow(tableId, key, LATEST, earlierWrites)
+                : store.readKey(tableId, key, LATEST, earlierWrites)));
+  }
+
+  private NavigableMap<ByteString, RowWrite> getRunRows(long tableId) {
+    TableWrites table = runWrites.findTable(tableId);
+    return table == null || table.getLayers().isEmpty()
+        ? Collections.emptyNavigableMap()
+        : ((WriteLayer.BufferedRows) table.getLayers().getFirst()).writes();
+  }
+
+  private boolean isCreatedInRun(long tableId) {
+    TableWrites table = runWrites.findTable(tableId);
+    return table != null
+        && table.getSchema() != null
+        && store.findSchema(tableId, earlierWrites) == null;
+  }
+
+  /** Returns the rows, unless they differ from those of the transaction's snapshot. */
+  private List<StoredRow> checkUnchanged(ReadResult result) {
+    ReadResult.Rows rows = StoreReads.requireCached(result);
+    long snapshotTimestamp = participant.snapshotTimestamp;
+    if (snapshotTimestamp != Messages.NO_TIMESTAMP
+        && Math.max(rows.lastChangeTimestamp(), store.getHorizon()) > snapshotTimestamp) {
+      throw term.createConflict("concurrent update");
+    }
+    return rows.rows();
+  }
+}

@@ -1,0 +1,113 @@
+package io.lepanto.transaction.replica;
+
+import static io.lepanto.transaction.replica.DurableFields.readCommitId;
+import static io.lepanto.transaction.replica.DurableFields.readList;
+import static io.lepanto.transaction.replica.DurableFields.writeCommitId;
+import static io.lepanto.transaction.replica.DurableFields.writeList;
+
+import io.lepanto.common.codec.BinaryReader;
+import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.storage.StagedChunk;
+import io.lepanto.storage.WriteSet;
+import io.lepanto.transaction.replica.LogRecord.AbortUndecided;
+import io.lepanto.transaction.replica.LogRecord.AdvanceClock;
+import io.lepanto.transaction.replica.LogRecord.Commit;
+import io.lepanto.transaction.replica.LogRecord.DiscardStaged;
+import io.lepanto.transaction.replica.LogRecord.EndPrepared;
+import io.lepanto.transaction.replica.LogRecord.Prepare;
+import io.lepanto.transaction.replica.LogRecord.StageChunk;
+
+/**
+ * Encodes a {@link LogRecord} as {@code version:u8 type:u8} and its components in declaration
+ * order, in the encodings of {@link DurableFields}. Not thread-safe: it reuses a buffer.
+ */
+final class LogRecordCodec {
+  private static final int COMMIT = 1;
+  private static final int ABORT_UNDECIDED = 2;
+  private static final int PREPARE = 3;
+  private static final int END_PREPARED = 4;
+  private static final int ADVANCE_CLOCK = 5;
+  private static final int STAGE_CHUNK = 6;
+  private static final int DISCARD_STAGED = 7;
+  private static final int MAX_RETAINED_BYTES = 1 << 20;
+
+  private BinaryWriter writer = new BinaryWriter();
+
+  byte[] encodeRecord(LogRecord record) {
+    writer.truncate(0);
+    DurableFields.writeVersion(writer);
+    switch (record) {
+      case Commit commit -> {
+        writer.writeByte(COMMIT);
+        writeCommitId(writer, commit.commitId());
+        writer.writeVarLong(commit.watermark());
+        writer.writeVarLong(commit.minimumTimestamp());
+        commit.writes().write(writer);
+        DurableFields.writeOptionalBytes(writer, commit.response());
+        writeList(writer, commit.preparedFragmentIds(), BinaryWriter::writeVarInt);
+        writeList(writer, commit.deliveredIds(), DurableFields::writeTransactionId);
+      }
+      case AbortUndecided abort -> {
+        writer.writeByte(ABORT_UNDECIDED);
+        writeCommitId(writer, abort.commitId());
+      }
+      case Prepare prepare -> {
+        writer.writeByte(PREPARE);
+        DurableFields.writePrepared(writer, prepare.transaction());
+        writer.writeVarLong(prepare.minimumTimestamp());
+      }
+      case EndPrepared end -> {
+        writer.writeByte(END_PREPARED);
+        DurableFields.writeTransactionId(writer, end.transactionId());
+        writer.writeLong(end.commitTimestamp());
+      }
+      case AdvanceClock advance -> {
+        writer.writeByte(ADVANCE_CLOCK);
+        writer.writeVarLong(advance.timestamp());
+      }
+      case StageChunk stage -> {
+        writer.writeByte(STAGE_CHUNK);
+        writer.writeVarLong(stage.stagedId());
+        stage.chunk().write(writer);
+      }
+      case DiscardStaged discard -> {
+        writer.writeByte(DISCARD_STAGED);
+        writeList(writer, discard.stagedIds(), BinaryWriter::writeVarLong);
+      }
+    }
+    byte[] entry = writer.toByteArray();
+    if (entry.length > MAX_RETAINED_BYTES) {
+      writer = new BinaryWriter();
+    }
+    return entry;
+  }
+
+  static LogRecord decodeRecord(byte[] entry) {
+    BinaryReader reader = new BinaryReader(entry);
+    DurableFields.checkVersion(reader);
+    int type = reader.readByte();
+    return switch (type) {
+      case COMMIT ->
+          new Commit(
+              readCommitId(reader),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              WriteSet.read(reader),
+              DurableFields.readOptionalBytes(reader),
+              readList(reader, BinaryReader::readVarInt),
+              readList(reader, DurableFields::readTransactionId));
+      case ABORT_UNDECIDED -> new AbortUndecided(readCommitId(reader));
+      case PREPARE -> new Prepare(DurableFields.readPrepared(reader), reader.readVarLong());
+      case END_PREPARED ->
+          new EndPrepared(DurableFields.readTransactionId(reader), reader.readLong());
+      case ADVANCE_CLOCK -> new AdvanceClock(reader.readVarLong());
+      case STAGE_CHUNK -> new StageChunk(reader.readVarLong(), StagedChunk.read(reader));
+      case DISCARD_STAGED -> new DiscardStaged(readList(reader, BinaryReader::readVarLong));
+      default ->
+          throw new DatabaseException(
+              SqlState.DATA_CORRUPTED, "unknown transaction record: type=" + type);
+    };
+  }
+}

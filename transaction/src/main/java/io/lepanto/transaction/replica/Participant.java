@@ -1,0 +1,116 @@
+package io.lepanto.transaction.replica;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.storage.WriteSet;
+import io.lepanto.transaction.TransactionId;
+import io.lepanto.transaction.protocol.KeySpan;
+import io.lepanto.transaction.protocol.Messages;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One transaction's volatile state at a fragment's primary. Confined to the event loop. */
+final class Participant {
+  /** Phases occur in this order, and any may be skipped. */
+  enum Phase {
+    /** Running statements. */
+    ACTIVE,
+    /** Its writes and reads are final, and later transactions check themselves against them. */
+    SEALED,
+    /** Its prepare record is on the way to the disks. Only its decider or gateway can abort it. */
+    PREPARING,
+    PREPARED,
+    /** The record that commits it is on the way to the disks. */
+    COMMITTING,
+    ENDED
+  }
+
+  /**
+   * A wait for this participant's end.
+   *
+   * @param waiter null for a read that takes no locks
+   */
+  record Wait(@Nullable Participant waiter, CompletableFuture<Boolean> ended, long startNanos) {}
+
+  final TransactionId id;
+  final long priority;
+
+  /** The strongest lock on each span. */
+  final Map<KeySpan, Lock> locks = new LinkedHashMap<>();
+
+  final List<Wait> waits = new ArrayList<>(0);
+
+  /** The futures of requests in progress, which an abort fails. */
+  final List<CompletableFuture<?>> operations = new ArrayList<>(1);
+
+  /** Every segment that it has started to stage, including those of an unfinished statement. */
+  final List<Long> stagedIds = new ArrayList<>(0);
+
+  Phase phase = Phase.ACTIVE;
+  WriteSet writes = new WriteSet();
+  long snapshotTimestamp = Messages.NO_TIMESTAMP;
+  boolean hasFailedProcedure;
+  @Nullable Lock lockRequest;
+
+  /** When it first had to wait during its current request; valid with a {@link #lockRequest}. */
+  long blockedSinceNanos;
+
+  /** Its scans and staged segments, from the time it is sealed. */
+  @Nullable Footprint footprint;
+
+  /** Completes when the decision that has been delivered to it is applied. */
+  @Nullable CompletableFuture<Long> appliedDecision;
+
+  /** The supervisor's ticks since the gateway was last heard from. */
+  int silentTickCount;
+
+  /** The supervisor's ticks since it sent a probe, or -1 if none is outstanding. */
+  int probeTickCount = -1;
+
+  boolean isResolving;
+
+  /** The error for waiters, while its decider is unavailable. */
+  @Nullable DatabaseException inDoubtError;
+
+  Participant(TransactionId id, long priority) {
+    this.id = id;
+    this.priority = priority;
+  }
+
+  /** Priorities are unique on each gateway, and a retry is younger than its earlier attempts. */
+  boolean isOlderThan(Participant other) {
+    if (priority != other.priority) {
+      return priority < other.priority;
+    }
+    return id.gatewayNodeId() != other.id.gatewayNodeId()
+        ? id.gatewayNodeId() < other.id.gatewayNodeId()
+        : id.sequence() < other.id.sequence();
+  }
+
+  /** Returns whether this primary may abort it without asking anyone. */
+  boolean isAbortable() {
+    return phase == Phase.ACTIVE || phase == Phase.SEALED;
+  }
+
+  boolean isEnded() {
+    return phase == Phase.ENDED;
+  }
+
+  /** Returns a future for a request's result, to be passed to {@link #completeOperation}. */
+  <T> CompletableFuture<T> beginOperation() {
+    CompletableFuture<T> operation = new CompletableFuture<>();
+    operations.add(operation);
+    silentTickCount = 0;
+    probeTickCount = -1;
+    return operation;
+  }
+
+  @SuppressWarnings("UndefinedEquals") // Futures compare by identity.
+  <T> void completeOperation(CompletableFuture<T> operation, T result) {
+    operations.remove(operation);
+    operation.complete(result);
+  }
+}

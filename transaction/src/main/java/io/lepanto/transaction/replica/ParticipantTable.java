@@ -1,0 +1,265 @@
+package io.lepanto.transaction.replica;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.storage.FragmentStore;
+import io.lepanto.storage.ReadView;
+import io.lepanto.transaction.LockMode;
+import io.lepanto.transaction.TransactionId;
+import io.lepanto.transaction.protocol.KeySpan;
+import io.lepanto.transaction.protocol.Messages;
+import io.lepanto.transaction.protocol.ReadSet.ScanRead;
+import io.lepanto.transaction.protocol.Scheduler;
+import io.lepanto.transaction.protocol.TransactionErrors;
+import io.lepanto.transaction.replica.Participant.Phase;
+import io.lepanto.transaction.replica.Participant.Wait;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The participants at a primary, and the conflicts between them.
+ *
+ * <p>Conflicts follow wound-wait: an older transaction aborts a younger rival, and a younger one
+ * waits. A rival that has prepared cannot be aborted here, so even an older transaction waits, and
+ * the {@link Supervisor} asks the rival's decider to abort it.
+ */
+final class ParticipantTable {
+  private static final int MAX_PARTICIPANT_COUNT = 10_000;
+
+  private final Term term;
+  private final Scheduler scheduler;
+  private final LockTable locks = new LockTable();
+  private final Map<TransactionId, Participant> participants = new LinkedHashMap<>();
+  private final List<Participant> footprintOwners = new ArrayList<>();
+
+  ParticipantTable(Term term) {
+    this.term = term;
+    scheduler = term.getScheduler();
+  }
+
+  /** Admits a new transaction, or refuses it under overload. */
+  Participant addParticipant(TransactionId id, long priority) {
+    if (participants.size() >= MAX_PARTICIPANT_COUNT) {
+      throw TransactionErrors.createRefusal(
+          "fragment %d is overloaded: transactionCount=%d"
+              .formatted(term.getFragmentId(), participants.size()));
+    }
+    Participant participant = new Participant(id, priority);
+    participants.put(id, participant);
+    return participant;
+  }
+
+  /** Restores a transaction that prepared under an earlier primary. */
+  void restoreParticipant(PreparedTransaction prepared) {
+    Participant participant = new Participant(prepared.getId(), prepared.priority());
+    participants.put(participant.id, participant);
+    participant.writes = prepared.writes();
+    prepared.locks().forEach(lock -> grantLock(participant, lock.span(), lock.mode()));
+    sealParticipant(participant, prepared.scanReads());
+    participant.phase = Phase.PREPARED;
+  }
+
+  @Nullable Participant findParticipant(TransactionId id) {
+    return participants.get(id);
+  }
+
+  /** Returns a participant that can take another request, or fails with 40001. */
+  Participant getOpenParticipant(TransactionId id) {
+    Participant participant = participants.get(id);
+    if (participant == null || !participant.isAbortable() || participant.hasFailedProcedure) {
+      throw term.createConflict("a conflicting transaction or a failover");
+    }
+    return participant;
+  }
+
+  Collection<Participant> getParticipants() {
+    return participants.values();
+  }
+
+  List<Participant> getFootprintOwners() {
+    return footprintOwners;
+  }
+
+  /** Grants a lock, or throws the {@link RunSuspension} after which the caller may try again. */
+  void acquireLock(Participant requester, KeySpan span, LockMode mode) {
+    Lock held = requester.locks.get(span);
+    if (held != null && (held.mode == LockMode.EXCLUSIVE || mode == LockMode.SHARED)) {
+      return;
+    }
+    boolean wasBlocked = requester.lockRequest != null;
+    withdrawLockRequest(requester);
+    Participant blocker = woundOrFindBlocker(requester, locks.findRivals(requester, span, mode));
+    if (blocker != null) {
+      requester.lockRequest = new Lock(requester, span, mode, false);
+      locks.addLock(requester.lockRequest);
+      if (!wasBlocked) {
+        requester.blockedSinceNanos = scheduler.getNanos();
+      }
+      throw new RunSuspension(awaitEnd(blocker, requester));
+    }
+    grantLock(requester, span, mode);
+    if (!footprintOwners.isEmpty()) {
+      checkStagedKeys(requester, span);
+    }
+  }
+
+  void withdrawLockRequest(Participant participant) {
+    if (participant.lockRequest != null) {
+      locks.removeLock(participant.lockRequest);
+      participant.lockRequest = null;
+    }
+  }
+
+  /** Makes a participant's writes final, and publishes its footprint if it has one. */
+  void sealParticipant(Participant participant, List<ScanRead> scanReads) {
+    participant.phase = Phase.SEALED;
+    List<Long> stagedIds = participant.writes.getStagedIds();
+    if (!scanReads.isEmpty() || !stagedIds.isEmpty()) {
+      participant.footprint = new Footprint(term.getStore(), scanReads, stagedIds);
+      footprintOwners.add(participant);
+    }
+  }
+
+  /**
+   * Returns the rival that {@code requester} must wait for, or aborts them all and returns null. It
+   * picks the youngest, so that the waiters for one key form a chain and each end wakes only one.
+   */
+  @Nullable Participant woundOrFindBlocker(Participant requester, List<Participant> rivals) {
+    Participant blocker = null;
+    for (Participant rival : rivals) {
+      boolean mustWait = !rival.isEnded() && (!rival.isAbortable() || rival.isOlderThan(requester));
+      if (mustWait && (blocker == null || blocker.isOlderThan(rival))) {
+        blocker = rival;
+      }
+    }
+    if (blocker == null) {
+      for (Participant rival : rivals) {
+        abortParticipant(rival, term.createConflict("a conflict with an older transaction"));
+      }
+    }
+    return blocker;
+  }
+
+  /** Completes once all of {@code rivals} have ended or have been wounded. */
+  CompletableFuture<Boolean> outlastRivals(Participant requester, List<Participant> rivals) {
+    Participant blocker = requester.isEnded() ? null : woundOrFindBlocker(requester, rivals);
+    return blocker == null
+        ? CompletableFuture.completedFuture(true)
+        : awaitEnd(blocker, requester).thenCompose(_ -> outlastRivals(requester, rivals));
+  }
+
+  /** Completes when {@code blocker} has ended. The {@link Supervisor} bounds the wait. */
+  CompletableFuture<Boolean> awaitEnd(Participant blocker, @Nullable Participant waiter) {
+    if (blocker.inDoubtError != null) {
+      return CompletableFuture.failedFuture(blocker.inDoubtError);
+    }
+    Wait wait = new Wait(waiter, new CompletableFuture<>(), scheduler.getNanos());
+    blocker.waits.add(wait);
+    return wait.ended();
+  }
+
+  /** Runs a blocking {@code check} on a view of the latest state; completes on the event loop. */
+  <T> CompletableFuture<T> checkInBackground(Function<ReadView, T> check) {
+    return checkInBackground(term.getStore().createView(FragmentStore.LATEST, null), check);
+  }
+
+  /** Like {@link #checkInBackground(Function)}, on {@code view}, which it closes. */
+  <T> CompletableFuture<T> checkInBackground(ReadView view, Function<ReadView, T> check) {
+    return scheduler.callInBackground(
+        () -> {
+          try (view) {
+            return check.apply(view);
+          }
+        });
+  }
+
+  /** Runs {@code next} after {@code future} unless the participant has ended; a failure ends it. */
+  <T> void continueAfter(Participant participant, CompletableFuture<T> future, Consumer<T> next) {
+    scheduler.addCallbacks(
+        future,
+        value -> {
+          if (!participant.isEnded()) {
+            next.accept(value);
+          }
+        },
+        error -> abortParticipant(participant, error));
+  }
+
+  /** Ends a participant whose transaction will not commit, and logs what that requires. */
+  void abortParticipant(Participant participant, DatabaseException error) {
+    if (participant.isEnded()) {
+      return;
+    }
+    if (participant.phase == Phase.PREPARING || participant.phase == Phase.PREPARED) {
+      // Its locks can go at once: whoever takes them next follows this record in the log.
+      term.log().appendRecord(new LogRecord.EndPrepared(participant.id, Messages.NO_TIMESTAMP));
+    }
+    if (!participant.stagedIds.isEmpty()) {
+      term.log().appendRecord(new LogRecord.DiscardStaged(participant.stagedIds));
+    }
+    endParticipant(participant);
+    List.copyOf(participant.operations).forEach(future -> future.completeExceptionally(error));
+  }
+
+  /** Releases everything that a participant holds, and wakes its waiters in a later task. */
+  void endParticipant(Participant participant) {
+    participant.phase = Phase.ENDED;
+    participants.remove(participant.id);
+    withdrawLockRequest(participant);
+    participant.locks.values().forEach(locks::removeLock);
+    if (participant.footprint != null) {
+      participant.footprint.close();
+      footprintOwners.remove(participant);
+    }
+    if (!participant.waits.isEmpty()) {
+      scheduler.execute(() -> participant.waits.forEach(wait -> wait.ended().complete(true)));
+    }
+  }
+
+  /** Drops every participant once the log is closed. Those that prepared live on in the log. */
+  void dropParticipants() {
+    DatabaseException notPrimary = term.log().createNotPrimaryError();
+    DatabaseException unknown =
+        new DatabaseException(SqlState.STATEMENT_COMPLETION_UNKNOWN, notPrimary.getMessage());
+    for (Participant participant : List.copyOf(participants.values())) {
+      abortParticipant(participant, participant.isAbortable() ? notPrimary : unknown);
+    }
+  }
+
+  private void grantLock(Participant owner, KeySpan span, LockMode mode) {
+    Lock lock = new Lock(owner, span, mode, true);
+    Lock weaker = owner.locks.put(span, lock);
+    if (weaker != null) {
+      locks.removeLock(weaker);
+    }
+    locks.addLock(lock);
+  }
+
+  /** Suspends the new holder of {@code span} until no sealed transaction stages a key of it. */
+  private void checkStagedKeys(Participant requester, KeySpan span) {
+    Map<Participant, Footprint> candidates = new LinkedHashMap<>();
+    for (Participant owner : footprintOwners) {
+      Footprint footprint = Objects.requireNonNull(owner.footprint);
+      if (footprint.mayWriteKey(span)) {
+        candidates.put(owner, footprint);
+      }
+    }
+    if (!candidates.isEmpty()) {
+      CompletableFuture<List<Participant>> rivals =
+          checkInBackground(
+              view -> {
+                candidates.values().removeIf(other -> !other.writesKey(view, List.of(span)));
+                return List.copyOf(candidates.keySet());
+              });
+      throw new RunSuspension(rivals.thenCompose(found -> outlastRivals(requester, found)));
+    }
+  }
+}

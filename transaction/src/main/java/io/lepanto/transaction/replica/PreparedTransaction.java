@@ -1,0 +1,26 @@
+package io.lepanto.transaction.replica;
+
+import io.lepanto.storage.WriteSet;
+import io.lepanto.transaction.LockMode;
+import io.lepanto.transaction.TransactionId;
+import io.lepanto.transaction.protocol.CommitId;
+import io.lepanto.transaction.protocol.KeySpan;
+import io.lepanto.transaction.protocol.ReadSet.ScanRead;
+import java.util.List;
+
+/** A participant's durable promise to commit {@code writes} if its decider says so. */
+record PreparedTransaction(
+    CommitId commitId,
+    int deciderFragmentId,
+    long priority,
+    WriteSet writes,
+    List<HeldLock> locks,
+    List<ScanRead> scanReads) {
+
+  /** A lock that is held until the decision. */
+  record HeldLock(KeySpan span, LockMode mode) {}
+
+  TransactionId getId() {
+    return commitId.transactionId();
+  }
+}

@@ -1,0 +1,47 @@
+package io.lepanto.transaction.replica;
+
+import io.lepanto.transaction.ProcedureHandler;
+import io.lepanto.transaction.protocol.Messages.Execute;
+import io.lepanto.transaction.protocol.Messages.Executed;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The services of a replica during one term as primary. Nothing here outlives the term: the next
+ * primary starts from the {@link FragmentState} alone.
+ */
+record Primary(
+    Term term,
+    ParticipantTable participants,
+    CommitService commits,
+    BarrierService barriers,
+    ReadService reads,
+    BulkWriteService bulkWrites,
+    Supervisor supervisor) {
+
+  static Primary startTerm(Term term, SnapshotReader snapshots, ProcedureHandler handler) {
+    ParticipantTable participants = new ParticipantTable(term);
+    CommitService commits = new CommitService(term, participants, handler);
+    Supervisor supervisor = new Supervisor(term, participants, commits);
+    commits.recoverTransactions();
+    supervisor.ensureRunning();
+    return new Primary(
+        term,
+        participants,
+        commits,
+        new BarrierService(term, commits),
+        new ReadService(term, participants, snapshots, handler),
+        new BulkWriteService(term, participants),
+        supervisor);
+  }
+
+  CompletableFuture<Executed> executeRequest(Execute request) {
+    CompletableFuture<Executed> answer = commits.executeRequest(request);
+    supervisor.ensureRunning();
+    return answer;
+  }
+
+  void endTerm() {
+    term.log().close();
+    participants.dropParticipants();
+  }
+}

@@ -1,0 +1,87 @@
+package io.lepanto.transaction.replica;
+
+import io.lepanto.storage.FragmentStore;
+import io.lepanto.storage.WriteSet;
+import io.lepanto.transaction.ProcedureHandler;
+import io.lepanto.transaction.ProcedureResult;
+import io.lepanto.transaction.Snapshot;
+import io.lepanto.transaction.TransactionId;
+import io.lepanto.transaction.protocol.KeySpan;
+import io.lepanto.transaction.protocol.Messages.Read;
+import io.lepanto.transaction.protocol.Messages.ReadAnswer;
+import io.lepanto.transaction.replica.FragmentState.Prepared;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs read-only procedures at a primary. They take no locks, so they delay no writer. */
+record ReadService(
+    Term term, ParticipantTable participants, SnapshotReader snapshots, ProcedureHandler handler) {
+
+  CompletableFuture<ReadAnswer> executeRead(Read request) {
+    Snapshot snapshot = request.snapshot();
+    if (snapshot == null) {
+      CompletableFuture<ProcedureResult> result =
+          repeatRun(() -> runProcedure(request, FragmentStore.LATEST, this::awaitPreparedWriters));
+      // An error is confirmed too, since it may describe what the run read.
+      return result
+          .handle((_, _) -> term.log().confirmEpoch())
+          .thenCompose(confirmation -> confirmation)
+          .thenCompose(_ -> result)
+          .thenApply(value -> new ReadAnswer(value, List.of()));
+    }
+    return snapshots
+        .awaitSnapshot(snapshot)
+        .thenCompose(inDoubt -> repeatRun(() -> readSnapshot(request, snapshot, inDoubt)));
+  }
+
+  /** Returns the writes of a participant that must still exist, or null for no participant. */
+  @Nullable WriteSet getOwnWrites(@Nullable TransactionId writerId) {
+    return writerId == null ? null : participants.getOpenParticipant(writerId).writes;
+  }
+
+  private ReadAnswer readSnapshot(Read request, Snapshot snapshot, InDoubtWrites inDoubt) {
+    List<KeySpan> keyReads = new ArrayList<>();
+    Consumer<KeySpan> listener =
+        span -> {
+          inDoubt.checkKeys(span);
+          keyReads.add(span);
+        };
+    return new ReadAnswer(runProcedure(request, snapshot.timestamp(), listener), keyReads);
+  }
+
+  private ProcedureResult runProcedure(Read request, long timestamp, Consumer<KeySpan> listener) {
+    if (!term.log().isOpen()) {
+      throw term.log().createNotPrimaryError();
+    }
+    WriteSet ownWrites = getOwnWrites(request.writerId());
+    return handler.runProcedure(
+        new ReadOnlyContext(term.getFragmentId(), term.getStore(), timestamp, ownWrites, listener),
+        request.procedure());
+  }
+
+  /** A prepared write may already have been acknowledged, so a read of the latest rows waits. */
+  private void awaitPreparedWriters(KeySpan span) {
+    for (Prepared prepared : term.state().getPrepared()) {
+      if (WriteSets.mayWriteKey(prepared.transaction().writes(), span)) {
+        Participant writer = participants.findParticipant(prepared.transaction().getId());
+        if (writer != null) {
+          throw new RunSuspension(participants.awaitEnd(writer, null));
+        }
+      }
+    }
+  }
+
+  private static <T> CompletableFuture<T> repeatRun(Supplier<T> run) {
+    try {
+      return CompletableFuture.completedFuture(run.get());
+    } catch (RunSuspension suspension) {
+      return suspension.getResumption().thenCompose(_ -> repeatRun(run));
+    } catch (RuntimeException failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package io.lepanto.transaction.replica;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.table.TableSchema;
+import io.lepanto.replication.ReplicatedLog;
+import io.lepanto.replication.StateMachine;
+import io.lepanto.rpc.RequestType;
+import io.lepanto.storage.FragmentStore;
+import io.lepanto.storage.ReadView;
+import io.lepanto.storage.StoreMetrics;
+import io.lepanto.storage.engine.StorageEngine;
+import io.lepanto.transaction.BulkWriter;
+import io.lepanto.transaction.FragmentAccess;
+import io.lepanto.transaction.ProcedureHandler;
+import io.lepanto.transaction.TransactionHandle;
+import io.lepanto.transaction.protocol.Futures;
+import io.lepanto.transaction.protocol.Messages;
+import io.lepanto.transaction.protocol.Messages.Acknowledgement;
+import io.lepanto.transaction.protocol.Messages.FragmentRequest;
+import io.lepanto.transaction.protocol.NodeContext;
+import io.lepanto.transaction.protocol.TransactionErrors;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas on one node, and the dispatch of requests to them. */
+public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
+  private static final Acknowledgement ACKNOWLEDGEMENT = new Acknowledgement();
+
+  private final NodeContext node;
+  private final StorageEngine storage;
+  private final List<TableSchema> bootstrapTables;
+  private final ProcedureHandler handler;
+  private final SnapshotPins pins;
+  private final Map<Integer, FragmentReplica> replicas = new TreeMap<>();
+
+  public ReplicaHost(
+      NodeContext node,
+      StorageEngine storage,
+      List<TableSchema> bootstrapTables,
+      ProcedureHandler handler) {
+    this.node = node;
+    this.storage = storage;
+    this.bootstrapTables = List.copyOf(bootstrapTables);
+    this.handler = handler;
+    pins = new SnapshotPins(node.scheduler());
+  }
+
+  /** Starts to answer requests. */
+  public void start() {
+    registerHandler(Messages.EXECUTE, Primary::executeRequest);
+    registerHandler(Messages.READ, (primary, read) -> primary.reads().executeRead(read));
+    registerHandler(
+        Messages.RESOLVE,
+        (primary, resolve) -> primary.commits().resolveCommit(resolve.commitId()));
+    registerHandler(
+        Messages.COMMIT_PREPARED,
+        (primary, commit) ->
+            primary
+                .commits()
+                .commitPrepared(commit.transactionId(), commit.commitTimestamp())
+                .thenApply(_ -> ACKNOWLEDGEMENT));
+    registerHandler(
+        Messages.ABORT,
+        (primary, abort) -> {
+          primary.commits().abortTransaction(abort.transactionId());
+          return CompletableFuture.completedFuture(ACKNOWLEDGEMENT);
+        });
+    registerHandler(Messages.GET_TIMESTAMP, (primary, _) -> primary.barriers().reportTimestamp());
+    registerHandler(
+        Messages.BARRIER,
+        (primary, barrier) -> primary.barriers().establishBarrier(barrier.timestamp()));
+    registerHandler(
+        Messages.PUSH,
+        (primary, push) -> primary.barriers().pushDecision(push.transactionId(), push.timestamp()));
+    node.rpc().registerMessageHandler(Messages.PIN, (_, pin) -> pins.renewPin(pin.timestamp()));
+  }
+
+  @Override
+  public StateMachine openStateMachine(ReplicatedLog log, String directory) {
+    FragmentStore store = storage.openStore(directory, log::reportDamage);
+    return new FragmentReplica(this, node, log, store);
+  }
+
+  @Override
+  public ReadView openReadView(TransactionHandle handle, int fragmentId) {
+    CompletableFuture<ReadView> view =
+        node.scheduler().callOnLoop(() -> openView(handle, fragmentId));
+    try {
+      return Futures.awaitResult(view);
+    } catch (DatabaseException error) {
+      view.thenAccept(ReadView::close); // After an interrupt, the view may still be opened.
+      throw error;
+    }
+  }
+
+  @Override
+  public BulkWriter openWriter(TransactionHandle handle, int fragmentId, long tableId) {
+    return Futures.awaitResult(
+        node.scheduler()
+            .callOnLoop(
+                () -> {
+                  BulkWriteService service = getBulkWriteService(fragmentId);
+                  return service
+                      .openTable(handle, tableId)
+                      .thenApply(
+                          schema ->
+                              new StatementWriter(node.scheduler(), service, handle.id(), schema));
+                }));
+  }
+
+  /** Returns the storage metrics of each local copy, by fragment id. Runs on the event loop. */
+  public Map<Integer, StoreMetrics> getStoreMetrics() {
+    Map<Integer, StoreMetrics> metrics = new TreeMap<>();
+    replicas.forEach((id, replica) -> metrics.put(id, replica.getStore().getMetrics()));
+    return metrics;
+  }
+
+  CompletableFuture<ReadView> openView(TransactionHandle handle, int fragmentId) {
+    FragmentReplica replica = replicas.get(fragmentId);
+    return replica == null
+        ? CompletableFuture.failedFuture(createNoCopyError(fragmentId))
+        : replica.openView(handle);
+  }
+
+  BulkWriteService getBulkWriteService(int fragmentId) {
+    Primary primary = findPrimary(fragmentId);
+    if (primary == null) {
+      throw TransactionErrors.createConflict(fragmentId, "a failover");
+    }
+    return primary.bulkWrites();
+  }
+
+  DatabaseException createNoCopyError(int fragmentId) {
+    return new DatabaseException(
+        SqlState.CANNOT_CONNECT_NOW,
+        "node %d has no copy of fragment %d".formatted(node.getNodeId(), fragmentId));
+  }
+
+  List<TableSchema> getBootstrapTables() {
+    return bootstrapTables;
+  }
+
+  ProcedureHandler getHandler() {
+    return handler;
+  }
+
+  SnapshotPins getPins() {
+    return pins;
+  }
+
+  void addReplica(int fragmentId, FragmentReplica replica) {
+    replicas.put(fragmentId, replica);
+  }
+
+  void removeReplica(int fragmentId, FragmentReplica replica) {
+    replicas.remove(fragmentId, replica);
+  }
+
+  private @Nullable Primary findPrimary(int fragmentId) {
+    FragmentReplica replica = replicas.get(fragmentId);
+    return replica == null ? null : replica.findPrimary();
+  }
+
+  private <Q extends FragmentRequest, R> void registerHandler(
+      RequestType<Q, R> type, BiFunction<Primary, Q, CompletableFuture<R>> primaryHandler) {
+    node.rpc()
+        .registerRequestHandler(
+            type,
+            (_, request) -> {
+              Primary primary = findPrimary(request.fragmentId());
+              return primary == null
+                  ? CompletableFuture.failedFuture(
+                      TransactionErrors.createNotPrimary(request.fragmentId(), node.getNodeId()))
+                  : Futures.startOperation(() -> primaryHandler.apply(primary, request));
+            });
+  }
+}

@@ -1,0 +1,136 @@
+package io.lepanto.transaction.replica;
+
+import io.lepanto.common.table.TableSchema;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.storage.StagedChunk;
+import io.lepanto.storage.segment.StagedSegmentBuilder;
+import io.lepanto.transaction.BulkWriter;
+import io.lepanto.transaction.TransactionId;
+import io.lepanto.transaction.protocol.Futures;
+import io.lepanto.transaction.protocol.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects a statement's writes on query threads. A few rows stay in memory and are written under
+ * key locks. More are sorted and encoded into segments, by whichever thread fills the buffer, which
+ * then waits until they are staged while the other threads fill the next one.
+ */
+final class StatementWriter implements BulkWriter {
+  private static final int MAX_LOCKED_ROW_COUNT = 512;
+  private static final long MAX_LOCKED_BYTES = 256 << 10;
+  private static final long SEGMENT_BYTES = 16 << 20;
+
+  private final Scheduler scheduler;
+  private final BulkWriteService service;
+  private final TransactionId id;
+  private final TableSchema schema;
+  private final List<RowBatch> bufferedInserts = new ArrayList<>();
+  private final List<RowBatch> bufferedDeletes = new ArrayList<>();
+  private final List<Long> stagedIds = new ArrayList<>();
+  private long rowCount;
+  private long byteCount;
+
+  /** Null while the statement is small. */
+  private @Nullable StagedSegmentBuilder builder;
+
+  StatementWriter(
+      Scheduler scheduler, BulkWriteService service, TransactionId id, TableSchema schema) {
+    this.scheduler = scheduler;
+    this.service = service;
+    this.id = id;
+    this.schema = schema;
+  }
+
+  @Override
+  public void insertRows(RowBatch rows) {
+    stageSegments(addBatch(rows, false));
+  }
+
+  @Override
+  public void deleteKeys(RowBatch keys) {
+    stageSegments(addBatch(keys, true));
+  }
+
+  @Override
+  public synchronized @Nullable List<Object> finishStatement() {
+    if (builder != null) {
+      stageSegments(builder);
+      return awaitOnLoop(() -> service.writeSegments(id, schema.tableId(), stagedIds)).orElse(null);
+    }
+    List<List<Object>> deletedKeys = new ArrayList<>();
+    for (List<@Nullable Object> key : listRows(bufferedDeletes)) {
+      deletedKeys.add(key.stream().<Object>map(Objects::requireNonNull).toList());
+    }
+    List<List<@Nullable Object>> insertedRows = listRows(bufferedInserts);
+    return awaitOnLoop(() -> service.writeRows(id, schema, deletedKeys, insertedRows)).orElse(null);
+  }
+
+  /** Buffers {@code batch}, and returns a builder that has become full, if any. */
+  private synchronized @Nullable StagedSegmentBuilder addBatch(RowBatch batch, boolean isDeletion) {
+    StagedSegmentBuilder current = builder;
+    if (current == null) {
+      rowCount += batch.getRowCount();
+      byteCount += batch.getSizeInBytes();
+      if (rowCount <= MAX_LOCKED_ROW_COUNT && byteCount <= MAX_LOCKED_BYTES) {
+        if (batch.getRowCount() > 0) {
+          (isDeletion ? bufferedDeletes : bufferedInserts).add(batch.copy());
+        }
+        return null;
+      }
+      current = new StagedSegmentBuilder(schema);
+      for (RowBatch keys : bufferedDeletes) {
+        addToBuilder(current, keys, true);
+      }
+      for (RowBatch rows : bufferedInserts) {
+        addToBuilder(current, rows, false);
+      }
+    }
+    addToBuilder(current, batch, isDeletion);
+    boolean isFull = current.getBufferedBytes() >= SEGMENT_BYTES;
+    builder = isFull ? new StagedSegmentBuilder(schema) : current;
+    return isFull ? current : null;
+  }
+
+  private void stageSegments(@Nullable StagedSegmentBuilder fullBuilder) {
+    if (fullBuilder == null) {
+      return;
+    }
+    for (byte[] segment : fullBuilder.buildSegments()) {
+      List<StagedChunk> chunks = StagedChunk.splitSegment(segment);
+      long stagedId = awaitOnLoop(() -> service.stageSegment(id, chunks));
+      synchronized (this) {
+        stagedIds.add(stagedId);
+      }
+    }
+  }
+
+  private <T> T awaitOnLoop(Supplier<CompletableFuture<T>> operation) {
+    return Futures.awaitResult(scheduler.callOnLoop(operation));
+  }
+
+  private static void addToBuilder(
+      StagedSegmentBuilder builder, RowBatch batch, boolean isDeletion) {
+    int[] indexes = IntStream.range(0, batch.getRowCount()).toArray();
+    if (isDeletion) {
+      builder.addDeletes(batch, indexes, 0, indexes.length);
+    } else {
+      builder.addInserts(batch, indexes, 0, indexes.length);
+    }
+  }
+
+  private static List<List<@Nullable Object>> listRows(List<RowBatch> batches) {
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    for (RowBatch batch : batches) {
+      for (int rowIndex = 0; rowIndex < batch.getRowCount(); rowIndex++) {
+        rows.add(batch.getRow(rowIndex));
+      }
+    }
+    return rows;
+  }
+}

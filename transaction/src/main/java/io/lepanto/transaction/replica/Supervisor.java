@@ -1,0 +1,177 @@
+package io.lepanto.transaction.replica;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.transaction.LockMode;
+import io.lepanto.transaction.protocol.Messages;
+import io.lepanto.transaction.protocol.Messages.Outcome;
+import io.lepanto.transaction.protocol.Messages.Resolve;
+import io.lepanto.transaction.protocol.Scheduler;
+import io.lepanto.transaction.protocol.TransactionErrors;
+import io.lepanto.transaction.replica.Participant.Phase;
+import io.lepanto.transaction.replica.Participant.Wait;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Bounds every wait at a primary by evicting the participants that cause it. An eviction aborts a
+ * participant that has not prepared, and otherwise asks its decider, so it is always safe.
+ *
+ * <p>Silence is counted in ticks, so that a stall of this node is not taken for the gateway's.
+ */
+final class Supervisor {
+  private static final Duration TICK = Duration.ofMillis(10);
+  private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(10);
+
+  /** How long an older transaction lets a younger, prepared one finish before wounding it. */
+  private static final Duration WOUND_DELAY = Duration.ofMillis(10);
+
+  /** How long the readers of a row may queue behind a writer that waits for an earlier reader. */
+  private static final Duration CONVOY_TIMEOUT = Duration.ofMillis(50);
+
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RESOLVE_RETRY_DELAY = Duration.ofMillis(200);
+  private static final int PROBE_TICKS = 100;
+  private static final int CONTENDED_PROBE_TICKS = 2;
+  private static final int CONTENDED_SILENCE_TICKS = 6;
+
+  private final Term term;
+  private final Scheduler scheduler;
+  private final ParticipantTable participants;
+  private final CommitService commits;
+  private boolean isTickScheduled;
+
+  Supervisor(Term term, ParticipantTable participants, CommitService commits) {
+    this.term = term;
+    this.participants = participants;
+    this.commits = commits;
+    scheduler = term.getScheduler();
+  }
+
+  /** Starts to tick, if there are participants. Ticks stop when the last one ends. */
+  void ensureRunning() {
+    if (!isTickScheduled && !participants.getParticipants().isEmpty()) {
+      isTickScheduled = true;
+      scheduler.schedule(TICK, this::runTick);
+    }
+  }
+
+  private void runTick() {
+    isTickScheduled = false;
+    for (Participant participant : List.copyOf(participants.getParticipants())) {
+      if (!participant.isEnded()) {
+        checkGateway(participant);
+      }
+      if (!participant.isEnded() && !participant.waits.isEmpty()) {
+        checkWaits(participant);
+      }
+    }
+    ensureRunning();
+  }
+
+  private void checkWaits(Participant blocker) {
+    blocker.waits.removeIf(wait -> wait.waiter() != null && wait.waiter().isEnded());
+    for (Wait wait : List.copyOf(blocker.waits)) {
+      Participant waiter = wait.waiter();
+      if (scheduler.hasElapsed(wait.startNanos(), LOCK_TIMEOUT)) {
+        blocker.waits.remove(wait);
+        wait.ended().completeExceptionally(term.createConflict("a lock timeout"));
+      } else if (waiter != null
+          && waiter.isOlderThan(blocker)
+          && scheduler.hasElapsed(wait.startNanos(), WOUND_DELAY)) {
+        evictParticipant(blocker, "a conflict with an older transaction");
+      } else if (waiter != null && isConvoyStalled(blocker, waiter)) {
+        evictParticipant(blocker, "a shared lock that delayed other transactions");
+      }
+    }
+  }
+
+  private boolean isConvoyStalled(Participant blocker, Participant waiter) {
+    Lock request = waiter.lockRequest;
+    if (request == null
+        || waiter.waits.isEmpty()
+        || !scheduler.hasElapsed(waiter.blockedSinceNanos, CONVOY_TIMEOUT)) {
+      return false;
+    }
+    Lock held = blocker.locks.get(request.span);
+    return held != null && held.mode == LockMode.SHARED;
+  }
+
+  private void checkGateway(Participant participant) {
+    boolean isContended = !participant.waits.isEmpty();
+    if (participant.isResolving) {
+      return;
+    }
+    if (participant.probeTickCount >= 0) {
+      if (++participant.probeTickCount > CONTENDED_SILENCE_TICKS && isContended) {
+        evictParticipant(participant, "a silent gateway");
+      }
+    } else if (++participant.silentTickCount
+        > (isContended ? CONTENDED_PROBE_TICKS : PROBE_TICKS)) {
+      probeGateway(participant);
+    }
+  }
+
+  private void probeGateway(Participant participant) {
+    participant.probeTickCount = 0;
+    int gatewayNodeId = participant.id.gatewayNodeId();
+    scheduler.addCallbacks(
+        term.node().rpc().sendRequest(gatewayNodeId, Messages.PROBE, participant.id, PROBE_TIMEOUT),
+        result -> onProbed(participant, result.isActive()),
+        _ -> onProbed(participant, false));
+  }
+
+  private void onProbed(Participant participant, boolean isActive) {
+    participant.probeTickCount = -1;
+    participant.silentTickCount = 0;
+    if (!isActive) {
+      evictParticipant(participant, "a lost gateway");
+    }
+  }
+
+  private void evictParticipant(Participant participant, String reason) {
+    if (participant.isAbortable()) {
+      participants.abortParticipant(participant, term.createConflict(reason));
+    } else if (participant.phase == Phase.PREPARED && !participant.isResolving) {
+      participant.isResolving = true;
+      resolveParticipant(participant);
+    }
+  }
+
+  private void resolveParticipant(Participant participant) {
+    if (participant.phase != Phase.PREPARED) {
+      return;
+    }
+    PreparedTransaction prepared =
+        Objects.requireNonNull(term.state().findPrepared(participant.id)).transaction();
+    Resolve request = new Resolve(prepared.deciderFragmentId(), prepared.commitId());
+    scheduler.addCallbacks(
+        term.node().router().sendIdempotent(Messages.RESOLVE, request),
+        outcome -> onResolved(participant, outcome),
+        error -> onDeciderUnavailable(participant, error));
+  }
+
+  private void onResolved(Participant participant, Outcome outcome) {
+    participant.inDoubtError = null;
+    if (participant.phase != Phase.PREPARED) {
+      return;
+    }
+    if (outcome.isCommitted()) {
+      commits.commitPrepared(participant.id, outcome.commitTimestamp());
+    } else {
+      commits.abortTransaction(participant.id);
+    }
+  }
+
+  private void onDeciderUnavailable(Participant participant, DatabaseException error) {
+    if (participant.phase != Phase.PREPARED) {
+      return;
+    }
+    DatabaseException refusal = TransactionErrors.createInDoubt(participant.id, error);
+    participant.inDoubtError = refusal;
+    List<Wait> waits = List.copyOf(participant.waits);
+    participant.waits.clear();
+    waits.forEach(wait -> wait.ended().completeExceptionally(refusal));
+    scheduler.schedule(RESOLVE_RETRY_DELAY, () -> resolveParticipant(participant));
+  }
+}

@@ -1,0 +1,26 @@
+package io.lepanto.transaction.replica;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.storage.FragmentStore;
+import io.lepanto.transaction.protocol.NodeContext;
+import io.lepanto.transaction.protocol.Scheduler;
+import io.lepanto.transaction.protocol.TransactionErrors;
+
+/** What the parts of a {@link Primary} share, from its election until it steps down. */
+record Term(NodeContext node, FragmentState state, RecordLog log) {
+  int getFragmentId() {
+    return log.getFragmentId();
+  }
+
+  Scheduler getScheduler() {
+    return node.scheduler();
+  }
+
+  FragmentStore getStore() {
+    return state.getStore();
+  }
+
+  DatabaseException createConflict(String reason) {
+    return TransactionErrors.createConflict(getFragmentId(), reason);
+  }
+}
