@@ -188,6 +188,7 @@ final class OpenTransaction implements Transaction {
     return parts;
   }
 
+  @SuppressWarnings("UndefinedEquals") // Futures compare by identity.
   private <T> CompletableFuture<T> runOperation(Supplier<CompletableFuture<T>> operation) {
     CompletableFuture<T> result = new CompletableFuture<>();
     scheduler.dispatch(
