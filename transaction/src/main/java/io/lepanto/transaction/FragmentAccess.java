@@ -1,6 +1,8 @@
 package io.lepanto.transaction;
 
 import io.lepanto.storage.ReadView;
+import io.lepanto.storage.TableStatistics;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A query's access to the replicas on this node. Methods block, are interruptible (57014), and must
@@ -19,4 +21,10 @@ public interface FragmentAccess {
    * participant has been aborted or lost in a failover.
    */
   BulkWriter openWriter(TransactionHandle handle, int fragmentId, long tableId);
+
+  /**
+   * Returns the statistics of a table in one of this node's copies, at no particular snapshot, or
+   * null if none has the table.
+   */
+  @Nullable TableStatistics computeLocalStatistics(long tableId);
 }

@@ -9,6 +9,7 @@ import io.lepanto.rpc.RequestType;
 import io.lepanto.storage.FragmentStore;
 import io.lepanto.storage.ReadView;
 import io.lepanto.storage.StoreMetrics;
+import io.lepanto.storage.TableStatistics;
 import io.lepanto.storage.engine.StorageEngine;
 import io.lepanto.transaction.BulkWriter;
 import io.lepanto.transaction.FragmentAccess;
@@ -22,9 +23,11 @@ import io.lepanto.transaction.protocol.NodeContext;
 import io.lepanto.transaction.protocol.TransactionErrors;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas on one node, and the dispatch of requests to them. */
@@ -88,14 +91,7 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
 
   @Override
   public ReadView openReadView(TransactionHandle handle, int fragmentId) {
-    CompletableFuture<ReadView> view =
-        node.scheduler().callOnLoop(() -> openView(handle, fragmentId));
-    try {
-      return Futures.awaitResult(view);
-    } catch (DatabaseException error) {
-      view.thenAccept(ReadView::close); // After an interrupt, the view may still be opened.
-      throw error;
-    }
+    return awaitView(() -> openView(handle, fragmentId).thenApply(Optional::of)).orElseThrow();
   }
 
   @Override
@@ -111,6 +107,15 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
                           schema ->
                               new StatementWriter(node.scheduler(), service, handle.id(), schema));
                 }));
+  }
+
+  @Override
+  public @Nullable TableStatistics computeLocalStatistics(long tableId) {
+    Optional<ReadView> latest =
+        awaitView(() -> CompletableFuture.completedFuture(openLatestView(tableId)));
+    try (ReadView view = latest.orElse(null)) {
+      return view == null ? null : view.computeStatistics(tableId);
+    }
   }
 
   /** Returns the storage metrics of each local copy, by fragment id. Runs on the event loop. */
@@ -159,6 +164,25 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
 
   void removeReplica(int fragmentId, FragmentReplica replica) {
     replicas.remove(fragmentId, replica);
+  }
+
+  private Optional<ReadView> openLatestView(long tableId) {
+    return replicas.values().stream()
+        .map(FragmentReplica::getStore)
+        .filter(store -> store.findSchema(tableId, null) != null)
+        .findFirst()
+        .map(store -> store.createView(FragmentStore.LATEST, null));
+  }
+
+  private Optional<ReadView> awaitView(Supplier<CompletableFuture<Optional<ReadView>>> opener) {
+    CompletableFuture<Optional<ReadView>> opened = node.scheduler().callOnLoop(opener);
+    try {
+      return Futures.awaitResult(opened);
+    } catch (DatabaseException error) {
+      // After an interrupt, the view may still be opened.
+      opened.thenAccept(view -> view.ifPresent(ReadView::close));
+      throw error;
+    }
   }
 
   private @Nullable Primary findPrimary(int fragmentId) {
