@@ -153,6 +153,12 @@ final class AnalysisContext {
     PlanNode root = result.createPlan(this);
     Trees.checkHeight(root);
     return new AnalyzedStatement(
-        command, root, result.getNames(), coercer.getParameterTypes(), getRelations(), locksRows);
+        command,
+        root,
+        result.getNames(),
+        coercer.getParameterTypes(),
+        getRelations(),
+        locksRows,
+        nextId);
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
  * @param columnNames the name of each output of {@code root}
  * @param relations every relation that the plan depends on; it is stale once one of them changes
  * @param locksRows whether a query has FOR UPDATE or a similar clause
+ * @param nextId the lowest id that no column or WITH query of {@code root} has
  */
 public record AnalyzedStatement(
     Command command,
@@ -20,7 +21,8 @@ public record AnalyzedStatement(
     List<String> columnNames,
     List<DataType> parameterTypes,
     List<Relation> relations,
-    boolean locksRows) {
+    boolean locksRows,
+    int nextId) {
 
   /** The kind of statement, under the name that its command tag has. */
   public enum Command {

@@ -21,6 +21,7 @@ import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression.Comparison;
 import io.lepanto.sql.plan.Expression.ComparisonOperator;
 import io.lepanto.sql.plan.Expression.Or;
+import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,7 +120,7 @@ final class ComparisonAnalyzer {
       for (int index = 0; index < left.size(); index++) {
         comparisons.add(compareField.apply(symbol, index));
       }
-      return Predicates.combineOperands(symbol.equals("="), comparisons);
+      return Expressions.combineOperands(symbol.equals("="), comparisons);
     }
     if (!OPERATORS.containsKey(symbol) || 2 * left.size() > SyntaxLimits.MAX_DEPTH) {
       throw AnalysisErrors.createUnsupported(
@@ -146,7 +147,7 @@ final class ComparisonAnalyzer {
       differences.add(
           new Comparison(ComparisonOperator.DISTINCT, equality.left(), equality.right()));
     }
-    return Predicates.combineOperands(false, differences);
+    return Expressions.combineOperands(false, differences);
   }
 
   Expression analyzeInList(ValueExpression.InList in) {
@@ -181,7 +182,7 @@ final class ComparisonAnalyzer {
       OperatorCall call = new OperatorCall(symbol, List.of(operand, candidate), position);
       comparisons.add(requireBoolean(analyzeOperator(call), position));
     }
-    return Predicates.combineOperands(isAll, comparisons);
+    return Expressions.combineOperands(isAll, comparisons);
   }
 
   private static Expression requireBoolean(Expression comparison, int position) {
@@ -218,7 +219,7 @@ final class ComparisonAnalyzer {
   private static Expression negateCondition(Expression condition) {
     return condition
             instanceof Comparison(ComparisonOperator operator, Expression left, Expression right)
-        ? new Comparison(Predicates.negateOperator(operator), left, right)
+        ? new Comparison(operator.getNegation(), left, right)
         : new Expression.Not(condition);
   }
 
@@ -245,7 +246,7 @@ final class ComparisonAnalyzer {
     DataType type = getComparisonType(symbol, operand.getType(), elementType, position);
     Expression any =
         new ArrayAny(
-            comparison.isAll() ? Predicates.negateOperator(operator) : operator,
+            comparison.isAll() ? operator.getNegation() : operator,
             coercer.coerceForComparison(operand, type),
             coercer.coerceForComparison(array, DataType.createArray(type)));
     return comparison.isAll() ? new Expression.Not(any) : any;

@@ -17,6 +17,7 @@ import io.lepanto.sql.plan.Expression.ComparisonOperator;
 import io.lepanto.sql.plan.Expression.Constant;
 import io.lepanto.sql.plan.Expression.IsNull;
 import io.lepanto.sql.plan.Expression.When;
+import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.SortKey;
@@ -145,7 +146,7 @@ final class ConflictAnalyzer {
         List<When> branches =
             List.of(
                 new When(isKept, Constant.TRUE),
-                new When(Predicates.combineOperands(true, displacedNone), Constant.FALSE));
+                new When(Expressions.combineOperands(true, displacedNone), Constant.FALSE));
         isKept = new Case(branches, refusal, DataType.BOOLEAN);
       }
       if (index < arbiters.size() - 1) {
@@ -164,8 +165,8 @@ final class ConflictAnalyzer {
     plan =
         WindowPlanner.addCounter(context, plan, functionName, new WindowUse.Definition(key, order));
     List<Expression> alternatives = new ArrayList<>(key.stream().map(IsNull::new).toList());
-    alternatives.add(Predicates.createBigintEquality(plan.getOutputs().getLast(), 1));
-    return Predicates.combineOperands(false, alternatives);
+    alternatives.add(Expressions.createBigintEquality(plan.getOutputs().getLast(), 1));
+    return Expressions.combineOperands(false, alternatives);
   }
 
   private void joinExistingRows(
@@ -178,7 +179,7 @@ final class ConflictAnalyzer {
               new ColumnReference(proposedRow.get(arbiter.columns().get(index))),
               new ColumnReference(scan.columns().get(scanKey.get(index)))));
     }
-    plan = RowSource.createJoin(type, plan, scan, Predicates.combineOperands(true, equalities));
+    plan = RowSource.createJoin(type, plan, scan, Expressions.combineOperands(true, equalities));
   }
 
   private PlanNode.Write planDoUpdate(

@@ -48,6 +48,7 @@ import io.lepanto.sql.plan.Expression.ExistsSubquery;
 import io.lepanto.sql.plan.Expression.IsNull;
 import io.lepanto.sql.plan.Expression.ScalarSubquery;
 import io.lepanto.sql.plan.Expression.When;
+import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -181,7 +182,7 @@ final class ExpressionAnalyzer {
     for (ValueExpression operand : logical.operands()) {
       operands.add(analyzeCondition(operand, logical.isAnd() ? "AND" : "OR"));
     }
-    return Predicates.combineOperands(logical.isAnd(), operands);
+    return Expressions.combineOperands(logical.isAnd(), operands);
   }
 
   private Expression analyzeNullTest(NullTest test) {
@@ -190,7 +191,7 @@ final class ExpressionAnalyzer {
       Expression isNull = new IsNull(coercer.resolveAnyType(field));
       tests.add(test.isNegated() ? new Expression.Not(isNull) : isNull);
     }
-    return Predicates.combineOperands(true, tests);
+    return Expressions.combineOperands(true, tests);
   }
 
   private Expression analyzeBooleanTest(BooleanTest test) {

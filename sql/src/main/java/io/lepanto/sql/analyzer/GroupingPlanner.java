@@ -14,8 +14,8 @@ import io.lepanto.sql.plan.Expression.Case;
 import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression.Constant;
 import io.lepanto.sql.plan.Expression.When;
+import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.PlanNode;
-import io.lepanto.sql.plan.SortKey;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -132,7 +132,7 @@ final class GroupingPlanner {
       }
       branches.add(
           new When(
-              Predicates.createBigintEquality(setIndex, index),
+              Expressions.createBigintEquality(setIndex, index),
               new Constant(DataType.INTEGER, mask)));
     }
     Expression lastMask = branches.removeLast().result();
@@ -178,7 +178,9 @@ final class GroupingPlanner {
             operands.computeIfAbsent(
                 column, _ -> context.createColumn(column.name(), column.type()));
     List<AggregateCall> expandedCalls =
-        calls.stream().map(call -> mapOperands(call, isInputRow, copyOperand)).toList();
+        calls.stream()
+            .map(call -> call.withDefaultFilter(isInputRow).mapInputs(copyOperand))
+            .toList();
     List<Column> groupColumns =
         Stream.concat(Stream.of(setIndex), keyOutputs.values().stream()).toList();
     List<Column> columns =
@@ -216,21 +218,5 @@ final class GroupingPlanner {
       expanded = new PlanNode.UnionAll(List.of(expanded, values), columns);
     }
     return new PlanNode.Aggregate(expanded, groupColumns, expandedCalls);
-  }
-
-  private static AggregateCall mapOperands(
-      AggregateCall call, @Nullable Column defaultFilter, UnaryOperator<Column> mapper) {
-    Column filter = call.filter() == null ? defaultFilter : call.filter();
-    return new AggregateCall(
-        call.output(),
-        call.function(),
-        call.arguments().stream().map(mapper).toList(),
-        call.isDistinct(),
-        filter == null ? null : mapper.apply(filter),
-        call.orderBy().stream()
-            .map(
-                key ->
-                    new SortKey(mapper.apply(key.column()), key.isDescending(), key.nullsFirst()))
-            .toList());
   }
 }

@@ -12,6 +12,7 @@ import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.Cast;
 import io.lepanto.sql.plan.Expression.Coalesce;
 import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.JoinType;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -77,7 +78,7 @@ final class JoinAnalyzer {
       equalities.add(
           comparisons.compareOperands("=", leftValue, rightValue, AnalysisErrors.NO_POSITION));
     }
-    Expression condition = Predicates.combineOperands(true, equalities);
+    Expression condition = Expressions.combineOperands(true, equalities);
     ProjectionBuilder projection =
         new ProjectionBuilder(
             context, RowSource.createJoin(type, left.plan(), right.plan(), condition));

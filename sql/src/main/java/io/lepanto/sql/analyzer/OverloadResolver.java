@@ -53,7 +53,8 @@ final class OverloadResolver {
     if (candidates.isEmpty()) {
       throw createUndefinedError(name, types, position);
     }
-    List<Overload> best = keepBestCandidates(candidates, types, isOperator(name));
+    List<Overload> best =
+        keepBestCandidates(candidates, types, FunctionSignature.isOperatorName(name));
     if (best.size() > 1) {
       throw createError(
               SqlState.AMBIGUOUS_FUNCTION, describeCall(name, types, "is not unique"), position)
@@ -65,20 +66,16 @@ final class OverloadResolver {
   static DatabaseException createUndefinedError(String name, List<DataType> types, int position) {
     String hint =
         "No %s matches the given name and argument types. You might need to add explicit type casts."
-            .formatted(isOperator(name) ? "operator" : "function");
+            .formatted(FunctionSignature.isOperatorName(name) ? "operator" : "function");
     return createError(
             SqlState.UNDEFINED_FUNCTION, describeCall(name, types, "does not exist"), position)
         .withField(ErrorField.HINT, hint);
   }
 
-  private static boolean isOperator(String name) {
-    return !Character.isJavaIdentifierStart(name.charAt(0));
-  }
-
   private static String describeCall(String name, List<DataType> types, String problem) {
     List<String> typeNames =
         types.stream().map(type -> TypeRules.getBaseType(type).toString()).toList();
-    if (!isOperator(name) || types.isEmpty()) {
+    if (!FunctionSignature.isOperatorName(name) || types.isEmpty()) {
       return "function %s(%s) %s".formatted(name, String.join(", ", typeNames), problem);
     }
     String leftOperand = types.size() > 1 ? typeNames.getFirst() + " " : "";

@@ -5,6 +5,7 @@ import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.parser.SyntaxLimits;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.SortKey;
 import io.lepanto.sql.plan.WindowCall;
@@ -100,7 +101,7 @@ final class WindowPlanner {
       AnalysisContext context, PlanNode input, WindowUse.Definition window) {
     PlanNode numbered = addCounter(context, input, "row_number", window);
     return new PlanNode.Filter(
-        numbered, Predicates.createBigintEquality(numbered.getOutputs().getLast(), 1));
+        numbered, Expressions.createBigintEquality(numbered.getOutputs().getLast(), 1));
   }
 
   /**

@@ -47,7 +47,7 @@ final class ExpressionPrinter {
       case ColumnReference reference -> formatColumn(reference.column());
       case Constant constant -> formatConstant(constant);
       case Parameter parameter -> "$" + (parameter.index() + 1);
-      case Call call when isOperator(call) ->
+      case Call call when call.function().isOperator() ->
           operands.size() == 1
               ? call.function().name() + operands.getFirst()
               : String.join(" " + call.function().name() + " ", operands);
@@ -72,12 +72,8 @@ final class ExpressionPrinter {
   private static String formatOperand(Expression operand) {
     boolean needsParentheses =
         operand instanceof Expression.Predicate
-            || (operand instanceof Call call && isOperator(call));
+            || (operand instanceof Call call && call.function().isOperator());
     return needsParentheses ? "(" + formatExpression(operand) + ")" : formatExpression(operand);
-  }
-
-  private static boolean isOperator(Call call) {
-    return !Character.isJavaIdentifierStart(call.function().name().charAt(0));
   }
 
   private static String formatCall(String name, List<Expression> arguments) {

@@ -22,6 +22,15 @@ public record FunctionSignature(
     boolean isVariadic,
     Volatility volatility) {
 
+  /** Returns whether {@code name} is the symbol of an operator. */
+  public static boolean isOperatorName(String name) {
+    return !Character.isJavaIdentifierStart(name.charAt(0));
+  }
+
+  public boolean isOperator() {
+    return isOperatorName(name);
+  }
+
   /** Where a function may appear. An aggregate may also have an OVER clause. */
   public enum Kind {
     SCALAR,

@@ -3,19 +3,56 @@ package io.lepanto.sql.optimizer;
 import io.lepanto.sql.analyzer.AnalyzedStatement;
 import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.Plan;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.PlanNode.Aggregate;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
-/** Rewrites an analyzed statement into an executable plan. All sessions can share an instance. */
-@SuppressWarnings("UnusedVariable") // The passes are not connected yet.
+/**
+ * Rewrites an analyzed statement into an executable plan: one without subqueries or set operations,
+ * whose joins have keys and an order. The plan is valid for all parameter values and says nothing
+ * about exchanges, which the executor chooses. All sessions can share an instance.
+ */
 public final class Optimizer {
+  private final Map<String, List<FunctionSignature>> signaturesByName;
+  private final ExpressionSimplifier simplifier;
+  private final StatisticsProvider statistics;
+
   public Optimizer(
       Collection<FunctionSignature> signatures,
       ConstantEvaluator evaluator,
-      StatisticsProvider statistics) {}
+      StatisticsProvider statistics) {
+    signaturesByName = signatures.stream().collect(Collectors.groupingBy(FunctionSignature::name));
+    simplifier = new ExpressionSimplifier(evaluator);
+    this.statistics = statistics;
+  }
 
   /** Returns a plan whose outputs correspond to those of the statement by position. */
   public Plan optimizeStatement(AnalyzedStatement statement) {
-    return new Plan(statement.parameterTypes(), List.of(), statement.root());
+    PlanningContext context =
+        new PlanningContext(
+            signaturesByName, statement.parameterTypes().size(), statement.nextId());
+    PlanNode root =
+        new SubqueryRemoval(context).removeSubqueries(simplifier.simplifyPlan(statement.root()));
+    List<PlanNode> initPlans =
+        context.getInitPlans().stream().map(initPlan -> optimizePlan(context, initPlan)).toList();
+    return new Plan(statement.parameterTypes(), initPlans, optimizePlan(context, root));
+  }
+
+  private PlanNode optimizePlan(PlanningContext context, PlanNode original) {
+    PlanNode plan = PlanCleanup.removeSorts(original, true);
+    plan = new PredicatePushdown(simplifier).pushPredicates(plan);
+    plan =
+        Plans.rewriteBottomUp(
+            plan,
+            node ->
+                node instanceof Aggregate aggregate
+                    ? AggregatePlanner.planAggregate(context, aggregate)
+                    : node);
+    plan = JoinPlanner.planJoins(context, statistics, plan);
+    plan = ColumnPruner.pruneColumns(plan);
+    return Plans.rewriteBottomUp(plan, PlanCleanup::mergeWithInput);
   }
 }

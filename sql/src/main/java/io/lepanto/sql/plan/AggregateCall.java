@@ -2,6 +2,9 @@ package io.lepanto.sql.plan;
 
 import io.lepanto.sql.function.FunctionSignature;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,4 +19,44 @@ public record AggregateCall(
     List<Column> arguments,
     boolean isDistinct,
     @Nullable Column filter,
-    List<SortKey> orderBy) {}
+    List<SortKey> orderBy) {
+
+  /** Returns the distinct input columns that this call reads. */
+  public List<Column> listInputs() {
+    return Stream.of(
+            arguments.stream(), Stream.ofNullable(filter), orderBy.stream().map(SortKey::column))
+        .flatMap(Function.identity())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns this call over other input columns. */
+  public AggregateCall mapInputs(UnaryOperator<Column> mapper) {
+    return new AggregateCall(
+        output,
+        function,
+        arguments.stream().map(mapper).toList(),
+        isDistinct,
+        filter == null ? null : mapper.apply(filter),
+        orderBy.stream()
+            .map(
+                key ->
+                    new SortKey(mapper.apply(key.column()), key.isDescending(), key.nullsFirst()))
+            .toList());
+  }
+
+  public AggregateCall withOutput(Column newOutput) {
+    return new AggregateCall(newOutput, function, arguments, isDistinct, filter, orderBy);
+  }
+
+  public AggregateCall withDistinct(boolean newIsDistinct) {
+    return new AggregateCall(output, function, arguments, newIsDistinct, filter, orderBy);
+  }
+
+  /** Returns this call with {@code defaultFilter} as its filter, unless it already has one. */
+  public AggregateCall withDefaultFilter(@Nullable Column defaultFilter) {
+    return filter != null
+        ? this
+        : new AggregateCall(output, function, arguments, isDistinct, defaultFilter, orderBy);
+  }
+}

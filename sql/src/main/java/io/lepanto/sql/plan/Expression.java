@@ -59,7 +59,37 @@ public sealed interface Expression {
     GREATER,
     GREATER_OR_EQUAL,
     NOT_DISTINCT,
-    DISTINCT
+    DISTINCT;
+
+    /** Returns the operator whose result is the three-valued negation of this one's. */
+    public ComparisonOperator getNegation() {
+      return switch (this) {
+        case EQUAL -> NOT_EQUAL;
+        case NOT_EQUAL -> EQUAL;
+        case LESS -> GREATER_OR_EQUAL;
+        case LESS_OR_EQUAL -> GREATER;
+        case GREATER -> LESS_OR_EQUAL;
+        case GREATER_OR_EQUAL -> LESS;
+        case NOT_DISTINCT -> DISTINCT;
+        case DISTINCT -> NOT_DISTINCT;
+      };
+    }
+
+    /** Returns the operator that gives the same result with its operands exchanged. */
+    public ComparisonOperator getCommutator() {
+      return switch (this) {
+        case LESS -> GREATER;
+        case LESS_OR_EQUAL -> GREATER_OR_EQUAL;
+        case GREATER -> LESS;
+        case GREATER_OR_EQUAL -> LESS_OR_EQUAL;
+        default -> this;
+      };
+    }
+
+    /** Returns whether a NULL operand makes the result NULL. */
+    public boolean isStrict() {
+      return this != NOT_DISTINCT && this != DISTINCT;
+    }
   }
 
   /**

@@ -1,15 +1,22 @@
 package io.lepanto.sql.plan;
 
+import io.lepanto.common.type.DataType;
 import io.lepanto.sql.function.FunctionSignature.Volatility;
 import io.lepanto.sql.plan.Expression.And;
 import io.lepanto.sql.plan.Expression.Call;
 import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.Expression.Comparison;
+import io.lepanto.sql.plan.Expression.ComparisonOperator;
+import io.lepanto.sql.plan.Expression.Constant;
+import io.lepanto.sql.plan.Expression.Or;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Questions about expressions. They do not look into the plans of subqueries. */
+/** Builds and inspects expressions. The methods do not look into the plans of subqueries. */
 public final class Expressions {
   private Expressions() {}
 
@@ -21,6 +28,49 @@ public final class Expressions {
           and.operands().stream().flatMap(operand -> splitConjuncts(operand).stream()).toList();
       default -> List.of(condition);
     };
+  }
+
+  /** Returns the conjunction or the disjunction of any number of operands. */
+  public static Expression combineOperands(boolean isAnd, Collection<Expression> operands) {
+    if (operands.isEmpty()) {
+      return isAnd ? Constant.TRUE : Constant.FALSE;
+    }
+    List<Expression> list = List.copyOf(operands);
+    return list.size() == 1 ? list.getFirst() : isAnd ? new And(list) : new Or(list);
+  }
+
+  /** Inverts {@link #splitConjuncts}. */
+  public static @Nullable Expression combineConjuncts(Collection<Expression> conjuncts) {
+    return conjuncts.isEmpty() ? null : combineOperands(true, conjuncts);
+  }
+
+  public static Expression createBigintEquality(Column column, long value) {
+    return new Comparison(
+        ComparisonOperator.EQUAL,
+        new ColumnReference(column),
+        new Constant(DataType.BIGINT, value));
+  }
+
+  public static List<Expression> createReferences(Collection<Column> columns) {
+    return columns.stream().<Expression>map(ColumnReference::new).toList();
+  }
+
+  /** Replaces each column that is a key of {@code values} by its value. */
+  public static Expression substituteColumns(
+      Expression expression, Map<Column, Expression> values) {
+    return expression instanceof ColumnReference reference
+        ? values.getOrDefault(reference.column(), expression)
+        : ExpressionTrees.mapOperands(expression, operand -> substituteColumns(operand, values));
+  }
+
+  /** Returns whether every column of {@code expression} is one of {@code columns}. */
+  public static boolean usesOnly(Expression expression, Collection<Column> columns) {
+    return columns.containsAll(listColumns(List.of(expression)));
+  }
+
+  /** Returns whether some column of {@code expression} is one of {@code columns}. */
+  public static boolean usesAny(Expression expression, Collection<Column> columns) {
+    return listColumns(List.of(expression)).stream().anyMatch(columns::contains);
   }
 
   /** Returns the distinct columns that {@code expressions} refer to, in order of appearance. */

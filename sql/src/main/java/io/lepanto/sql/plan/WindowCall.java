@@ -16,6 +16,12 @@ public record WindowCall(
     @Nullable Column filter,
     Frame frame) {
 
+  public static final Frame WHOLE_PARTITION =
+      new Frame(
+          FrameUnit.ROWS,
+          new Bound(BoundKind.UNBOUNDED_PRECEDING, null),
+          new Bound(BoundKind.UNBOUNDED_FOLLOWING, null));
+
   /** The rows of its partition that a call sees. */
   public record Frame(FrameUnit unit, Bound start, Bound end) {}
 

@@ -1,0 +1,305 @@
+package io.lepanto.sql.optimizer;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.type.DataType;
+import io.lepanto.sql.plan.AggregateCall;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.Call;
+import io.lepanto.sql.plan.Expression.Coalesce;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.Expression.Comparison;
+import io.lepanto.sql.plan.Expression.ComparisonOperator;
+import io.lepanto.sql.plan.Expression.Constant;
+import io.lepanto.sql.plan.Expression.IsNull;
+import io.lepanto.sql.plan.Expression.Not;
+import io.lepanto.sql.plan.Expression.Or;
+import io.lepanto.sql.plan.Expressions;
+import io.lepanto.sql.plan.JoinType;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.PlanNode.Aggregate;
+import io.lepanto.sql.plan.PlanNode.CteScan;
+import io.lepanto.sql.plan.PlanNode.Expand;
+import io.lepanto.sql.plan.PlanNode.Filter;
+import io.lepanto.sql.plan.PlanNode.Join;
+import io.lepanto.sql.plan.PlanNode.Limit;
+import io.lepanto.sql.plan.PlanNode.Project;
+import io.lepanto.sql.plan.PlanNode.Sort;
+import io.lepanto.sql.plan.PlanNode.Unary;
+import io.lepanto.sql.plan.PlanNode.UnionAll;
+import io.lepanto.sql.plan.PlanNode.Window;
+import io.lepanto.sql.plan.PlanNode.With;
+import io.lepanto.sql.plan.PlanTrees;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Decorrelates an arbitrary subquery by evaluating it for all values of its outer columns at once
+ * (Neumann and Kemper, "Unnesting Arbitrary Queries").
+ *
+ * <p>The <em>domain</em> is the set of distinct values of those columns. It is joined in below the
+ * lowest operator that uses them, and travels upwards as extra key columns, by which aggregates,
+ * windows and limits then partition their input. Where a filter equates each outer column with an
+ * inner expression, that expression serves as the key, and the domain is not needed.
+ */
+final class DomainBinder {
+  /** A plan whose {@code keys} tell, for each row, the outer values to which it belongs. */
+  record Bound(PlanNode plan, List<Column> keys) {}
+
+  private final PlanningContext context;
+  private final List<Column> outerColumns;
+  private final Supplier<PlanNode> domainFactory;
+  private final Set<Integer> correlatedCteIds = new HashSet<>();
+
+  /** {@code domainFactory} yields the domain with new columns, in the order of the outer ones. */
+  DomainBinder(
+      PlanningContext context, List<Column> outerColumns, Supplier<PlanNode> domainFactory) {
+    this.context = context;
+    this.outerColumns = outerColumns;
+    this.domainFactory = domainFactory;
+  }
+
+  private boolean isCorrelated(PlanNode plan) {
+    return Plans.listNodes(plan).stream()
+        .anyMatch(
+            node ->
+                (node instanceof CteScan scan && correlatedCteIds.contains(scan.cteId()))
+                    || PlanTrees.getExpressions(node).stream()
+                        .anyMatch(expression -> Expressions.usesAny(expression, outerColumns)));
+  }
+
+  private List<Expression> bindExpressions(List<Expression> expressions, List<Column> keys) {
+    return Plans.substituteAll(expressions, Plans.createRenaming(outerColumns, keys));
+  }
+
+  Bound bindPlan(PlanNode node) {
+    if (!isCorrelated(node)) {
+      PlanNode domain = domainFactory.get();
+      return new Bound(
+          Plans.createJoin(JoinType.INNER, node, domain, List.of()), domain.getOutputs());
+    }
+    return switch (node) {
+      case Filter filter ->
+          bindFilter(filter.input(), Expressions.splitConjuncts(filter.condition()));
+      case Sort sort -> bindPlan(sort.input());
+      case Aggregate aggregate -> bindAggregate(aggregate);
+      case Limit limit -> bindLimit(limit);
+      case Unary unary -> bindRowWise(unary, bindPlan(unary.input()));
+      case Join join -> bindJoin(join);
+      case UnionAll union -> bindUnion(union);
+      case With with -> bindWith(with);
+      case CteScan scan -> {
+        List<Column> keys = context.copyColumns(outerColumns);
+        yield new Bound(new CteScan(scan.cteId(), Plans.concatenate(scan.columns(), keys)), keys);
+      }
+      default ->
+          throw DatabaseException.createUnsupported(
+              "a set-returning function whose arguments use columns");
+    };
+  }
+
+  private Bound bindFilter(PlanNode input, List<Expression> conjuncts) {
+    Map<Expression, Expression> innerValues = new HashMap<>();
+    List<Expression> remaining = new ArrayList<>();
+    for (Expression conjunct : conjuncts) {
+      Equality equality = Equality.matchConjunct(conjunct, outerColumns);
+      boolean definesKey =
+          equality != null
+              && !equality.nullsAreEqual()
+              && equality.right() instanceof ColumnReference
+              && innerValues.putIfAbsent(equality.right(), equality.left()) == null;
+      if (!definesKey) {
+        remaining.add(conjunct);
+      }
+    }
+    if (innerValues.size() < outerColumns.size() || isCorrelated(input)) {
+      Bound bound = bindPlan(input);
+      return new Bound(
+          Plans.addFilter(bound.plan(), bindExpressions(conjuncts, bound.keys())), bound.keys());
+    }
+    List<Expression> values =
+        Expressions.createReferences(outerColumns).stream().map(innerValues::get).toList();
+    List<Column> keys =
+        values.stream()
+            .map(value -> context.createColumn("correlation_key", value.type()))
+            .toList();
+    keys.forEach(key -> remaining.add(new Not(new IsNull(new ColumnReference(key)))));
+    PlanNode withKeys = Plans.appendColumns(input, Plans.zipColumns(keys, values));
+    return new Bound(Plans.addFilter(withKeys, bindExpressions(remaining, keys)), keys);
+  }
+
+  private Bound bindRowWise(Unary node, Bound input) {
+    List<Column> keys = input.keys();
+    Function<List<Expression>, List<Expression>> bindRow =
+        row -> Plans.concatenate(bindExpressions(row, keys), Expressions.createReferences(keys));
+    return switch (node) {
+      case Project project ->
+          new Bound(
+              new Project(
+                  input.plan(),
+                  Plans.concatenate(project.columns(), keys),
+                  bindRow.apply(project.expressions())),
+              keys);
+      case Window window ->
+          new Bound(
+              new Window(
+                  input.plan(),
+                  Plans.concatenate(keys, window.partitionBy()),
+                  window.orderBy(),
+                  window.calls()),
+              keys);
+      case Expand expand -> {
+        List<Column> newKeys = context.copyColumns(keys);
+        List<List<Expression>> projections = expand.projections().stream().map(bindRow).toList();
+        yield new Bound(
+            new Expand(input.plan(), Plans.concatenate(expand.columns(), newKeys), projections),
+            newKeys);
+      }
+      default -> throw new IllegalArgumentException("a subquery cannot contain " + node.getClass());
+    };
+  }
+
+  private Bound bindAggregate(Aggregate aggregate) {
+    if (!aggregate.groupColumns().isEmpty()) {
+      Bound input = bindPlan(aggregate.input());
+      List<Column> groupColumns = Plans.concatenate(input.keys(), aggregate.groupColumns());
+      return new Bound(
+          new Aggregate(input.plan(), groupColumns, aggregate.aggregates()), input.keys());
+    }
+    Map<Column, Expression> results = new LinkedHashMap<>();
+    Bound groups = bindGroups(aggregate, results);
+    PlanNode domain = domainFactory.get();
+    PlanNode joined =
+        Plans.createJoin(
+            JoinType.LEFT,
+            domain,
+            groups.plan(),
+            Plans.compareColumns(
+                ComparisonOperator.NOT_DISTINCT, domain.getOutputs(), groups.keys()));
+    return new Bound(Plans.appendColumns(joined, results), domain.getOutputs());
+  }
+
+  /**
+   * Binds an aggregate without GROUP BY, but omits the row of a key that has no input. After a left
+   * join with the result, {@code results} defines the original outputs.
+   */
+  Bound bindGroups(Aggregate aggregate, Map<Column, Expression> results) {
+    Bound input = bindPlan(aggregate.input());
+    List<AggregateCall> calls = new ArrayList<>();
+    for (AggregateCall call : aggregate.aggregates()) {
+      calls.add(call.withOutput(context.copyColumn(call.output())));
+      results.put(
+          call.output(),
+          Plans.restoreEmptyResult(call, new ColumnReference(calls.getLast().output())));
+    }
+    return new Bound(new Aggregate(input.plan(), input.keys(), List.copyOf(calls)), input.keys());
+  }
+
+  private Bound bindLimit(Limit limit) {
+    Bound input = bindPlan(limit.input());
+    PlanNode numbered =
+        context.addRowNumber(
+            input.plan(),
+            input.keys(),
+            limit.input() instanceof Sort sort ? sort.keys() : List.of());
+    Constant zero = new Constant(DataType.BIGINT, 0L);
+    Expression rank = new ColumnReference(numbered.getOutputs().getLast());
+    if (limit.offset() != null) {
+      Expression offset = new Coalesce(List.of(limit.offset(), zero), DataType.BIGINT);
+      rank =
+          new Call(
+              context.getFunction("-", List.of(DataType.BIGINT, DataType.BIGINT)),
+              List.of(rank, offset),
+              DataType.BIGINT);
+    }
+    List<Expression> conjuncts =
+        new ArrayList<>(List.of(new Comparison(ComparisonOperator.GREATER, rank, zero)));
+    if (limit.count() != null) {
+      conjuncts.add(
+          new Or(
+              List.of(
+                  new IsNull(limit.count()),
+                  new Comparison(ComparisonOperator.LESS_OR_EQUAL, rank, limit.count()))));
+    }
+    return new Bound(
+        Plans.addFilter(numbered, bindExpressions(conjuncts, input.keys())), input.keys());
+  }
+
+  private Bound bindJoin(Join join) {
+    List<Expression> conjuncts = Expressions.splitConjuncts(join.condition());
+    JoinType type = join.type();
+    if (type == JoinType.INNER && !conjuncts.isEmpty()) {
+      return bindFilter(Plans.rebuildJoin(join, join.left(), join.right(), List.of()), conjuncts);
+    }
+    if (!isCorrelated(join.right()) && !type.tracksRightMatches()) {
+      Bound left = bindPlan(join.left());
+      return new Bound(
+          Plans.rebuildJoin(
+              join, left.plan(), join.right(), bindExpressions(conjuncts, left.keys())),
+          left.keys());
+    }
+    Bound right = bindPlan(join.right());
+    if (!isCorrelated(join.left()) && (type == JoinType.INNER || type == JoinType.RIGHT)) {
+      return new Bound(
+          Plans.rebuildJoin(
+              join, join.left(), right.plan(), bindExpressions(conjuncts, right.keys())),
+          right.keys());
+    }
+    Bound left = bindPlan(join.left());
+    List<Expression> sameKeys =
+        Plans.compareColumns(ComparisonOperator.NOT_DISTINCT, left.keys(), right.keys());
+    PlanNode joined =
+        Plans.rebuildJoin(
+            join,
+            left.plan(),
+            right.plan(),
+            Plans.concatenate(sameKeys, bindExpressions(conjuncts, left.keys())));
+    if (type != JoinType.FULL) {
+      return new Bound(joined, type == JoinType.RIGHT ? right.keys() : left.keys());
+    }
+    List<Column> keys = context.copyColumns(outerColumns);
+    List<Expression> merged =
+        IntStream.range(0, keys.size())
+            .<Expression>mapToObj(
+                index ->
+                    new Coalesce(
+                        Expressions.createReferences(
+                            List.of(left.keys().get(index), right.keys().get(index))),
+                        keys.get(index).type()))
+            .toList();
+    return new Bound(Plans.appendColumns(joined, Plans.zipColumns(keys, merged)), keys);
+  }
+
+  /** Returns a plan that has the outputs of {@code node}, followed by the keys. */
+  private PlanNode bindByPosition(PlanNode node) {
+    Bound bound = bindPlan(node);
+    return Plans.selectColumns(bound.plan(), Plans.concatenate(node.getOutputs(), bound.keys()));
+  }
+
+  private Bound bindUnion(UnionAll union) {
+    List<Column> keys = context.copyColumns(outerColumns);
+    return new Bound(
+        new UnionAll(
+            union.inputs().stream().map(this::bindByPosition).toList(),
+            Plans.concatenate(union.columns(), keys)),
+        keys);
+  }
+
+  private Bound bindWith(With with) {
+    PlanNode definition = with.definition();
+    if (isCorrelated(definition)) {
+      definition = bindByPosition(definition);
+      correlatedCteIds.add(with.cteId());
+    }
+    Bound body = bindPlan(with.body());
+    return new Bound(new With(with.cteId(), definition, body.plan()), body.keys());
+  }
+}

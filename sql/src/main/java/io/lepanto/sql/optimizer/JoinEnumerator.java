@@ -1,0 +1,178 @@
+package io.lepanto.sql.optimizer;
+
+import io.lepanto.sql.optimizer.StatisticsProvider.ColumnEstimate;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.Expressions;
+import io.lepanto.sql.plan.JoinType;
+import io.lepanto.sql.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a cheap order for the joins of a {@link JoinGraph}: exhaustively over all bushy trees for a
+ * few leaves, and greedily for more. The right input of each join is its build side.
+ */
+final class JoinEnumerator {
+  /** Enumeration takes 3 to the power of the leaf count steps. */
+  private static final int MAX_EXHAUSTIVE_LEAF_COUNT = 8;
+
+  // Costs are relative to that of probing a hash table with one row.
+  private static final double BUILD_COST = 3;
+  private static final double OUTPUT_COST = 1;
+  private static final double REPARTITION_COST = 4;
+  private static final double BROADCAST_COST = 64;
+
+  /** Discourages joins without a key, whose cost explodes if an input was underestimated. */
+  private static final double NESTED_LOOP_PAIR_COST = 100;
+
+  /** A join tree over a set of leaves. */
+  record Candidate(PlanNode plan, BitSet leaves, Estimate estimate, double cost) {}
+
+  private final JoinGraph graph;
+  private final List<Candidate> leaves = new ArrayList<>();
+  private final Map<Column, ColumnEstimate> columns = new HashMap<>();
+  private final double[] leafRowCounts;
+
+  JoinEnumerator(JoinGraph graph, CardinalityEstimator estimator) {
+    this.graph = graph;
+    for (PlanNode leaf : graph.getLeaves()) {
+      BitSet leafSet = new BitSet();
+      leafSet.set(leaves.size());
+      Estimate estimate = estimator.estimatePlan(leaf);
+      leaves.add(new Candidate(leaf, leafSet, estimate, 0));
+      columns.putAll(estimate.columns());
+    }
+    leafRowCounts = leaves.stream().mapToDouble(leaf -> leaf.estimate().rowCount()).toArray();
+  }
+
+  Candidate findBestOrder() {
+    return leaves.size() <= MAX_EXHAUSTIVE_LEAF_COUNT ? searchExhaustively() : searchGreedily();
+  }
+
+  private Candidate searchExhaustively() {
+    Candidate[] best = new Candidate[1 << leaves.size()];
+    for (int subset = 1; subset < best.length; subset++) {
+      if (Integer.bitCount(subset) == 1) {
+        best[subset] = leaves.get(Integer.numberOfTrailingZeros(subset));
+      }
+      for (int right = (subset - 1) & subset; right > 0; right = (right - 1) & subset) {
+        best[subset] = chooseCheaper(best[subset], createJoin(best[subset ^ right], best[right]));
+      }
+    }
+    return best[best.length - 1];
+  }
+
+  /** Starts from the smallest leaf, and repeatedly adds the leaf that costs least. */
+  private Candidate searchGreedily() {
+    Candidate tree =
+        Collections.min(leaves, Comparator.comparingDouble(leaf -> leaf.estimate().rowCount()));
+    while (tree.leaves().cardinality() < leaves.size()) {
+      Candidate next = null;
+      for (Candidate leaf : leaves) {
+        if (!leaf.leaves().intersects(tree.leaves())) {
+          next = chooseCheaper(chooseCheaper(next, createJoin(leaf, tree)), createJoin(tree, leaf));
+        }
+      }
+      // The cost so far is common to all later choices, and would only drown their differences.
+      tree = new Candidate(Objects.requireNonNull(next).plan(), next.leaves(), next.estimate(), 0);
+    }
+    return tree;
+  }
+
+  private static Candidate chooseCheaper(@Nullable Candidate current, Candidate challenger) {
+    return current == null || challenger.cost() < current.cost() ? challenger : current;
+  }
+
+  private Candidate createJoin(Candidate probe, Candidate build) {
+    List<Expression> conjuncts = graph.listConjuncts(probe.leaves(), build.leaves(), leafRowCounts);
+    List<Equality> keys = new ArrayList<>();
+    List<Expression> residual = new ArrayList<>();
+    for (Expression conjunct : conjuncts) {
+      Equality key = graph.matchKey(conjunct, build.leaves());
+      if (key == null) {
+        residual.add(conjunct);
+      } else {
+        keys.add(key);
+      }
+    }
+    Estimate left = probe.estimate();
+    Estimate right = build.estimate();
+    double rowCount = CardinalityEstimator.estimateMatches(left, right, keys, residual);
+    Movement movement = chooseMovement(left, right, keys);
+    double cost =
+        probe.cost()
+            + build.cost()
+            + movement.cost()
+            + left.rowCount()
+            + BUILD_COST * right.rowCount()
+            + OUTPUT_COST * rowCount
+            + (keys.isEmpty() ? NESTED_LOOP_PAIR_COST * left.rowCount() * right.rowCount() : 0);
+    BitSet joinedLeaves = (BitSet) probe.leaves().clone();
+    joinedLeaves.or(build.leaves());
+    return new Candidate(
+        Plans.createJoin(JoinType.INNER, probe.plan(), build.plan(), conjuncts),
+        joinedLeaves,
+        new Estimate(
+            rowCount,
+            columns,
+            movement.distribution(),
+            left.isReplicated() && right.isReplicated()),
+        cost);
+  }
+
+  /** The cost of bringing matching rows to one node, and the placement of the join's output. */
+  private record Movement(double cost, List<Column> distribution) {}
+
+  /** Predicts the executor's run-time choice between staying, broadcasting and repartitioning. */
+  private Movement chooseMovement(Estimate probe, Estimate build, List<Equality> keys) {
+    if (build.isReplicated() || probe.isReplicated()) {
+      return new Movement(0, build.isReplicated() ? probe.distribution() : build.distribution());
+    }
+    List<Integer> probeKeys = matchDistribution(probe, keys, Equality::left);
+    List<Integer> buildKeys = matchDistribution(build, keys, Equality::right);
+    if (!probeKeys.isEmpty()) {
+      return new Movement(
+          probeKeys.equals(buildKeys) ? 0 : REPARTITION_COST * build.rowCount(),
+          probe.distribution());
+    }
+    double broadcastCost = BROADCAST_COST * build.rowCount();
+    double repartitionCost =
+        REPARTITION_COST * (probe.rowCount() + (buildKeys.isEmpty() ? build.rowCount() : 0));
+    if (keys.isEmpty() || broadcastCost < repartitionCost) {
+      return new Movement(broadcastCost, probe.distribution());
+    }
+    return new Movement(
+        repartitionCost,
+        buildKeys.isEmpty()
+            ? Expressions.listColumns(keys.stream().map(Equality::right).toList())
+            : build.distribution());
+  }
+
+  /** Returns the index of the key for each distribution column, or nothing if one has no key. */
+  private List<Integer> matchDistribution(
+      Estimate input, List<Equality> keys, Function<Equality, Expression> side) {
+    List<Expression> keyValues = keys.stream().map(side).toList();
+    List<Integer> indexes = new ArrayList<>();
+    for (Column column : input.distribution()) {
+      int index = -1;
+      for (Column member : graph.getClassOf(column)) {
+        index = Math.max(index, keyValues.indexOf(new ColumnReference(member)));
+      }
+      if (index < 0) {
+        return List.of();
+      }
+      indexes.add(index);
+    }
+    return indexes;
+  }
+}

@@ -1,0 +1,119 @@
+package io.lepanto.sql.optimizer;
+
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.Expression.Constant;
+import io.lepanto.sql.plan.Expression.Parameter;
+import io.lepanto.sql.plan.ExpressionTrees;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.PlanNode.Aggregate;
+import io.lepanto.sql.plan.PlanNode.Filter;
+import io.lepanto.sql.plan.PlanNode.Limit;
+import io.lepanto.sql.plan.PlanNode.Project;
+import io.lepanto.sql.plan.PlanNode.Sort;
+import io.lepanto.sql.plan.PlanNode.UnionAll;
+import io.lepanto.sql.plan.PlanNode.Values;
+import io.lepanto.sql.plan.PlanNode.Window;
+import io.lepanto.sql.plan.PlanNode.With;
+import io.lepanto.sql.plan.PlanTrees;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Local rules that remove operators without changing the result. */
+final class PlanCleanup {
+  private static final Set<String> ORDER_SENSITIVE_AGGREGATES = Set.of("string_agg", "array_agg");
+
+  private PlanCleanup() {}
+
+  /** Removes the sorts whose order nothing observes. */
+  static PlanNode removeSorts(PlanNode node, boolean isOrderObserved) {
+    if (node instanceof Sort sort && !isOrderObserved) {
+      return removeSorts(sort.input(), false);
+    }
+    boolean observesInputOrder =
+        switch (node) {
+          case Filter _, Project _, With _ -> isOrderObserved;
+          case Limit _ -> true;
+          // SQL does not promise these two, but queries written for PostgreSQL rely on them.
+          case Window window -> window.partitionBy().isEmpty() && window.orderBy().isEmpty();
+          case Aggregate aggregate ->
+              aggregate.aggregates().stream()
+                  .anyMatch(
+                      call ->
+                          call.orderBy().isEmpty()
+                              && ORDER_SENSITIVE_AGGREGATES.contains(call.function().name()));
+          default -> false;
+        };
+    return PlanTrees.mapInputs(node, input -> removeSorts(input, observesInputOrder));
+  }
+
+  /** Merges {@code node} with its input if both are projections or both are unions. */
+  static PlanNode mergeWithInput(PlanNode node) {
+    return switch (node) {
+      case Project project -> mergeProject(project);
+      case UnionAll union ->
+          new UnionAll(
+              union.inputs().stream()
+                  .flatMap(
+                      input ->
+                          input instanceof UnionAll nested
+                              ? nested.inputs().stream()
+                              : Stream.of(input))
+                  .toList(),
+              union.columns());
+      default -> node;
+    };
+  }
+
+  private static PlanNode mergeProject(Project project) {
+    PlanNode input = project.input();
+    if (Plans.isPassThrough(project) && project.columns().equals(input.getOutputs())) {
+      return input;
+    }
+    if (input instanceof Project inner && canInline(project, Plans.getDefinitions(inner))) {
+      return mergeProject(
+          new Project(
+              inner.input(),
+              project.columns(),
+              Plans.substituteAll(project.expressions(), Plans.getDefinitions(inner))));
+    }
+    if (input instanceof Values values && values.rows().size() == 1) {
+      Map<Column, Expression> definitions =
+          Plans.zipColumns(values.columns(), values.rows().getFirst());
+      List<Expression> row = Plans.substituteAll(project.expressions(), definitions);
+      if (canInline(project, definitions)) {
+        return new Values(project.columns(), List.of(row));
+      }
+    }
+    return project;
+  }
+
+  /** Returns whether inlining {@code definitions} computes none of them more than once. */
+  private static boolean canInline(Project project, Map<Column, Expression> definitions) {
+    Set<Column> computedColumns = new HashSet<>();
+    Deque<Expression> pending = new ArrayDeque<>(project.expressions());
+    while (!pending.isEmpty()) {
+      Expression expression = pending.pop();
+      pending.addAll(ExpressionTrees.getOperands(expression));
+      if (expression instanceof ColumnReference(Column column)
+          && isComputed(definitions.get(column))
+          && !computedColumns.add(column)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isComputed(@Nullable Expression definition) {
+    return !(definition instanceof ColumnReference
+        || definition instanceof Constant
+        || definition instanceof Parameter);
+  }
+}

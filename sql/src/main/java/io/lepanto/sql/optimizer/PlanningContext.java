@@ -1,0 +1,98 @@
+package io.lepanto.sql.optimizer;
+
+import io.lepanto.common.type.DataType;
+import io.lepanto.sql.function.FunctionSignature;
+import io.lepanto.sql.plan.AggregateCall;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.Parameter;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.PlanNode.Window;
+import io.lepanto.sql.plan.SortKey;
+import io.lepanto.sql.plan.WindowCall;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The state that the passes over one statement share: fresh ids, functions and init plans. */
+final class PlanningContext {
+  private final Map<String, List<FunctionSignature>> signaturesByName;
+  private final int parameterCount;
+  private final List<PlanNode> initPlans = new ArrayList<>();
+  private int nextId;
+
+  PlanningContext(
+      Map<String, List<FunctionSignature>> signaturesByName, int parameterCount, int nextId) {
+    this.signaturesByName = signaturesByName;
+    this.parameterCount = parameterCount;
+    this.nextId = nextId;
+  }
+
+  int allocateId() {
+    return nextId++;
+  }
+
+  Column createColumn(String name, DataType type) {
+    return new Column(allocateId(), name, type);
+  }
+
+  Column copyColumn(Column column) {
+    return createColumn(column.name(), column.type());
+  }
+
+  List<Column> copyColumns(List<Column> columns) {
+    return columns.stream().map(this::copyColumn).toList();
+  }
+
+  /** Registers an uncorrelated one-column query, and returns the parameter that holds its value. */
+  Expression addInitPlan(PlanNode plan) {
+    initPlans.add(plan);
+    return new Parameter(
+        parameterCount + initPlans.size() - 1, plan.getOutputs().getFirst().type());
+  }
+
+  List<PlanNode> getInitPlans() {
+    return initPlans;
+  }
+
+  /** Returns the overload for exactly these types, or else the polymorphic one. */
+  FunctionSignature getFunction(String name, List<DataType> argumentTypes) {
+    List<DataType> baseTypes =
+        argumentTypes.stream().map(type -> DataType.of(type.kind())).toList();
+    return Stream.of(baseTypes, Collections.nCopies(baseTypes.size(), DataType.UNKNOWN))
+        .flatMap(
+            types ->
+                signaturesByName.getOrDefault(name, List.of()).stream()
+                    .filter(signature -> signature.argumentTypes().equals(types)))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "no such function: name=" + name + ", argumentTypes=" + argumentTypes));
+  }
+
+  AggregateCall createAggregate(String name, List<Column> arguments, @Nullable Column filter) {
+    FunctionSignature function = getFunction(name, arguments.stream().map(Column::type).toList());
+    DataType type =
+        function.resultType().equals(DataType.UNKNOWN)
+            ? arguments.getFirst().type()
+            : function.resultType();
+    return new AggregateCall(
+        createColumn(name, type), function, arguments, false, filter, List.of());
+  }
+
+  /** Appends, as the last output, the number of each row within its partition. */
+  PlanNode addRowNumber(PlanNode input, List<Column> partitionBy, List<SortKey> orderBy) {
+    WindowCall call =
+        new WindowCall(
+            createColumn("row_number", DataType.BIGINT),
+            getFunction("row_number", List.of()),
+            List.of(),
+            null,
+            WindowCall.WHOLE_PARTITION);
+    return new Window(input, partitionBy, orderBy, List.of(call));
+  }
+}

@@ -1,0 +1,227 @@
+package io.lepanto.sql.optimizer;
+
+import io.lepanto.common.type.DataType;
+import io.lepanto.sql.plan.AggregateCall;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.And;
+import io.lepanto.sql.plan.Expression.AnySubquery;
+import io.lepanto.sql.plan.Expression.Case;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.Expression.Comparison;
+import io.lepanto.sql.plan.Expression.ComparisonOperator;
+import io.lepanto.sql.plan.Expression.Constant;
+import io.lepanto.sql.plan.Expression.ExistsSubquery;
+import io.lepanto.sql.plan.Expression.IsNull;
+import io.lepanto.sql.plan.Expression.Not;
+import io.lepanto.sql.plan.Expression.Or;
+import io.lepanto.sql.plan.Expression.ScalarSubquery;
+import io.lepanto.sql.plan.Expression.When;
+import io.lepanto.sql.plan.ExpressionTrees;
+import io.lepanto.sql.plan.Expressions;
+import io.lepanto.sql.plan.JoinType;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.PlanNode.Aggregate;
+import io.lepanto.sql.plan.PlanNode.CteScan;
+import io.lepanto.sql.plan.PlanNode.Filter;
+import io.lepanto.sql.plan.PlanNode.Join;
+import io.lepanto.sql.plan.PlanNode.Limit;
+import io.lepanto.sql.plan.PlanNode.Project;
+import io.lepanto.sql.plan.PlanNode.Sort;
+import io.lepanto.sql.plan.PlanNode.Values;
+import io.lepanto.sql.plan.PlanNode.With;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces subqueries in expressions over one input by columns of joins that it adds to that input.
+ * The plans of the subqueries must be free of subqueries themselves.
+ */
+final class SubqueryAttacher {
+  private final PlanningContext context;
+  private PlanNode plan;
+
+  SubqueryAttacher(PlanningContext context, PlanNode input) {
+    this.context = context;
+    plan = input;
+  }
+
+  PlanNode getPlan() {
+    return plan;
+  }
+
+  /** Keeps the rows for which {@code conjunct} is true. */
+  void applyConjunct(Expression conjunct) {
+    switch (conjunct) {
+      case ExistsSubquery exists ->
+          plan = prepareExists(exists).createJoin(JoinType.SEMI, List.of(), null);
+      case Not(ExistsSubquery exists) ->
+          plan = prepareExists(exists).createJoin(JoinType.ANTI, List.of(), null);
+      case AnySubquery any -> joinAny(any, JoinType.SEMI, null);
+      case Not(AnySubquery any) when isTwoValued(any) -> joinAny(any, JoinType.ANTI, null);
+      default -> {
+        Expression condition = replaceInCondition(conjunct);
+        plan = new Filter(plan, condition);
+      }
+    }
+  }
+
+  /** Replaces the subqueries of a condition whose consumer treats NULL like false. */
+  private Expression replaceInCondition(Expression condition) {
+    return switch (condition) {
+      case And _, Or _ -> ExpressionTrees.mapOperands(condition, this::replaceInCondition);
+      case AnySubquery any -> markMatches(any);
+      default -> replaceSubqueries(condition);
+    };
+  }
+
+  Expression replaceSubqueries(Expression expression) {
+    return switch (expression) {
+      case ScalarSubquery scalar -> {
+        attachScalar(scalar.query());
+        yield new ColumnReference(scalar.query().getOutputs().getFirst());
+      }
+      case ExistsSubquery exists -> {
+        Column mark = context.createColumn("exists", DataType.BOOLEAN);
+        plan = prepareExists(exists).createJoin(JoinType.MARK, List.of(), mark);
+        yield new ColumnReference(mark);
+      }
+      case AnySubquery any -> isTwoValued(any) ? markMatches(any) : markThreeValued(any);
+      default -> ExpressionTrees.mapOperands(expression, this::replaceSubqueries);
+    };
+  }
+
+  private CorrelatedJoin prepareJoin(PlanNode subquery) {
+    return new CorrelatedJoin(context, plan, subquery).decorrelatePlan();
+  }
+
+  private CorrelatedJoin prepareExists(ExistsSubquery exists) {
+    return prepareJoin(stripForExistence(exists.query()));
+  }
+
+  /** Removes the operators atop {@code query} that do not affect whether it has a row. */
+  static PlanNode stripForExistence(PlanNode query) {
+    return switch (query) {
+      case Project _, Sort _ -> stripForExistence(query.getInputs().getFirst());
+      case Limit(PlanNode input, Constant(_, Long count), Expression offset)
+          when count > 0 && offset == null ->
+          stripForExistence(input);
+      default -> query;
+    };
+  }
+
+  private void joinAny(AnySubquery any, JoinType type, @Nullable Column mark) {
+    Expression condition = replaceSubqueries(any.condition());
+    plan = prepareJoin(any.query()).createJoin(type, List.of(condition), mark);
+  }
+
+  private Expression markMatches(AnySubquery any) {
+    Column mark = context.createColumn("has_match", DataType.BOOLEAN);
+    joinAny(any, JoinType.MARK, mark);
+    return new ColumnReference(mark);
+  }
+
+  private boolean isTwoValued(AnySubquery any) {
+    return PlanProperties.isNeverNull(
+        any.condition(),
+        column ->
+            PlanProperties.isNeverNull(column, plan)
+                || PlanProperties.isNeverNull(column, any.query()));
+  }
+
+  /** Reads the subquery twice: for a true condition, and for one that is NULL. */
+  private Expression markThreeValued(AnySubquery any) {
+    Expression condition = replaceSubqueries(any.condition());
+    CorrelatedJoin join = prepareJoin(any.query());
+    int cteId = context.allocateId();
+    Column hasMatch = context.createColumn("has_match", DataType.BOOLEAN);
+    PlanNode marked = markSharedRows(join, join.getLeft(), cteId, condition, hasMatch);
+    List<Column> columns = join.getRight().getOutputs();
+    Equality equality = Equality.matchConjunct(condition, columns);
+    Expression hasUnknown;
+    if (equality != null && join.getConjuncts().isEmpty()) {
+      // Two counts replace a nested loop: x = y is NULL if x is NULL or y is.
+      CteScan scan = new CteScan(cteId, context.copyColumns(columns));
+      Column value = context.createColumn("value", equality.right().type());
+      Expression definition =
+          Expressions.substituteColumns(
+              equality.right(), Plans.createRenaming(columns, scan.columns()));
+      List<AggregateCall> counts =
+          List.of(
+              context.createAggregate("count", List.of(), null),
+              context.createAggregate("count", List.of(value), null));
+      PlanNode totals =
+          new Aggregate(Plans.appendColumns(scan, Map.of(value, definition)), List.of(), counts);
+      marked = Plans.createJoin(JoinType.INNER, marked, totals, List.of());
+      List<Expression> countValues = Expressions.createReferences(totals.getOutputs());
+      Expression hasRows = new Not(Expressions.createBigintEquality(counts.getFirst().output(), 0));
+      hasUnknown =
+          new Or(
+              List.of(
+                  new Comparison(
+                      ComparisonOperator.GREATER, countValues.getFirst(), countValues.getLast()),
+                  new And(List.of(hasRows, new IsNull(equality.left())))));
+    } else {
+      Column mark = context.createColumn("has_unknown", DataType.BOOLEAN);
+      marked = markSharedRows(join, marked, cteId, new IsNull(condition), mark);
+      hasUnknown = new ColumnReference(mark);
+    }
+    plan = join.completePlan(new With(cteId, join.getRight(), marked));
+    List<When> branches =
+        List.of(
+            new When(new ColumnReference(hasMatch), Constant.TRUE),
+            new When(hasUnknown, new Constant(DataType.BOOLEAN, null)));
+    return new Case(branches, Constant.FALSE, DataType.BOOLEAN);
+  }
+
+  private PlanNode markSharedRows(
+      CorrelatedJoin join, PlanNode left, int cteId, Expression condition, Column mark) {
+    List<Column> columns = join.getRight().getOutputs();
+    CteScan scan = new CteScan(cteId, context.copyColumns(columns));
+    List<Expression> conjuncts =
+        Plans.substituteAll(
+            Plans.concatenate(join.getConjuncts(), List.of(condition)),
+            Plans.createRenaming(columns, scan.columns()));
+    return new Join(
+        JoinType.MARK, left, scan, List.of(), Expressions.combineConjuncts(conjuncts), mark);
+  }
+
+  /** Adds the columns of the subquery's only row, or NULLs if it has none. */
+  private void attachScalar(PlanNode query) {
+    if (hasExactlyOneRow(query)) {
+      attachOnlyRow(query);
+    } else {
+      CorrelatedJoin join = prepareJoin(query);
+      plan = join.createJoin(JoinType.SINGLE, List.of(), null);
+    }
+  }
+
+  static boolean hasExactlyOneRow(PlanNode query) {
+    return switch (query) {
+      case Project project -> hasExactlyOneRow(project.input());
+      case Aggregate aggregate -> aggregate.groupColumns().isEmpty();
+      case Values values -> values.rows().size() == 1;
+      default -> false;
+    };
+  }
+
+  /** Adds the columns of a subquery that {@linkplain #hasExactlyOneRow has exactly one row}. */
+  void attachOnlyRow(PlanNode query) {
+    Map<Column, Expression> definitions = new LinkedHashMap<>();
+    CorrelatedJoin join = new CorrelatedJoin(context, plan, query);
+    if (query instanceof Values values) {
+      definitions.putAll(Plans.zipColumns(values.columns(), values.rows().getFirst()));
+    } else if (!join.isCorrelated()) {
+      plan = join.createJoin(JoinType.INNER, List.of(), null);
+    } else if (query instanceof Project project) {
+      attachOnlyRow(project.input());
+      definitions.putAll(Plans.getDefinitions(project));
+      project.input().getOutputs().forEach(definitions::remove);
+    } else {
+      plan = join.decorrelateGroups(definitions).createJoin(JoinType.LEFT, List.of(), null);
+    }
+    plan = Plans.appendColumns(plan, definitions);
+  }
+}
