@@ -6,6 +6,23 @@ import java.util.function.UnaryOperator;
 /** Rows that can be produced once, unless an implementation promises more. */
 @FunctionalInterface
 public interface RowSource {
+  /** A source without rows. */
+  RowSource EMPTY = _ -> {};
+
+  /** Returns an ordered, replayable source of {@code rows}, in batches of the usual size. */
+  static RowSource of(RowBatch rows) {
+    return consumers -> {
+      BatchConsumer consumer = consumers.get();
+      RowBatch slice = RowBatch.create(rows.getRepresentations());
+      int rowCount = rows.getRowCount();
+      for (int start = 0; start < rowCount && !consumer.isSatisfied(); start += slice.getRowCount()) {
+        slice.clear();
+        slice.appendRange(rows, start, Math.min(RowBatch.TARGET_ROW_COUNT, rowCount - start));
+        consumer.accept(slice);
+      }
+      consumer.finish();
+    };
+  }
   /**
    * Pushes all rows into consumers and finishes them; returns or throws when all drivers have
    * ended.

@@ -33,7 +33,21 @@ public record AggregationSpecification(
       int[] argumentColumns,
       int filterColumn,
       boolean isDistinct,
-      List<SortColumn> orderBy) {}
+      List<SortColumn> orderBy) {
+    /** Returns the representation of the result. */
+    public Representation getResultRepresentation() {
+      DataType resultType = function.resultType();
+      return (resultType.equals(DataType.UNKNOWN) ? argumentTypes.getFirst() : resultType).getRepresentation();
+    }
+  }
+
+  List<Representation> getKeyRepresentations() {
+    return Columns.selectRepresentations(inputRepresentations, groupColumns);
+  }
+
+  List<Representation> getResultRepresentations() {
+    return Stream.concat(getKeyRepresentations().stream(), calls.stream().map(Call::getResultRepresentation)).toList();
+  }
 
   /** Resolves the columns of a plan node to indexes in {@code inputColumns}. */
   public static AggregationSpecification resolve(

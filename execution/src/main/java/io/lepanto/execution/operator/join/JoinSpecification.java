@@ -22,6 +22,14 @@ public record JoinSpecification(
     @Nullable Condition condition,
     int[] outputColumns) {
 
+  int[] getProbeKeyColumns() {
+    return keys.stream().mapToInt(Key::probeColumn).toArray();
+  }
+
+  int[] getBuildKeyColumns() {
+    return keys.stream().mapToInt(Key::buildColumn).toArray();
+  }
+
   /** An equality between columns of one representation, each by its index in its own input. */
   public record Key(int probeColumn, int buildColumn, boolean nullsAreEqual) {}
 

@@ -1,0 +1,81 @@
+package io.lepanto.execution.operator;
+
+import io.lepanto.common.vector.ColumnVector;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.RowBatch;
+
+/** Helpers for batches and for the index arrays that select their rows. */
+public final class Batches {
+  private static final int[] IDENTITY = IntStream.range(0, 2 * RowBatch.TARGET_ROW_COUNT).toArray();
+
+  private Batches() {}
+
+  /** Returns a read-only array that starts with the indexes 0 to {@code count - 1}. */
+  public static int[] getIdentity(int count) {
+    return count <= IDENTITY.length ? IDENTITY : IntStream.range(0, count).toArray();
+  }
+
+  /** Returns {@code array} if it has {@code count} elements, and otherwise a new, larger array. */
+  public static int[] ensureLength(int[] array, int count) {
+    return array.length >= count ? array : new int[Math.max(count, 2 * array.length)];
+  }
+
+  /** Returns {@code array} if it has {@code count} elements, and otherwise a new, larger array. */
+  public static long[] ensureLength(long[] array, int count) {
+    return array.length >= count ? array : new long[Math.max(count, 2 * array.length)];
+  }
+
+  /** Returns an empty batch that holds {@code capacity} rows without growing. */
+  public static RowBatch allocateBatch(List<Representation> representations, int capacity) {
+    RowBatch batch = RowBatch.create(representations);
+    for (int columnIndex = 0; columnIndex < batch.getColumnCount(); columnIndex++) {
+      batch.getColumn(columnIndex).reset(capacity);
+    }
+    batch.clear();
+    return batch;
+  }
+
+  /** Stores the indexes of the non-negative {@code values[0, count)}; returns their number. */
+  public static int selectNonNegative(int[] values, int count, int[] selection) {
+    int selectedCount = 0;
+    for (int index = 0; index < count; index++) {
+      selection[selectedCount] = index;
+      selectedCount += ~values[index] >>> 31;
+    }
+    return selectedCount;
+  }
+
+  /** Stores the indexes of the negative {@code values[0, count)}; returns their number. */
+  public static int selectNegative(int[] values, int count, int[] selection) {
+    int selectedCount = 0;
+    for (int index = 0; index < count; index++) {
+      selection[selectedCount] = index;
+      selectedCount += values[index] >>> 31;
+    }
+    return selectedCount;
+  }
+
+  /** Compacts {@code selection[0, count)} to the rows that are not NULL; returns the new count. */
+  public static int removeNulls(ColumnVector column, int[] selection, int count) {
+    if (!column.mayHaveNulls()) {
+      return count;
+    }
+    boolean[] nulls = column.getNulls();
+    int selectedCount = 0;
+    for (int index = 0; index < count; index++) {
+      int row = selection[index];
+      selection[selectedCount] = row;
+      selectedCount += nulls[row] ? 0 : 1;
+    }
+    return selectedCount;
+  }
+
+  /** Sets {@code target[i] = source[selection[i]]}; in place if the selection is ascending. */
+  public static void gatherInts(int[] source, int[] selection, int count, int[] target) {
+    for (int index = 0; index < count; index++) {
+      target[index] = source[selection[index]];
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package io.lepanto.execution.operator.aggregate;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.lepanto.execution.operator.Batches;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.execution.operator.hash.GroupTable;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.lepanto.execution.operator.OperatorContext;
+import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.RowBatch;
+
+/**
+ * Groups and their accumulators. It takes raw rows or state rows, and yields state rows or results.
+ * Without group columns it always has one group. Only the write methods may run concurrently.
+ */
+final class AggregationTable {
+  private final GroupTable groupTable;
+  private final FilteredAccumulator[] accumulators;
+  private final int[] rawKeyColumns;
+  private final int[] stateKeyColumns;
+
+  /** For each call, the indexes of its columns in a state row. */
+  private final int[][] stateColumns;
+
+  private final List<Representation> stateRepresentations;
+  private int[] groups = new int[0];
+
+  /** The layout of a batch of input. */
+  enum InputKind {
+    RAW,
+    STATE
+  }
+
+  AggregationTable(OperatorContext context, AggregationSpecification specification) {
+    rawKeyColumns = specification.groupColumns();
+    stateKeyColumns = IntStream.range(0, rawKeyColumns.length).toArray();
+    groupTable = new GroupTable(specification.getKeyRepresentations());
+    stateRepresentations = new ArrayList<>(specification.getKeyRepresentations());
+    accumulators = new FilteredAccumulator[specification.calls().size()];
+    stateColumns = new int[accumulators.length][];
+    for (int index = 0; index < accumulators.length; index++) {
+      accumulators[index] =
+          new FilteredAccumulator(context, specification.inputRepresentations(), specification.calls().get(index));
+      int firstColumn = stateRepresentations.size();
+      stateRepresentations.addAll(accumulators[index].getStateRepresentations());
+      stateColumns[index] = IntStream.range(firstColumn, stateRepresentations.size()).toArray();
+    }
+    growAccumulators(getGroupCount());
+  }
+
+  List<Representation> getStateRepresentations() {
+    return List.copyOf(stateRepresentations);
+  }
+
+  int getGroupCount() {
+    return isGlobal() ? 1 : groupTable.getGroupCount();
+  }
+
+  long getRetainedBytes() {
+    long totalBytes = groupTable.getRetainedBytes();
+    for (FilteredAccumulator accumulator : accumulators) {
+      totalBytes += accumulator.getRetainedBytes();
+    }
+    return totalBytes;
+  }
+
+  /** Removes all rows and keeps the capacity. */
+  void clear() {
+    groupTable.clear();
+    for (FilteredAccumulator accumulator : accumulators) {
+      accumulator.clear();
+    }
+    growAccumulators(getGroupCount());
+  }
+
+  /** Adds every row of {@code batch}. */
+  void addRows(RowBatch batch, InputKind kind) {
+    groups = Batches.ensureLength(groups, batch.getRowCount());
+    if (!isGlobal()) {
+      groupTable.findOrAddGroups(selectKeys(batch, kind), groups);
+      growAccumulators(getGroupCount());
+    }
+    addRowsToGroups(batch, kind, groups);
+  }
+
+  /** See {@link GroupTable#findGroups}. */
+  void findGroups(RowBatch batch, InputKind kind, int[] rowGroups) {
+    groupTable.findGroups(selectKeys(batch, kind), rowGroups);
+  }
+
+  /** Adds row i of {@code batch} to the existing group {@code rowGroups[i]}. */
+  void addRowsToGroups(RowBatch batch, InputKind kind, int[] rowGroups) {
+    for (int index = 0; index < accumulators.length; index++) {
+      if (kind == InputKind.RAW) {
+        accumulators[index].addRows(rowGroups, batch, isGlobal());
+      } else {
+        accumulators[index].mergeStates(rowGroups, batch.selectColumns(stateColumns[index]));
+      }
+    }
+  }
+
+  /**
+   * Returns one state row for each raw row, without grouping. The result shares its keys with {@code
+   * batch} and its states with {@code scratch}. This table must not be used for anything else.
+   */
+  RowBatch convertToStates(RowBatch batch, RowBatch scratch) {
+    int rowCount = batch.getRowCount();
+    clear();
+    growAccumulators(rowCount);
+    addRowsToGroups(batch, InputKind.RAW, Batches.getIdentity(rowCount));
+    scratch.clear();
+    appendStates(0, rowCount, scratch);
+    ColumnVector[] columns = new ColumnVector[scratch.getColumnCount()];
+    Arrays.setAll(
+        columns, index -> index < rawKeyColumns.length ? batch.getColumn(rawKeyColumns[index]) : scratch.getColumn(index));
+    return new RowBatch(columns, rowCount);
+  }
+
+  /** Returns the number of batches in which the write methods divide the groups. */
+  int getBatchCount() {
+    return Math.ceilDiv(getGroupCount(), RowBatch.TARGET_ROW_COUNT);
+  }
+
+  /** Replaces the rows of {@code target} with one batch of state rows. */
+  void writeStates(int batchIndex, RowBatch target) {
+    int startGroup = writeKeys(batchIndex, target);
+    appendStates(startGroup, target.getRowCount(), target);
+  }
+
+  /** Replaces the rows of {@code target} with one batch of results. */
+  void writeResults(int batchIndex, RowBatch target) {
+    int startGroup = writeKeys(batchIndex, target);
+    for (int index = 0; index < accumulators.length; index++) {
+      accumulators[index].writeResults(startGroup, target.getRowCount(), target.getColumn(rawKeyColumns.length + index));
+    }
+  }
+
+  /** Resets {@code target} to the keys and row count of a batch, and returns its first group. */
+  private int writeKeys(int batchIndex, RowBatch target) {
+    int startGroup = batchIndex * RowBatch.TARGET_ROW_COUNT;
+    int count = Math.min(RowBatch.TARGET_ROW_COUNT, getGroupCount() - startGroup);
+    target.clear();
+    for (int column : stateKeyColumns) {
+      target.getColumn(column).appendRange(groupTable.getGroupKeys().getColumn(column), startGroup, count);
+    }
+    target.setRowCount(count);
+    return startGroup;
+  }
+
+  private void appendStates(int startGroup, int count, RowBatch target) {
+    for (int index = 0; index < accumulators.length; index++) {
+      accumulators[index].writeStates(startGroup, count, target.selectColumns(stateColumns[index]));
+    }
+  }
+
+  private RowBatch selectKeys(RowBatch batch, InputKind kind) {
+    return batch.selectColumns(kind == InputKind.RAW ? rawKeyColumns : stateKeyColumns);
+  }
+
+  private void growAccumulators(int groupCount) {
+    for (FilteredAccumulator accumulator : accumulators) {
+      accumulator.growTo(groupCount);
+    }
+  }
+
+  private boolean isGlobal() {
+    return rawKeyColumns.length == 0;
+  }
+}

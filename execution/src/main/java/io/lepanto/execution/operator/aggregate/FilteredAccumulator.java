@@ -1,0 +1,176 @@
+package io.lepanto.execution.operator.aggregate;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.lepanto.execution.operator.sort.BatchSorter;
+import io.lepanto.execution.operator.Batches;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.execution.operator.Columns;
+import java.util.stream.IntStream;
+import io.lepanto.execution.operator.hash.Keys;
+import java.util.List;
+import io.lepanto.common.vector.LongVector;
+import org.jspecify.annotations.Nullable;
+import io.lepanto.execution.operator.OperatorContext;
+import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.operator.sort.SortColumn;
+
+/**
+ * One aggregate call over consecutively numbered groups. It picks the arguments from input batches,
+ * and applies FILTER and the rule that an aggregate ignores NULLs. Only the write methods may run
+ * concurrently.
+ */
+public final class FilteredAccumulator {
+  private final Accumulator accumulator;
+  private final int[] inputColumns;
+  private final int filterColumn;
+  private final int strictArgumentCount;
+  private final RowBatch selectedArguments;
+  private final RowBatch selectedStates;
+  private int[] selection = new int[0];
+  private int[] selectedGroups = new int[0];
+
+  public FilteredAccumulator(
+      OperatorContext context, List<Representation> inputRepresentations, AggregationSpecification.Call call) {
+    Accumulator plain = AggregateFunctions.createAccumulator(call);
+    filterColumn = call.filterColumn();
+    strictArgumentCount = Math.min(plain.getStrictArgumentCount(), call.argumentColumns().length);
+    inputColumns =
+        IntStream.concat(Arrays.stream(call.argumentColumns()), call.orderBy().stream().mapToInt(SortColumn::columnIndex)).toArray();
+    List<Representation> representations = Columns.selectRepresentations(inputRepresentations, inputColumns);
+    accumulator =
+        call.isDistinct() || !call.orderBy().isEmpty()
+            ? new CollectingAccumulator(representations, strictArgumentCount, rows -> aggregateInOrder(context, call, rows))
+            : plain;
+    selectedArguments = RowBatch.create(representations);
+    selectedStates = RowBatch.create(accumulator.getStateRepresentations());
+  }
+
+  public List<Representation> getStateRepresentations() {
+    return accumulator.getStateRepresentations();
+  }
+
+  /** Adds empty groups until there are {@code groupCount}. */
+  public void growTo(int groupCount) {
+    accumulator.growTo(groupCount);
+  }
+
+  /** Removes all groups. */
+  public void clear() {
+    accumulator.clear();
+  }
+
+  /**
+   * Adds row i of {@code input} to the group {@code groups[i]}.
+   *
+   * @param isAllFirstGroup promises that every group is 0, which allows faster loops
+   */
+  public void addRows(int[] groups, RowBatch input, boolean isAllFirstGroup) {
+    RowBatch arguments = input.selectColumns(inputColumns);
+    int count = selectRows(input, arguments);
+    if (count < input.getRowCount()) {
+      selectedArguments.gather(arguments, selection, count);
+      arguments = selectedArguments;
+      groups = isAllFirstGroup ? groups : gatherGroups(groups, count);
+    }
+    if (isAllFirstGroup) {
+      accumulator.addRowsToFirstGroup(groups, arguments);
+    } else {
+      accumulator.addRows(groups, arguments);
+    }
+  }
+
+  /** Merges row i of {@code states} into the group {@code groups[i]}, after what it has. */
+  public void mergeStates(int[] groups, RowBatch states) {
+    if (states.getColumn(0).mayHaveNulls()) {
+      selectAllRows(states.getRowCount());
+      int count = Batches.removeNulls(states.getColumn(0), selection, states.getRowCount());
+      selectedStates.gather(states, selection, count);
+      accumulator.mergeStates(gatherGroups(groups, count), selectedStates);
+    } else {
+      accumulator.mergeStates(groups, states);
+    }
+  }
+
+  /** Appends the states of {@code count} groups to the vectors, but not the row count, of a batch. */
+  public void writeStates(int startGroup, int count, RowBatch states) {
+    accumulator.writeStates(startGroup, count, states);
+  }
+
+  /** Appends the results of {@code count} groups, which can receive more rows afterwards. */
+  public void writeResults(int startGroup, int count, ColumnVector results) {
+    accumulator.writeResults(startGroup, count, results);
+  }
+
+  public long getRetainedBytes() {
+    return accumulator.getRetainedBytes();
+  }
+
+  /** Returns the number of rows that count. Unless that is all of them, it fills the selection. */
+  private int selectRows(RowBatch input, RowBatch arguments) {
+    int count = input.getRowCount();
+    boolean mayDropRows = filterColumn != AggregationSpecification.NO_FILTER;
+    for (int index = 0; index < strictArgumentCount; index++) {
+      mayDropRows |= arguments.getColumn(index).mayHaveNulls();
+    }
+    if (!mayDropRows) {
+      return count;
+    }
+    selectAllRows(count);
+    if (filterColumn != AggregationSpecification.NO_FILTER) {
+      LongVector filter = (LongVector) input.getColumn(filterColumn);
+      long[] flags = filter.getValues();
+      int trueCount = 0;
+      for (int row = 0; row < count; row++) {
+        selection[trueCount] = row;
+        trueCount += (int) flags[row] & 1;
+      }
+      count = Batches.removeNulls(filter, selection, trueCount);
+    }
+    for (int index = 0; index < strictArgumentCount; index++) {
+      count = Batches.removeNulls(arguments.getColumn(index), selection, count);
+    }
+    return count;
+  }
+
+  private void selectAllRows(int rowCount) {
+    selection = Batches.ensureLength(selection, rowCount);
+    System.arraycopy(Batches.getIdentity(rowCount), 0, selection, 0, rowCount);
+  }
+
+  private int[] gatherGroups(int[] groups, int count) {
+    selectedGroups = Batches.ensureLength(selectedGroups, count);
+    Batches.gatherInts(groups, selection, count, selectedGroups);
+    return selectedGroups;
+  }
+
+  /** Evaluates a DISTINCT or ordered call over one group's arguments, followed by its sort keys. */
+  private static @Nullable Object aggregateInOrder(
+      OperatorContext context, AggregationSpecification.Call call, RowBatch rows) {
+    int[] argumentColumns = IntStream.range(0, call.argumentColumns().length).toArray();
+    List<SortColumn> ordering = new ArrayList<>();
+    for (SortColumn key : call.orderBy()) {
+      ordering.add(new SortColumn(argumentColumns.length + ordering.size(), key.isDescending(), key.nullsFirst()));
+    }
+    if (call.isDistinct()) {
+      Arrays.stream(argumentColumns).forEach(column -> ordering.add(new SortColumn(column, false, false)));
+    }
+    int[] sortedRows = BatchSorter.sortRows(context, rows, ordering);
+    RowBatch arguments = rows.selectColumns(argumentColumns);
+    int count = 0;
+    for (int row : sortedRows) {
+      if (count == 0 || !call.isDistinct() || !Keys.areEqual(arguments, row, arguments, sortedRows[count - 1])) {
+        sortedRows[count++] = row;
+      }
+    }
+    RowBatch sortedArguments = RowBatch.create(arguments.getRepresentations());
+    sortedArguments.gather(arguments, sortedRows, count);
+    Accumulator accumulator = AggregateFunctions.createAccumulator(call);
+    accumulator.growTo(1);
+    accumulator.addRowsToFirstGroup(new int[count], sortedArguments);
+    ColumnVector result = ColumnVector.create(call.getResultRepresentation());
+    accumulator.writeResults(0, 1, result);
+    return result.getValue(0);
+  }
+}

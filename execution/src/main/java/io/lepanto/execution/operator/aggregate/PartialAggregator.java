@@ -1,0 +1,155 @@
+package io.lepanto.execution.operator.aggregate;
+
+import io.lepanto.execution.operator.BatchConsumer;
+import io.lepanto.execution.operator.Batches;
+import io.lepanto.execution.operator.ForwardingConsumer;
+import io.lepanto.execution.memory.MemoryReservation;
+import io.lepanto.execution.operator.OperatorContext;
+import io.lepanto.common.vector.RowBatch;
+
+import io.lepanto.execution.operator.aggregate.AggregationTable.InputKind;
+
+/**
+ * Reduces one driver's rows to state rows, in which a group may occur several times.
+ *
+ * <p>The table grows while the recent hit rate suggests that all groups will fit, and is flushed
+ * otherwise. If it reduced little, rows then bypass it, except those of frequent keys: the table
+ * keeps the keys of one sampled batch, and absorbs the rows that have them. So a hot key never
+ * floods the node that finalizes it.
+ */
+final class PartialAggregator extends ForwardingConsumer {
+  /** A table with fewer groups fits the L2 cache, and is never flushed for its hit rate. */
+  private static final int MIN_FLUSH_GROUP_COUNT = 1 << 14;
+
+  private static final int MAX_EXPECTED_GROUP_COUNT = 1 << 20;
+  private static final double MIN_REDUCTION = 1.5;
+
+  /** The number of rows over which a hit rate is measured. */
+  private static final int WINDOW_ROW_COUNT = RowBatch.TARGET_ROW_COUNT;
+
+  /** The number of rows after which the bypass takes a new sample. */
+  private static final int SAMPLE_PERIOD_ROW_COUNT = 64 * RowBatch.TARGET_ROW_COUNT;
+
+  /** The number of samples after which the bypass ends, in case the data has changed. */
+  private static final int BYPASS_SAMPLE_COUNT = 32;
+
+  /** Lookups are skipped if fewer rows of a sample repeat a key. One node in 512 has this share. */
+  private static final double MIN_HOT_SHARE = 1.0 / 512;
+
+  private final InputKind kind;
+  private final AccountedTable groups;
+  private final AggregationTable converter;
+  private final RowBatch convertedStates;
+  private final RowBatch selectedRows;
+  private int[] rowGroups = new int[0];
+  private int[] selection = new int[0];
+
+  /** The rows that the table has absorbed. */
+  private long tableRowCount;
+
+  private long windowStartRowCount;
+  private int windowStartGroupCount;
+
+  /** Zero unless rows bypass the table. */
+  private int remainingSampleCount;
+
+  private long bypassedRowCount;
+
+  PartialAggregator(
+      OperatorContext context, AggregationSpecification specification, InputKind kind, MemoryReservation reservation, BatchConsumer downstream) {
+    super(downstream);
+    this.kind = kind;
+    groups = new AccountedTable(context, specification, reservation);
+    converter = new AggregationTable(context, specification);
+    convertedStates = RowBatch.create(converter.getStateRepresentations());
+    selectedRows =
+        RowBatch.create(kind == InputKind.RAW ? specification.inputRepresentations() : converter.getStateRepresentations());
+  }
+
+  /** Returns the groups that have not been flushed. */
+  AccountedTable getGroups() {
+    return groups;
+  }
+
+  @Override
+  public void accept(RowBatch batch) {
+    if (batch.getRowCount() == 0) {
+      return;
+    }
+    if (remainingSampleCount > 0 && tableRowCount >= WINDOW_ROW_COUNT) {
+      bypassTable(batch);
+    } else {
+      groups.getTable().addRows(batch, kind);
+      tableRowCount += batch.getRowCount();
+      if (remainingSampleCount == 0) {
+        checkHitRate();
+      }
+    }
+    if (!groups.tryReserveGrowth()) {
+      flushTable();
+    }
+  }
+
+  @Override
+  public void finish() {
+    flushTable();
+    downstream.finish();
+  }
+
+  private void checkHitRate() {
+    long windowRowCount = tableRowCount - windowStartRowCount;
+    if (windowRowCount < WINDOW_ROW_COUNT) {
+      return;
+    }
+    int groupCount = groups.getTable().getGroupCount();
+    double hitRate = 1 - (double) (groupCount - windowStartGroupCount) / windowRowCount;
+    windowStartRowCount = tableRowCount;
+    windowStartGroupCount = groupCount;
+    // With uniform keys, the hit rate is the share of all groups that the table has.
+    if (groupCount >= MIN_FLUSH_GROUP_COUNT && groupCount > hitRate * MAX_EXPECTED_GROUP_COUNT) {
+      remainingSampleCount = tableRowCount < MIN_REDUCTION * groupCount ? BYPASS_SAMPLE_COUNT : 0;
+      flushTable();
+    }
+  }
+
+  private void bypassTable(RowBatch batch) {
+    RowBatch missedRows = batch;
+    if (groups.getTable().getGroupCount() <= (1 - MIN_HOT_SHARE) * tableRowCount) {
+      missedRows = absorbKnownKeys(batch);
+    }
+    downstream.accept(kind == InputKind.RAW ? converter.convertToStates(missedRows, convertedStates) : missedRows);
+    bypassedRowCount += batch.getRowCount();
+    if (bypassedRowCount >= SAMPLE_PERIOD_ROW_COUNT) {
+      bypassedRowCount = 0;
+      remainingSampleCount--;
+      flushTable();
+    }
+  }
+
+  /** Adds the rows whose group exists to the table, and returns the others. */
+  private RowBatch absorbKnownKeys(RowBatch batch) {
+    int rowCount = batch.getRowCount();
+    rowGroups = Batches.ensureLength(rowGroups, rowCount);
+    selection = Batches.ensureLength(selection, rowCount);
+    groups.getTable().findGroups(batch, kind, rowGroups);
+    int hitCount = Batches.selectNonNegative(rowGroups, rowCount, selection);
+    if (hitCount == 0) {
+      return batch;
+    }
+    selectedRows.gather(batch, selection, hitCount);
+    Batches.gatherInts(rowGroups, selection, hitCount, selection);
+    groups.getTable().addRowsToGroups(selectedRows, kind, selection);
+    selectedRows.gather(batch, selection, Batches.selectNegative(rowGroups, rowCount, selection));
+    return selectedRows;
+  }
+
+  private void flushTable() {
+    if (tableRowCount > 0) {
+      groups.emitStates(downstream::accept);
+      groups.releaseTable();
+    }
+    tableRowCount = 0;
+    windowStartRowCount = 0;
+    windowStartGroupCount = 0;
+  }
+}

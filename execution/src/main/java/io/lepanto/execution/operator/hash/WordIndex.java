@@ -1,0 +1,237 @@
+package io.lepanto.execution.operator.hash;
+
+import java.util.Arrays;
+import io.lepanto.execution.operator.Batches;
+import java.lang.invoke.MethodHandles;
+import org.jspecify.annotations.Nullable;
+import java.lang.invoke.VarHandle;
+
+/**
+ * A linear-probing hash table from 64-bit words to ids, which joins, aggregations and filters share.
+ * A word is either a whole key or the hash of one. Lookups work on batches, in branch-free passes
+ * whose cache misses overlap.
+ *
+ * <p>Lookups may run concurrently, each with its own {@link Scratch}.
+ */
+public final class WordIndex {
+  /** The id of an absent word. */
+  public static final int ABSENT = -1;
+
+  private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(int[].class);
+
+  /** A table of up to this many slots fits the L2 cache, and is at most a quarter full. */
+  private static final int MAX_SPARSE_SLOT_COUNT = 1 << 17;
+
+  /** Each slot holds an id plus one, or zero if it is empty. */
+  private int[] slots;
+
+  /** The word of each id, at the id plus one, so that an empty slot needs no branch. */
+  private long[] words;
+
+  private int size;
+
+  /** An id without a word, which stands for NULL. */
+  private int nullId = ABSENT;
+
+  /** The working arrays of one thread. */
+  public static final class Scratch {
+    private int[] slotIndexes = new int[0];
+    private int[] pendingRows = new int[0];
+  }
+
+  /** Creates an index that holds {@code capacity} ids without growing. */
+  public WordIndex(int capacity) {
+    slots = new int[computeSlotCount(capacity)];
+    words = new long[capacity + 1];
+  }
+
+  /** Returns an upper bound of {@link #getRetainedBytes} for a fixed {@code capacity}. */
+  public static long estimateBytes(long capacity) {
+    return capacity * (Long.BYTES + 4L * Integer.BYTES);
+  }
+
+
+  public long getRetainedBytes() {
+    return (long) Integer.BYTES * slots.length + (long) Long.BYTES * words.length;
+  }
+
+  /** Removes all ids and keeps the capacity. */
+  public void clear() {
+    if (size > 0) {
+      Arrays.fill(slots, 0);
+    }
+    size = 0;
+    nullId = ABSENT;
+  }
+
+  /** Returns the id of NULL, or {@link #ABSENT}. */
+  public int getNullId() {
+    return nullId;
+  }
+
+  /** Gives NULL, which must be absent, the next id. */
+  public void addNullId() {
+    ensureCapacity(size + 1);
+    nullId = size++;
+  }
+
+  /** Stores the id of each of {@code keys[0, count)}, or {@link #ABSENT}, in {@code ids}. */
+  public void findIds(long[] keys, int count, int[] ids, Scratch scratch) {
+    scratch.slotIndexes = Batches.ensureLength(scratch.slotIndexes, count);
+    scratch.pendingRows = Batches.ensureLength(scratch.pendingRows, count);
+    computeSlotIndexes(keys, count, scratch.slotIndexes, getHashShift());
+    int pendingCount = probeFirstSlots(keys, count, ids, scratch.slotIndexes, scratch.pendingRows);
+    while (pendingCount > 0) {
+      pendingCount =
+          probeNextSlots(keys, pendingCount, ids, scratch.slotIndexes, scratch.pendingRows);
+    }
+  }
+
+  /**
+   * Like {@link #findIds}, but gives each absent word the next id.
+   *
+   * @param nulls if not null, flags the rows that get the id of NULL, which must exist
+   * @param addedRows receives the row that introduced each new id
+   * @return the number of new ids
+   */
+  public int findOrAddIds(
+      long[] keys, boolean @Nullable [] nulls, int count, int[] ids, int[] addedRows, Scratch scratch) {
+    findIds(keys, count, ids, scratch);
+    if (nulls != null) {
+      replaceNulls(nulls, count, ids, nullId);
+    }
+    int absentCount = Batches.selectNegative(ids, count, addedRows);
+    if (ensureCapacity(size + absentCount)) {
+      computeSlotIndexes(keys, count, scratch.slotIndexes, getHashShift());
+    }
+    return addWords(keys, absentCount, ids, addedRows, scratch.slotIndexes);
+  }
+
+  /** Replaces {@code ids[row]} with {@code replacement} where {@code nulls[row]} is true. */
+  public static void replaceNulls(boolean[] nulls, int count, int[] ids, int replacement) {
+    for (int row = 0; row < count; row++) {
+      int mask = nulls[row] ? 1 : 0;
+      ids[row] ^= (ids[row] ^ replacement) & -mask;
+    }
+  }
+
+  /**
+   * Maps {@code word} to an unused {@code id} below the capacity, and returns the id that it had
+   * before or {@link #ABSENT}. Calls may run concurrently with each other if {@code isShared}.
+   */
+  public int replaceId(long word, int id, boolean isShared) {
+    words[id + 1] = word;
+    int slotIndex = computeSlotIndex(word, getHashShift());
+    while (true) {
+      int entry = (int) SLOT.getAcquire(slots, slotIndex);
+      if (entry != 0 && words[entry] != word) {
+        slotIndex = (slotIndex + 1) & (slots.length - 1);
+      } else if (!isShared) {
+        slots[slotIndex] = id + 1;
+        return entry - 1;
+      } else if (SLOT.compareAndSet(slots, slotIndex, entry, id + 1)) {
+        return entry - 1;
+      }
+    }
+  }
+
+  private int probeFirstSlots(
+      long[] keys, int count, int[] ids, int[] slotIndexes, int[] pendingRows) {
+    int pendingCount = 0;
+    for (int row = 0; row < count; row++) {
+      int entry = slots[slotIndexes[row]];
+      ids[row] = entry - 1;
+      pendingRows[pendingCount] = row;
+      pendingCount += countCollision(entry, words[entry] ^ keys[row]);
+    }
+    return pendingCount;
+  }
+
+  private int probeNextSlots(
+      long[] keys, int count, int[] ids, int[] slotIndexes, int[] pendingRows) {
+    int pendingCount = 0;
+    int slotMask = slots.length - 1;
+    for (int index = 0; index < count; index++) {
+      int row = pendingRows[index];
+      int slotIndex = (slotIndexes[row] + 1) & slotMask;
+      int entry = slots[slotIndex];
+      slotIndexes[row] = slotIndex;
+      ids[row] = entry - 1;
+      pendingRows[pendingCount] = row;
+      pendingCount += countCollision(entry, words[entry] ^ keys[row]);
+    }
+    return pendingCount;
+  }
+
+  /** Returns 1 if neither argument is zero, and otherwise 0. */
+  private static int countCollision(int entry, long difference) {
+    return (int) ((difference | -difference) >>> 63) & (-entry >>> 31);
+  }
+
+  private int addWords(long[] keys, int absentCount, int[] ids, int[] rows, int[] slotIndexes) {
+    int addedCount = 0;
+    int slotMask = slots.length - 1;
+    for (int index = 0; index < absentCount; index++) {
+      int row = rows[index];
+      long key = keys[row];
+      int slotIndex = slotIndexes[row];
+      int entry;
+      while ((entry = slots[slotIndex]) != 0 && words[entry] != key) {
+        slotIndex = (slotIndex + 1) & slotMask;
+      }
+      if (entry == 0) {
+        entry = size + addedCount + 1;
+        slots[slotIndex] = entry;
+        words[entry] = key;
+        rows[addedCount++] = row;
+      }
+      ids[row] = entry - 1;
+    }
+    size += addedCount;
+    return addedCount;
+  }
+
+  /** Returns whether the slots were rebuilt. */
+  private boolean ensureCapacity(int capacity) {
+    if (capacity >= words.length) {
+      words = Arrays.copyOf(words, Math.max(capacity + 1, 2 * words.length));
+    }
+    int slotCount = computeSlotCount(capacity);
+    if (slotCount <= slots.length) {
+      return false;
+    }
+    slots = new int[slotCount];
+    int hashShift = getHashShift();
+    for (int id = 0; id < size; id++) {
+      if (id != nullId) {
+        int slotIndex = computeSlotIndex(words[id + 1], hashShift);
+        while (slots[slotIndex] != 0) {
+          slotIndex = (slotIndex + 1) & (slotCount - 1);
+        }
+        slots[slotIndex] = id + 1;
+      }
+    }
+    return true;
+  }
+
+  private int getHashShift() {
+    return Long.numberOfLeadingZeros(slots.length - 1);
+  }
+
+  private static int computeSlotCount(int capacity) {
+    int halfFullCount = Integer.highestOneBit(Math.max(capacity, 16) - 1) << 2;
+    return halfFullCount < MAX_SPARSE_SLOT_COUNT ? 2 * halfFullCount : halfFullCount;
+  }
+
+  private static void computeSlotIndexes(long[] keys, int count, int[] slotIndexes, int hashShift) {
+    for (int row = 0; row < count; row++) {
+      slotIndexes[row] = computeSlotIndex(keys[row], hashShift);
+    }
+  }
+
+  /** One multiplication would cluster strided keys and bit masks, so there are two. */
+  private static int computeSlotIndex(long word, int hashShift) {
+    long mixed = word * 0x9e3779b97f4a7c15L;
+    return (int) (((mixed ^ (mixed >>> 32)) * 0xd6e8feb86659fd93L) >>> hashShift);
+  }
+}

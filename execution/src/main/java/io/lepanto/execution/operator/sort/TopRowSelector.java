@@ -1,0 +1,109 @@
+package io.lepanto.execution.operator.sort;
+
+import io.lepanto.execution.operator.BatchConsumer;
+import io.lepanto.execution.operator.Batches;
+import io.lepanto.execution.operator.ForwardingConsumer;
+import java.util.List;
+import io.lepanto.common.vector.LongVector;
+import io.lepanto.execution.memory.MemoryReservation;
+import io.lepanto.execution.operator.OperatorContext;
+import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.RowBatch;
+
+/**
+ * Passes on the first rows of one driver in sort order. It keeps candidates until there are twice
+ * as many as needed and then drops the later ones; the last survivor rejects most further rows.
+ */
+final class TopRowSelector extends ForwardingConsumer {
+  private static final int MIN_SURPLUS_ROW_COUNT = 256;
+
+  private final OperatorContext context;
+  private final List<SortColumn> ordering;
+  private final RowComparator comparator;
+  private final int topRowCount;
+  private final MemoryReservation reservation;
+  private RowBatch candidates;
+  private RowBatch spare;
+  private int[] selection = new int[0];
+
+  /** Whether {@code candidates} starts with {@code topRowCount} sorted rows. */
+  private boolean hasThreshold;
+
+  TopRowSelector(
+      OperatorContext context, List<Representation> representations, List<SortColumn> ordering, int topRowCount, BatchConsumer downstream) {
+    super(downstream);
+    this.context = context;
+    this.ordering = ordering;
+    this.topRowCount = topRowCount;
+    comparator = new RowComparator(ordering);
+    reservation = context.getMemoryAccount().createReservation();
+    candidates = RowBatch.create(representations);
+    spare = RowBatch.create(representations);
+  }
+
+  @Override
+  public void accept(RowBatch batch) {
+    if (hasThreshold) {
+      selection = Batches.ensureLength(selection, batch.getRowCount());
+      candidates.appendSelected(batch, selection, 0, selectBeforeThreshold(batch));
+    } else {
+      candidates.appendRange(batch, 0, batch.getRowCount());
+    }
+    if (candidates.getRowCount() >= topRowCount + Math.max(topRowCount, MIN_SURPLUS_ROW_COUNT)) {
+      dropSurplusRows();
+      hasThreshold = true;
+    }
+  }
+
+  @Override
+  public void finish() {
+    dropSurplusRows();
+    downstream.accept(candidates);
+    reservation.close();
+    downstream.finish();
+  }
+
+  private int selectBeforeThreshold(RowBatch batch) {
+    int count = selectByFirstKey(batch);
+    int selectedCount = 0;
+    for (int index = 0; index < count; index++) {
+      if (comparator.compareRows(batch, selection[index], candidates, topRowCount - 1) < 0) {
+        selection[selectedCount++] = selection[index];
+      }
+    }
+    return selectedCount;
+  }
+
+  /** Selects a superset of the rows before the threshold, with one primitive comparison each. */
+  private int selectByFirstKey(RowBatch batch) {
+    int rowCount = batch.getRowCount();
+    SortColumn key = ordering.getFirst();
+    if (!(batch.getColumn(key.columnIndex()) instanceof LongVector column)
+        || !(candidates.getColumn(key.columnIndex()).getValue(topRowCount - 1) instanceof Long threshold)) {
+      System.arraycopy(Batches.getIdentity(rowCount), 0, selection, 0, rowCount);
+      return rowCount;
+    }
+    long[] values = column.getValues();
+    boolean[] nulls = column.getNulls();
+    long inversion = key.isDescending() ? -1 : 0;
+    long bound = threshold ^ inversion;
+    int count = 0;
+    for (int row = 0; row < rowCount; row++) {
+      if ((values[row] ^ inversion) <= bound || nulls[row]) {
+        selection[count++] = row;
+      }
+    }
+    return count;
+  }
+
+  private void dropSurplusRows() {
+    int[] sortedRows = BatchSorter.sortRows(context, candidates, ordering);
+    RowBatch survivors = spare;
+    survivors.clear();
+    survivors.appendSelected(candidates, sortedRows, 0, Math.min(topRowCount, sortedRows.length));
+    spare = candidates;
+    candidates = survivors;
+    reservation.close();
+    reservation.forceReserve(candidates.getRetainedBytes() + spare.getRetainedBytes());
+  }
+}
