@@ -1,10 +1,10 @@
 package io.lepanto.execution.operator;
 
-import io.lepanto.common.vector.ColumnVector;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Helpers for batches and for the index arrays that select their rows. */
 public final class Batches {
@@ -37,12 +37,16 @@ public final class Batches {
     return batch;
   }
 
-  /** Stores the indexes of the non-negative {@code values[0, count)}; returns their number. */
+  /**
+   * Stores the indexes of the non-negative {@code values[0, count)}, possibly in place; returns
+   * their number.
+   */
   public static int selectNonNegative(int[] values, int count, int[] selection) {
     int selectedCount = 0;
     for (int index = 0; index < count; index++) {
+      int value = values[index];
       selection[selectedCount] = index;
-      selectedCount += ~values[index] >>> 31;
+      selectedCount += ~value >>> 31;
     }
     return selectedCount;
   }

@@ -1,9 +1,9 @@
 package io.lepanto.execution.operator;
 
-import io.lepanto.execution.memory.MemoryReservation;
-import org.jspecify.annotations.Nullable;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.execution.memory.SpillFile;
+import org.jspecify.annotations.Nullable;
 
 /** The memory reservation and spill file that related {@link RowBuffer}s share. Thread-safe. */
 public final class ChunkStore implements AutoCloseable {
@@ -54,7 +54,9 @@ public final class ChunkStore implements AutoCloseable {
         spillFile, spillFile.appendBatch(batch), batch.getRowCount(), batch.getSizeInBytes());
   }
 
-  /** Returns the rows of {@code chunk} for reading; a spilled chunk is read into {@code scratch}. */
+  /**
+   * Returns the rows of {@code chunk} for reading; a spilled chunk is read into {@code scratch}.
+   */
   static RowBatch readChunk(Chunk chunk, RowBatch scratch) {
     return switch (chunk) {
       case Resident resident -> resident.batch();

@@ -1,9 +1,9 @@
 package io.lepanto.execution.operator;
 
-import java.util.Arrays;
-import java.util.List;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * Rows divided by the hash of their key, so that each partition can be processed by itself. Each
@@ -41,8 +41,6 @@ public final class PartitionedBuffer implements AutoCloseable {
   public RowBuffer getPartition(int partitionIndex) {
     return partitions[partitionIndex];
   }
-
-  
 
   @Override
   public void close() {

@@ -1,13 +1,12 @@
 package io.lepanto.execution.operator;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
-import java.util.function.Supplier;
-
 import io.lepanto.execution.operator.ChunkStore.Chunk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Materialized rows, as a list of chunks that are in memory or spilled. Any number of writers may

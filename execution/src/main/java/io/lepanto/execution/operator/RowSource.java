@@ -1,5 +1,6 @@
 package io.lepanto.execution.operator;
 
+import io.lepanto.common.vector.RowBatch;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -15,7 +16,9 @@ public interface RowSource {
       BatchConsumer consumer = consumers.get();
       RowBatch slice = RowBatch.create(rows.getRepresentations());
       int rowCount = rows.getRowCount();
-      for (int start = 0; start < rowCount && !consumer.isSatisfied(); start += slice.getRowCount()) {
+      for (int start = 0;
+          start < rowCount && !consumer.isSatisfied();
+          start += slice.getRowCount()) {
         slice.clear();
         slice.appendRange(rows, start, Math.min(RowBatch.TARGET_ROW_COUNT, rowCount - start));
         consumer.accept(slice);
@@ -23,6 +26,7 @@ public interface RowSource {
       consumer.finish();
     };
   }
+
   /**
    * Pushes all rows into consumers and finishes them; returns or throws when all drivers have
    * ended.

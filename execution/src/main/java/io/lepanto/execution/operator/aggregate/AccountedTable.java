@@ -1,9 +1,9 @@
 package io.lepanto.execution.operator.aggregate;
 
-import java.util.function.Consumer;
+import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.execution.operator.OperatorContext;
-import io.lepanto.common.vector.RowBatch;
+import java.util.function.Consumer;
 
 /** An {@link AggregationTable} whose memory is part of a reservation. Not thread-safe. */
 final class AccountedTable {
@@ -19,11 +19,14 @@ final class AccountedTable {
   private AggregationTable table;
   private long reservedBytes;
 
-  AccountedTable(OperatorContext context, AggregationSpecification specification, MemoryReservation reservation) {
+  AccountedTable(
+      OperatorContext context,
+      AggregationSpecification specification,
+      MemoryReservation reservation) {
     this.context = context;
     this.specification = specification;
     this.reservation = reservation;
-    table = new AggregationTable(context, specification);
+    table = new AggregationTable(specification);
   }
 
   AggregationTable getTable() {
@@ -35,7 +38,8 @@ final class AccountedTable {
     long growthBytes = table.getRetainedBytes() - reservedBytes;
     if (growthBytes <= 0 || reservedBytes + growthBytes <= MIN_TABLE_BYTES) {
       reservation.forceReserve(growthBytes);
-    } else if (reservedBytes + growthBytes > MAX_TABLE_BYTES || !reservation.tryReserve(growthBytes)) {
+    } else if (reservedBytes + growthBytes > MAX_TABLE_BYTES
+        || !reservation.tryReserve(growthBytes)) {
       return false;
     }
     reservedBytes += growthBytes;
@@ -61,7 +65,7 @@ final class AccountedTable {
 
   /** Replaces the table with an empty one. */
   void releaseTable() {
-    table = new AggregationTable(context, specification);
+    table = new AggregationTable(specification);
     reservation.release(reservedBytes);
     reservedBytes = 0;
   }

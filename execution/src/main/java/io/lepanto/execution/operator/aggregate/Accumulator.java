@@ -1,17 +1,17 @@
 package io.lepanto.execution.operator.aggregate;
 
-import io.lepanto.common.vector.ColumnVector;
-import java.util.List;
 import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
+import java.util.List;
 
 /**
  * The states of one aggregate for consecutively numbered groups.
  *
  * <p>A state can be written as a row of columns and merged into another accumulator of the same
  * aggregate. A state whose first column is NULL is empty. {@link FilteredAccumulator} removes such
- * states, and rows with NULL arguments, before they get here. The write methods may run concurrently
- * with each other.
+ * states, and rows with NULL arguments, before they get here. The write methods may run
+ * concurrently with each other.
  */
 interface Accumulator {
   List<Representation> getStateRepresentations();
@@ -38,7 +38,9 @@ interface Accumulator {
   /** Merges row i of {@code states} into the group {@code groups[i]}, after what it has. */
   void mergeStates(int[] groups, RowBatch states);
 
-  /** Appends the states of {@code count} groups to the vectors, but not the row count, of a batch. */
+  /**
+   * Appends the states of {@code count} groups to the vectors, but not the row count, of a batch.
+   */
   void writeStates(int startGroup, int count, RowBatch states);
 
   /** Appends the results of {@code count} groups. It does not change their states. */

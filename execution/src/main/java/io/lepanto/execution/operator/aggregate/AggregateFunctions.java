@@ -1,27 +1,5 @@
 package io.lepanto.execution.operator.aggregate;
 
-import java.util.ArrayList;
-import io.lepanto.common.format.ArrayValues;
-import java.util.function.BiFunction;
-import java.math.BigDecimal;
-import io.lepanto.common.codec.BinaryWriter;
-import io.lepanto.common.type.ByteString;
-import io.lepanto.common.vector.BytesVector;
-import io.lepanto.common.vector.ColumnVector;
-import io.lepanto.common.type.DataType;
-import io.lepanto.sql.function.FunctionSignature;
-import io.lepanto.common.type.Interval;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.lepanto.common.type.Numerics;
-import io.lepanto.common.type.Representation;
-import io.lepanto.common.vector.RowBatch;
-import java.util.function.Supplier;
-import io.lepanto.common.type.Values;
-import static java.util.Objects.requireNonNull;
-
 import static io.lepanto.common.type.DataType.BIGINT;
 import static io.lepanto.common.type.DataType.BOOLEAN;
 import static io.lepanto.common.type.DataType.BYTEA;
@@ -33,6 +11,29 @@ import static io.lepanto.common.type.DataType.REAL;
 import static io.lepanto.common.type.DataType.SMALLINT;
 import static io.lepanto.common.type.DataType.TEXT;
 import static io.lepanto.common.type.DataType.UNKNOWN;
+import static java.util.Objects.requireNonNull;
+
+import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.format.ArrayValues;
+import io.lepanto.common.type.ByteString;
+import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.Interval;
+import io.lepanto.common.type.Numerics;
+import io.lepanto.common.type.Representation;
+import io.lepanto.common.type.Values;
+import io.lepanto.common.vector.BytesVector;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.sql.function.FunctionSignature;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The registry of aggregate functions, with PostgreSQL's result types. */
 public final class AggregateFunctions {
@@ -61,7 +62,8 @@ public final class AggregateFunctions {
     registerVariance("stddev_samp", true, true);
     registerVariance("stddev_pop", false, true);
     Statistics.BIVARIATE_FORMULAS.forEach(
-        (name, formula) -> register(name, List.of(DOUBLE, DOUBLE), DOUBLE, _ -> new MomentAccumulator(formula)));
+        (name, formula) ->
+            register(name, List.of(DOUBLE, DOUBLE), DOUBLE, _ -> new MomentAccumulator(formula)));
     register("regr_count", List.of(DOUBLE, DOUBLE), BIGINT, _ -> new CountAccumulator());
   }
 
@@ -71,13 +73,29 @@ public final class AggregateFunctions {
     return List.copyOf(FACTORIES.keySet());
   }
 
+  /** Returns the aggregate of one group, whose rows have one column for each argument. */
+  public static @Nullable Object aggregateRows(
+      FunctionSignature function, List<DataType> argumentTypes, RowBatch arguments) {
+    int[] columns = IntStream.range(0, argumentTypes.size()).toArray();
+    AggregationSpecification.Call call =
+        new AggregationSpecification.Call(
+            function, argumentTypes, columns, AggregationSpecification.NO_FILTER, false, List.of());
+    FilteredAccumulator accumulator = new FilteredAccumulator(arguments.getRepresentations(), call);
+    accumulator.growTo(1);
+    accumulator.addRows(new int[arguments.getRowCount()], arguments, true);
+    ColumnVector result = ColumnVector.create(call.getResultRepresentation());
+    accumulator.writeResults(0, 1, result);
+    return result.getValue(0);
+  }
+
   /** Returns an accumulator that disregards the FILTER, DISTINCT and ORDER BY of {@code call}. */
   static Accumulator createAccumulator(AggregationSpecification.Call call) {
     Factory factory = FACTORIES.get(call.function());
     if (factory == null) {
       throw new IllegalArgumentException("unknown aggregate: function=" + call.function());
     }
-    return factory.createAccumulator(call.argumentTypes().stream().map(DataType::getRepresentation).toList());
+    return factory.createAccumulator(
+        call.argumentTypes().stream().map(DataType::getRepresentation).toList());
   }
 
   private static void registerSums() {
@@ -87,8 +105,13 @@ public final class AggregateFunctions {
     register("sum", List.of(BIGINT), NUMERIC, _ -> new DecimalSumAccumulator(false));
     register("sum", List.of(NUMERIC), NUMERIC, _ -> new DecimalSumAccumulator(false));
     register("sum", List.of(INTERVAL), INTERVAL, _ -> createIntervalSum());
-    register("sum", List.of(REAL), REAL,
-        _ -> new CompositeAccumulator(List.of(createDoubleSum()), parts -> roundToReal(decodeDouble(parts.getFirst()))));
+    register(
+        "sum",
+        List.of(REAL),
+        REAL,
+        _ ->
+            new CompositeAccumulator(
+                List.of(createDoubleSum()), parts -> roundToReal(decodeDouble(parts.getFirst()))));
     // These re-aggregate counts and integer sums in plans with two levels. SQL cannot name them.
     register("$sum0", List.of(BIGINT), BIGINT, _ -> new LongAccumulator(LongFold.SUM, false));
     registerFold("$sum", BIGINT, BIGINT, LongFold.SUM);
@@ -96,21 +119,39 @@ public final class AggregateFunctions {
 
   private static void registerAverages() {
     for (DataType type : EXACT_TYPES) {
-      registerAverage(type, NUMERIC, () -> new DecimalSumAccumulator(false),
+      registerAverage(
+          type,
+          NUMERIC,
+          () -> new DecimalSumAccumulator(false),
           (sum, count) -> Numerics.divide((BigDecimal) sum, BigDecimal.valueOf(count)));
     }
     for (DataType type : FLOAT_TYPES) {
-      registerAverage(type, DOUBLE, AggregateFunctions::createDoubleSum,
+      registerAverage(
+          type,
+          DOUBLE,
+          AggregateFunctions::createDoubleSum,
           (sum, count) -> Values.encodeDouble(decodeDouble(sum) / count));
     }
-    registerAverage(INTERVAL, INTERVAL, AggregateFunctions::createIntervalSum,
+    registerAverage(
+        INTERVAL,
+        INTERVAL,
+        AggregateFunctions::createIntervalSum,
         (sum, count) -> Interval.decode((ByteString) sum).divide(count.doubleValue()).encode());
   }
 
   private static void registerAverage(
-      DataType type, DataType resultType, Supplier<Accumulator> sums, BiFunction<Object, Long, Object> division) {
-    register("avg", List.of(type), resultType,
-        _ -> new CompositeAccumulator(List.of(sums.get(), new CountAccumulator()), parts -> division.apply(parts.get(0), (Long) parts.get(1))));
+      DataType type,
+      DataType resultType,
+      Supplier<Accumulator> sums,
+      BiFunction<Object, Long, Object> division) {
+    register(
+        "avg",
+        List.of(type),
+        resultType,
+        _ ->
+            new CompositeAccumulator(
+                List.of(sums.get(), new CountAccumulator()),
+                parts -> division.apply(parts.get(0), (Long) parts.get(1))));
   }
 
   private static void registerFolds() {
@@ -130,23 +171,47 @@ public final class AggregateFunctions {
 
   private static void registerCollections() {
     for (DataType type : List.of(TEXT, BYTEA)) {
-      register("string_agg", List.of(type, type), type,
+      register(
+          "string_agg",
+          List.of(type, type),
+          type,
           types -> new CollectingAccumulator(types, 1, AggregateFunctions::concatenateStrings));
     }
-    register("array_agg", List.of(UNKNOWN), DataType.createArray(UNKNOWN),
+    register(
+        "array_agg",
+        List.of(UNKNOWN),
+        DataType.createArray(UNKNOWN),
         types -> new CollectingAccumulator(types, 0, AggregateFunctions::encodeArray));
   }
 
   private static void registerVariance(String name, boolean isSample, boolean takesRoot) {
     for (DataType type : EXACT_TYPES) {
-      register(name, List.of(type), NUMERIC,
-          _ -> new CompositeAccumulator(
-                  List.of(new DecimalSumAccumulator(false), new DecimalSumAccumulator(true), new CountAccumulator()),
-                  parts -> Statistics.computeVariance((BigDecimal) parts.get(0), (BigDecimal) parts.get(1), (Long) parts.get(2), isSample, takesRoot)));
+      register(
+          name,
+          List.of(type),
+          NUMERIC,
+          _ ->
+              new CompositeAccumulator(
+                  List.of(
+                      new DecimalSumAccumulator(false),
+                      new DecimalSumAccumulator(true),
+                      new CountAccumulator()),
+                  parts ->
+                      Statistics.computeVariance(
+                          (BigDecimal) parts.get(0),
+                          (BigDecimal) parts.get(1),
+                          (Long) parts.get(2),
+                          isSample,
+                          takesRoot)));
     }
     for (DataType type : FLOAT_TYPES) {
-      register(name, List.of(type), DOUBLE,
-          _ -> new MomentAccumulator(moments -> Statistics.computeVariance(moments, isSample, takesRoot)));
+      register(
+          name,
+          List.of(type),
+          DOUBLE,
+          _ ->
+              new MomentAccumulator(
+                  moments -> Statistics.computeVariance(moments, isSample, takesRoot)));
     }
   }
 
@@ -154,9 +219,16 @@ public final class AggregateFunctions {
     register(name, List.of(type), resultType, _ -> new LongAccumulator(fold, true));
   }
 
-  private static void register(String name, List<DataType> argumentTypes, DataType resultType, Factory factory) {
+  private static void register(
+      String name, List<DataType> argumentTypes, DataType resultType, Factory factory) {
     FACTORIES.put(
-        new FunctionSignature(name, FunctionSignature.Kind.AGGREGATE, argumentTypes, resultType, false, FunctionSignature.Volatility.IMMUTABLE),
+        new FunctionSignature(
+            name,
+            FunctionSignature.Kind.AGGREGATE,
+            argumentTypes,
+            resultType,
+            false,
+            FunctionSignature.Volatility.IMMUTABLE),
         factory);
   }
 
@@ -174,7 +246,8 @@ public final class AggregateFunctions {
     return new ReplacingAccumulator(
         Representation.BYTES,
         (states, group, values, row) ->
-            states.setValue(group, readInterval(states, group).add(readInterval(values, row)).encode()));
+            states.setValue(
+                group, readInterval(states, group).add(readInterval(values, row)).encode()));
   }
 
   private static Interval readInterval(ColumnVector vector, int index) {

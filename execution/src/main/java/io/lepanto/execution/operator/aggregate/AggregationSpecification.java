@@ -8,6 +8,7 @@ import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.AggregateCall;
 import io.lepanto.sql.plan.Column;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a {@link HashAggregation} computes. Its result has the group columns and then one column for
@@ -37,7 +38,8 @@ public record AggregationSpecification(
     /** Returns the representation of the result. */
     public Representation getResultRepresentation() {
       DataType resultType = function.resultType();
-      return (resultType.equals(DataType.UNKNOWN) ? argumentTypes.getFirst() : resultType).getRepresentation();
+      return (resultType.equals(DataType.UNKNOWN) ? argumentTypes.getFirst() : resultType)
+          .getRepresentation();
     }
   }
 
@@ -46,7 +48,9 @@ public record AggregationSpecification(
   }
 
   List<Representation> getResultRepresentations() {
-    return Stream.concat(getKeyRepresentations().stream(), calls.stream().map(Call::getResultRepresentation)).toList();
+    return Stream.concat(
+            getKeyRepresentations().stream(), calls.stream().map(Call::getResultRepresentation))
+        .toList();
   }
 
   /** Resolves the columns of a plan node to indexes in {@code inputColumns}. */

@@ -1,15 +1,14 @@
 package io.lepanto.execution.operator.aggregate;
 
+import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.operator.Batches;
+import io.lepanto.execution.operator.hash.GroupTable;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.lepanto.execution.operator.Batches;
-import io.lepanto.common.vector.ColumnVector;
-import io.lepanto.execution.operator.hash.GroupTable;
-import java.util.stream.IntStream;
 import java.util.List;
-import io.lepanto.execution.operator.OperatorContext;
-import io.lepanto.common.type.Representation;
-import io.lepanto.common.vector.RowBatch;
+import java.util.stream.IntStream;
 
 /**
  * Groups and their accumulators. It takes raw rows or state rows, and yields state rows or results.
@@ -33,7 +32,7 @@ final class AggregationTable {
     STATE
   }
 
-  AggregationTable(OperatorContext context, AggregationSpecification specification) {
+  AggregationTable(AggregationSpecification specification) {
     rawKeyColumns = specification.groupColumns();
     stateKeyColumns = IntStream.range(0, rawKeyColumns.length).toArray();
     groupTable = new GroupTable(specification.getKeyRepresentations());
@@ -42,7 +41,8 @@ final class AggregationTable {
     stateColumns = new int[accumulators.length][];
     for (int index = 0; index < accumulators.length; index++) {
       accumulators[index] =
-          new FilteredAccumulator(context, specification.inputRepresentations(), specification.calls().get(index));
+          new FilteredAccumulator(
+              specification.inputRepresentations(), specification.calls().get(index));
       int firstColumn = stateRepresentations.size();
       stateRepresentations.addAll(accumulators[index].getStateRepresentations());
       stateColumns[index] = IntStream.range(firstColumn, stateRepresentations.size()).toArray();
@@ -102,8 +102,9 @@ final class AggregationTable {
   }
 
   /**
-   * Returns one state row for each raw row, without grouping. The result shares its keys with {@code
-   * batch} and its states with {@code scratch}. This table must not be used for anything else.
+   * Returns one state row for each raw row, without grouping. The result shares its keys with
+   * {@code batch} and its states with {@code scratch}. This table must not be used for anything
+   * else.
    */
   RowBatch convertToStates(RowBatch batch, RowBatch scratch) {
     int rowCount = batch.getRowCount();
@@ -114,7 +115,11 @@ final class AggregationTable {
     appendStates(0, rowCount, scratch);
     ColumnVector[] columns = new ColumnVector[scratch.getColumnCount()];
     Arrays.setAll(
-        columns, index -> index < rawKeyColumns.length ? batch.getColumn(rawKeyColumns[index]) : scratch.getColumn(index));
+        columns,
+        index ->
+            index < rawKeyColumns.length
+                ? batch.getColumn(rawKeyColumns[index])
+                : scratch.getColumn(index));
     return new RowBatch(columns, rowCount);
   }
 
@@ -133,7 +138,8 @@ final class AggregationTable {
   void writeResults(int batchIndex, RowBatch target) {
     int startGroup = writeKeys(batchIndex, target);
     for (int index = 0; index < accumulators.length; index++) {
-      accumulators[index].writeResults(startGroup, target.getRowCount(), target.getColumn(rawKeyColumns.length + index));
+      accumulators[index].writeResults(
+          startGroup, target.getRowCount(), target.getColumn(rawKeyColumns.length + index));
     }
   }
 
@@ -143,7 +149,9 @@ final class AggregationTable {
     int count = Math.min(RowBatch.TARGET_ROW_COUNT, getGroupCount() - startGroup);
     target.clear();
     for (int column : stateKeyColumns) {
-      target.getColumn(column).appendRange(groupTable.getGroupKeys().getColumn(column), startGroup, count);
+      target
+          .getColumn(column)
+          .appendRange(groupTable.getGroupKeys().getColumn(column), startGroup, count);
     }
     target.setRowCount(count);
     return startGroup;

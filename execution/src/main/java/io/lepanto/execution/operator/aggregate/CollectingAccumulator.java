@@ -1,17 +1,17 @@
 package io.lepanto.execution.operator.aggregate;
 
-import java.util.ArrayList;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
-import io.lepanto.common.vector.BytesVector;
-import java.util.Collections;
-import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.BytesVector;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.RowBatch;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.lepanto.common.type.Representation;
-import io.lepanto.common.vector.RowBatch;
-import io.lepanto.common.error.SqlState;
 
 /**
  * Keeps all rows of each group, for aggregates that concatenate, order or deduplicate their input.
@@ -37,7 +37,8 @@ final class CollectingAccumulator implements Accumulator {
   }
 
   /** The {@code representations} describe one or more columns. */
-  CollectingAccumulator(List<Representation> representations, int strictArgumentCount, Finisher finisher) {
+  CollectingAccumulator(
+      List<Representation> representations, int strictArgumentCount, Finisher finisher) {
     this.representations = representations;
     this.strictArgumentCount = strictArgumentCount;
     this.finisher = finisher;
@@ -80,7 +81,8 @@ final class CollectingAccumulator implements Accumulator {
   public void mergeStates(int[] groups, RowBatch partialStates) {
     BytesVector encoded = (BytesVector) partialStates.getColumn(0);
     for (int row = 0; row < partialStates.getRowCount(); row++) {
-      appendBytes(groups[row], encoded.getData(), encoded.getStarts()[row], encoded.getLengths()[row]);
+      appendBytes(
+          groups[row], encoded.getData(), encoded.getStarts()[row], encoded.getLengths()[row]);
     }
   }
 

@@ -1,11 +1,11 @@
 package io.lepanto.execution.operator.aggregate;
 
-import io.lepanto.common.vector.ColumnVector;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An aggregate that is a formula over simpler ones, such as a sum divided by a count. Each part has
@@ -73,7 +73,8 @@ final class CompositeAccumulator implements Accumulator {
       results.appendValue(
           states.getColumn(0).isNull(row)
               ? null
-              : formula.computeResult(states.getRow(row).stream().map(Objects::requireNonNull).toList()));
+              : formula.computeResult(
+                  states.getRow(row).stream().map(Objects::requireNonNull).toList()));
     }
   }
 

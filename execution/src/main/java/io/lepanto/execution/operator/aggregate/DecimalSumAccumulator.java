@@ -1,16 +1,16 @@
 package io.lepanto.execution.operator.aggregate;
 
-import java.math.BigDecimal;
-import io.lepanto.common.vector.ColumnVector;
-import io.lepanto.common.vector.DecimalVector;
-import java.util.HashMap;
-import java.util.List;
-import io.lepanto.common.vector.LongVector;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.lepanto.common.type.Numerics;
 import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.DecimalVector;
+import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.vector.RowBatch;
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The exact sum of integers or decimals, or of their squares, as a decimal.
@@ -114,7 +114,9 @@ final class DecimalSumAccumulator implements Accumulator {
   /** Returns the values as longs at the scale of the compact parts, or null if they are not. */
   private long @Nullable [] getCompactValues(ColumnVector values) {
     if (values instanceof DecimalVector decimals) {
-      return decimals.isCompact() && adoptScale(decimals.getScale()) ? decimals.getUnscaledValues() : null;
+      return decimals.isCompact() && adoptScale(decimals.getScale())
+          ? decimals.getUnscaledValues()
+          : null;
     }
     return adoptScale(0) ? ((LongVector) values).getValues() : null;
   }
@@ -143,7 +145,8 @@ final class DecimalSumAccumulator implements Accumulator {
   private DecimalVector computeSquares(ColumnVector values) {
     squares.reset(values.getSize());
     for (int row = 0; row < values.getSize(); row++) {
-      if (values instanceof LongVector longs && longs.getValues()[row] == (int) longs.getValues()[row]) {
+      if (values instanceof LongVector longs
+          && longs.getValues()[row] == (int) longs.getValues()[row]) {
         squares.setUnscaled(row, longs.getValues()[row] * longs.getValues()[row], 0);
       } else {
         squares.setDecimal(row, getDecimal(values, row).pow(2));

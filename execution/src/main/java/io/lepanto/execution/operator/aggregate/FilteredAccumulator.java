@@ -1,20 +1,19 @@
 package io.lepanto.execution.operator.aggregate;
 
+import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.LongVector;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.operator.Batches;
+import io.lepanto.execution.operator.Columns;
+import io.lepanto.execution.operator.hash.Keys;
+import io.lepanto.execution.operator.sort.BatchSorter;
+import io.lepanto.execution.operator.sort.SortColumn;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.lepanto.execution.operator.sort.BatchSorter;
-import io.lepanto.execution.operator.Batches;
-import io.lepanto.common.vector.ColumnVector;
-import io.lepanto.execution.operator.Columns;
-import java.util.stream.IntStream;
-import io.lepanto.execution.operator.hash.Keys;
 import java.util.List;
-import io.lepanto.common.vector.LongVector;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import io.lepanto.execution.operator.OperatorContext;
-import io.lepanto.common.type.Representation;
-import io.lepanto.common.vector.RowBatch;
-import io.lepanto.execution.operator.sort.SortColumn;
 
 /**
  * One aggregate call over consecutively numbered groups. It picks the arguments from input batches,
@@ -32,16 +31,21 @@ public final class FilteredAccumulator {
   private int[] selectedGroups = new int[0];
 
   public FilteredAccumulator(
-      OperatorContext context, List<Representation> inputRepresentations, AggregationSpecification.Call call) {
+      List<Representation> inputRepresentations, AggregationSpecification.Call call) {
     Accumulator plain = AggregateFunctions.createAccumulator(call);
     filterColumn = call.filterColumn();
     strictArgumentCount = Math.min(plain.getStrictArgumentCount(), call.argumentColumns().length);
     inputColumns =
-        IntStream.concat(Arrays.stream(call.argumentColumns()), call.orderBy().stream().mapToInt(SortColumn::columnIndex)).toArray();
-    List<Representation> representations = Columns.selectRepresentations(inputRepresentations, inputColumns);
+        IntStream.concat(
+                Arrays.stream(call.argumentColumns()),
+                call.orderBy().stream().mapToInt(SortColumn::columnIndex))
+            .toArray();
+    List<Representation> representations =
+        Columns.selectRepresentations(inputRepresentations, inputColumns);
     accumulator =
         call.isDistinct() || !call.orderBy().isEmpty()
-            ? new CollectingAccumulator(representations, strictArgumentCount, rows -> aggregateInOrder(context, call, rows))
+            ? new CollectingAccumulator(
+                representations, strictArgumentCount, rows -> aggregateInOrder(call, rows))
             : plain;
     selectedArguments = RowBatch.create(representations);
     selectedStates = RowBatch.create(accumulator.getStateRepresentations());
@@ -93,7 +97,9 @@ public final class FilteredAccumulator {
     }
   }
 
-  /** Appends the states of {@code count} groups to the vectors, but not the row count, of a batch. */
+  /**
+   * Appends the states of {@code count} groups to the vectors, but not the row count, of a batch.
+   */
   public void writeStates(int startGroup, int count, RowBatch states) {
     accumulator.writeStates(startGroup, count, states);
   }
@@ -147,30 +153,30 @@ public final class FilteredAccumulator {
 
   /** Evaluates a DISTINCT or ordered call over one group's arguments, followed by its sort keys. */
   private static @Nullable Object aggregateInOrder(
-      OperatorContext context, AggregationSpecification.Call call, RowBatch rows) {
+      AggregationSpecification.Call call, RowBatch rows) {
     int[] argumentColumns = IntStream.range(0, call.argumentColumns().length).toArray();
     List<SortColumn> ordering = new ArrayList<>();
     for (SortColumn key : call.orderBy()) {
-      ordering.add(new SortColumn(argumentColumns.length + ordering.size(), key.isDescending(), key.nullsFirst()));
+      ordering.add(
+          new SortColumn(
+              argumentColumns.length + ordering.size(), key.isDescending(), key.nullsFirst()));
     }
     if (call.isDistinct()) {
-      Arrays.stream(argumentColumns).forEach(column -> ordering.add(new SortColumn(column, false, false)));
+      Arrays.stream(argumentColumns)
+          .forEach(column -> ordering.add(new SortColumn(column, false, false)));
     }
-    int[] sortedRows = BatchSorter.sortRows(context, rows, ordering);
+    int[] sortedRows = BatchSorter.sortRows(rows, ordering, () -> {});
     RowBatch arguments = rows.selectColumns(argumentColumns);
     int count = 0;
     for (int row : sortedRows) {
-      if (count == 0 || !call.isDistinct() || !Keys.areEqual(arguments, row, arguments, sortedRows[count - 1])) {
+      if (count == 0
+          || !call.isDistinct()
+          || !Keys.areEqual(arguments, row, arguments, sortedRows[count - 1])) {
         sortedRows[count++] = row;
       }
     }
     RowBatch sortedArguments = RowBatch.create(arguments.getRepresentations());
     sortedArguments.gather(arguments, sortedRows, count);
-    Accumulator accumulator = AggregateFunctions.createAccumulator(call);
-    accumulator.growTo(1);
-    accumulator.addRowsToFirstGroup(new int[count], sortedArguments);
-    ColumnVector result = ColumnVector.create(call.getResultRepresentation());
-    accumulator.writeResults(0, 1, result);
-    return result.getValue(0);
+    return AggregateFunctions.aggregateRows(call.function(), call.argumentTypes(), sortedArguments);
   }
 }

@@ -1,8 +1,8 @@
 package io.lepanto.execution.operator.aggregate;
 
-import java.util.Arrays;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
+import java.util.Arrays;
 
 /** One long for each group, and whether the group has received a value. */
 final class GroupValues {

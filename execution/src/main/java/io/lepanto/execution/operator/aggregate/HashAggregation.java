@@ -1,25 +1,24 @@
 package io.lepanto.execution.operator.aggregate;
 
-import java.util.ArrayList;
-import io.lepanto.execution.operator.BatchConsumer;
-import io.lepanto.execution.operator.ChunkStore;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import io.lepanto.execution.operator.ForwardingConsumer;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.lepanto.execution.memory.MemoryReservation;
-import java.util.Objects;
-import io.lepanto.execution.operator.OperatorContext;
-import io.lepanto.execution.operator.PartitionedBuffer;
-import java.util.Queue;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.memory.MemoryReservation;
+import io.lepanto.execution.operator.BatchConsumer;
+import io.lepanto.execution.operator.ChunkStore;
+import io.lepanto.execution.operator.ForwardingConsumer;
+import io.lepanto.execution.operator.OperatorContext;
+import io.lepanto.execution.operator.PartitionedBuffer;
 import io.lepanto.execution.operator.RowBuffer;
 import io.lepanto.execution.operator.RowSource;
 import io.lepanto.execution.operator.RowSources;
-
 import io.lepanto.execution.operator.aggregate.AggregationTable.InputKind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 
 /**
  * Grouping and aggregation, in one step or in a partial and a final step with an exchange between.
@@ -41,7 +40,7 @@ public final class HashAggregation {
   public HashAggregation(OperatorContext context, AggregationSpecification specification) {
     this.context = context;
     this.specification = specification;
-    stateRepresentations = new AggregationTable(context, specification).getStateRepresentations();
+    stateRepresentations = new AggregationTable(specification).getStateRepresentations();
   }
 
   public List<Representation> getStateRepresentations() {
@@ -57,7 +56,8 @@ public final class HashAggregation {
   public RowSource aggregatePartial(RowSource input) {
     MemoryReservation reservation = context.getMemoryAccount().createReservation();
     return input.addOperator(
-        downstream -> new PartialAggregator(context, specification, InputKind.RAW, reservation, downstream));
+        downstream ->
+            new PartialAggregator(context, specification, InputKind.RAW, reservation, downstream));
   }
 
   /** Consumes state rows and returns the results. */
@@ -72,7 +72,8 @@ public final class HashAggregation {
     input.produce(pool::borrowAggregator);
     List<PartialAggregator> aggregators = new ArrayList<>(pool.idleAggregators);
     aggregators.sort(Comparator.comparingInt(aggregator -> -countGroups(aggregator)));
-    long mergedGroupCount = aggregators.stream().skip(1).mapToLong(HashAggregation::countGroups).sum();
+    long mergedGroupCount =
+        aggregators.stream().skip(1).mapToLong(HashAggregation::countGroups).sum();
     RowSource results;
     if (!pool.hasFlushed && mergedGroupCount <= MAX_SERIAL_MERGE_GROUP_COUNT) {
       results = emitResults(mergeTables(aggregators));
@@ -100,7 +101,7 @@ public final class HashAggregation {
 
   private AggregationTable mergeTables(List<PartialAggregator> aggregators) {
     if (aggregators.isEmpty()) {
-      return new AggregationTable(context, specification);
+      return new AggregationTable(specification);
     }
     AggregationTable merged = aggregators.getFirst().getGroups().getTable();
     for (PartialAggregator aggregator : aggregators.subList(1, aggregators.size())) {
@@ -142,7 +143,8 @@ public final class HashAggregation {
     }
 
     BatchConsumer borrowAggregator() {
-      PartialAggregator aggregator = Objects.requireNonNullElseGet(idleAggregators.poll(), this::createAggregator);
+      PartialAggregator aggregator =
+          Objects.requireNonNullElseGet(idleAggregators.poll(), this::createAggregator);
       return new BatchConsumer() {
         @Override
         public void accept(RowBatch batch) {

@@ -1,10 +1,10 @@
 package io.lepanto.execution.operator.aggregate;
 
-import io.lepanto.common.vector.ColumnVector;
-import java.util.List;
-import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.vector.RowBatch;
+import java.util.List;
 
 /** Applies a {@link LongFold}. */
 final class LongAccumulator implements Accumulator.SelfMerging {

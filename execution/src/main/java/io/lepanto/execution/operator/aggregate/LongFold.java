@@ -1,8 +1,8 @@
 package io.lepanto.execution.operator.aggregate;
 
 import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.type.Numerics;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.Numerics;
 import io.lepanto.common.type.TypeKind;
 import io.lepanto.common.type.Values;
 
@@ -161,7 +161,8 @@ enum LongFold {
     for (int row = 0; row < count; row++) {
       magnitudeBits |= values[row] ^ (values[row] >> 63);
     }
-    return Long.numberOfLeadingZeros(magnitudeBits) + Integer.numberOfLeadingZeros(count) > Integer.SIZE;
+    return Long.numberOfLeadingZeros(magnitudeBits) + Integer.numberOfLeadingZeros(count)
+        > Integer.SIZE;
   }
 
   static long sumWrapping(long[] values, int count) {
@@ -173,7 +174,8 @@ enum LongFold {
   }
 
   static DatabaseException createFloatOverflowError() {
-    return new DatabaseException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: overflow");
+    return new DatabaseException(
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: overflow");
   }
 
   private static long addDoubles(long encodedLeft, long encodedRight) {

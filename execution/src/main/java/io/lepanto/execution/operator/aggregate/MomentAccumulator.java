@@ -1,15 +1,14 @@
 package io.lepanto.execution.operator.aggregate;
 
+import io.lepanto.common.type.Representation;
+import io.lepanto.common.type.Values;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.LongVector;
+import io.lepanto.common.vector.RowBatch;
 import java.util.Arrays;
 import java.util.Collections;
-import io.lepanto.common.vector.ColumnVector;
-import java.util.function.Function;
 import java.util.List;
-import io.lepanto.common.vector.LongVector;
 import org.jspecify.annotations.Nullable;
-import io.lepanto.common.type.Representation;
-import io.lepanto.common.vector.RowBatch;
-import io.lepanto.common.type.Values;
 
 /**
  * The count, means and sums of squared deviations of one or two floating-point arguments. Rows and
@@ -24,15 +23,27 @@ final class MomentAccumulator implements Accumulator {
   private static final int PRODUCTS = 5;
   private static final int FIELD_COUNT = 6;
 
-  private final Function<Moments, @Nullable Double> formula;
+  private final Formula formula;
   private final double[] incoming = new double[FIELD_COUNT];
   private double[] fields = new double[0];
   private int groupCount;
 
   /** The moments of a group with rows. Y is the first argument and X the last. */
-  record Moments(double count, double meanY, double meanX, double squaresY, double squaresX, double products) {}
+  record Moments(
+      double count,
+      double meanY,
+      double meanX,
+      double squaresY,
+      double squaresX,
+      double products) {}
 
-  MomentAccumulator(Function<Moments, @Nullable Double> formula) {
+  /** Computes the result of a group, or null where it is undefined. */
+  @FunctionalInterface
+  interface Formula {
+    @Nullable Double computeResult(Moments moments);
+  }
+
+  MomentAccumulator(Formula formula) {
     this.formula = formula;
   }
 
@@ -100,8 +111,14 @@ final class MomentAccumulator implements Accumulator {
     for (int group = startGroup; group < startGroup + count; group++) {
       int base = group * FIELD_COUNT;
       Moments moments =
-          new Moments(fields[base + COUNT], fields[base + MEAN_Y], fields[base + MEAN_X], fields[base + SQUARES_Y], fields[base + SQUARES_X], fields[base + PRODUCTS]);
-      Double result = moments.count() == 0 ? null : formula.apply(moments);
+          new Moments(
+              fields[base + COUNT],
+              fields[base + MEAN_Y],
+              fields[base + MEAN_X],
+              fields[base + SQUARES_Y],
+              fields[base + SQUARES_X],
+              fields[base + PRODUCTS]);
+      Double result = moments.count() == 0 ? null : formula.computeResult(moments);
       results.appendValue(result == null ? null : Values.encodeDouble(result));
     }
   }
@@ -127,7 +144,8 @@ final class MomentAccumulator implements Accumulator {
     fields[base + SQUARES_Y] += incoming[SQUARES_Y] + deltaY * deltaY * weight;
     fields[base + SQUARES_X] += incoming[SQUARES_X] + deltaX * deltaX * weight;
     fields[base + PRODUCTS] += incoming[PRODUCTS] + deltaY * deltaX * weight;
-    if (Double.isInfinite(fields[base + SQUARES_Y]) || Double.isInfinite(fields[base + SQUARES_X])) {
+    if (Double.isInfinite(fields[base + SQUARES_Y])
+        || Double.isInfinite(fields[base + SQUARES_X])) {
       throw LongFold.createFloatOverflowError();
     }
   }

@@ -1,12 +1,11 @@
 package io.lepanto.execution.operator.aggregate;
 
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.execution.operator.BatchConsumer;
 import io.lepanto.execution.operator.Batches;
 import io.lepanto.execution.operator.ForwardingConsumer;
-import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.execution.operator.OperatorContext;
-import io.lepanto.common.vector.RowBatch;
-
 import io.lepanto.execution.operator.aggregate.AggregationTable.InputKind;
 
 /**
@@ -56,14 +55,21 @@ final class PartialAggregator extends ForwardingConsumer {
   private long bypassedRowCount;
 
   PartialAggregator(
-      OperatorContext context, AggregationSpecification specification, InputKind kind, MemoryReservation reservation, BatchConsumer downstream) {
+      OperatorContext context,
+      AggregationSpecification specification,
+      InputKind kind,
+      MemoryReservation reservation,
+      BatchConsumer downstream) {
     super(downstream);
     this.kind = kind;
     groups = new AccountedTable(context, specification, reservation);
-    converter = new AggregationTable(context, specification);
+    converter = new AggregationTable(specification);
     convertedStates = RowBatch.create(converter.getStateRepresentations());
     selectedRows =
-        RowBatch.create(kind == InputKind.RAW ? specification.inputRepresentations() : converter.getStateRepresentations());
+        RowBatch.create(
+            kind == InputKind.RAW
+                ? specification.inputRepresentations()
+                : converter.getStateRepresentations());
   }
 
   /** Returns the groups that have not been flushed. */
@@ -117,7 +123,10 @@ final class PartialAggregator extends ForwardingConsumer {
     if (groups.getTable().getGroupCount() <= (1 - MIN_HOT_SHARE) * tableRowCount) {
       missedRows = absorbKnownKeys(batch);
     }
-    downstream.accept(kind == InputKind.RAW ? converter.convertToStates(missedRows, convertedStates) : missedRows);
+    downstream.accept(
+        kind == InputKind.RAW
+            ? converter.convertToStates(missedRows, convertedStates)
+            : missedRows);
     bypassedRowCount += batch.getRowCount();
     if (bypassedRowCount >= SAMPLE_PERIOD_ROW_COUNT) {
       bypassedRowCount = 0;

@@ -1,11 +1,11 @@
 package io.lepanto.execution.operator.aggregate;
 
-import java.util.Arrays;
+import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
-import java.util.List;
-import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
+import java.util.Arrays;
+import java.util.List;
 
 /** Keeps one value of any representation for each group, and lets each row replace it. */
 final class ReplacingAccumulator implements Accumulator.SelfMerging {

@@ -1,20 +1,19 @@
 package io.lepanto.execution.operator.aggregate;
 
+import io.lepanto.common.type.Numerics;
+import io.lepanto.execution.operator.aggregate.MomentAccumulator.Moments;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.function.Function;
+import java.math.RoundingMode;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.lepanto.common.type.Numerics;
-import java.math.RoundingMode;
-
-import io.lepanto.execution.operator.aggregate.MomentAccumulator.Moments;
 
 /** The final formulas of the statistical aggregates. Each yields null where it is undefined. */
 final class Statistics {
   /** The aggregates of a dependent and an independent variable, by name. */
-  static final Map<String, Function<Moments, @Nullable Double>> BIVARIATE_FORMULAS = createBivariateFormulas();
+  static final Map<String, MomentAccumulator.Formula> BIVARIATE_FORMULAS =
+      createBivariateFormulas();
 
   private Statistics() {}
 
@@ -28,7 +27,8 @@ final class Statistics {
     if (numerator.signum() == 0) {
       return BigDecimal.ZERO;
     }
-    BigDecimal denominator = BigDecimal.valueOf(count).multiply(BigDecimal.valueOf(isSample ? count - 1 : count));
+    BigDecimal denominator =
+        BigDecimal.valueOf(count).multiply(BigDecimal.valueOf(isSample ? count - 1 : count));
     BigDecimal variance = Numerics.divide(numerator, denominator);
     if (!takesRoot) {
       return variance;
@@ -44,11 +44,13 @@ final class Statistics {
     return variance != null && takesRoot ? Double.valueOf(Math.sqrt(variance)) : variance;
   }
 
-  private static Map<String, Function<Moments, @Nullable Double>> createBivariateFormulas() {
-    Map<String, Function<Moments, @Nullable Double>> formulas = new LinkedHashMap<>();
+  private static Map<String, MomentAccumulator.Formula> createBivariateFormulas() {
+    Map<String, MomentAccumulator.Formula> formulas = new LinkedHashMap<>();
     formulas.put("covar_pop", moments -> moments.products() / moments.count());
     formulas.put("covar_samp", moments -> divide(moments.products(), moments.count() - 1));
-    formulas.put("corr", moments -> divide(moments.products(), Math.sqrt(moments.squaresX() * moments.squaresY())));
+    formulas.put(
+        "corr",
+        moments -> divide(moments.products(), Math.sqrt(moments.squaresX() * moments.squaresY())));
     formulas.put("regr_avgx", Moments::meanX);
     formulas.put("regr_avgy", Moments::meanY);
     formulas.put("regr_sxx", Moments::squaresX);

@@ -1,12 +1,12 @@
 package io.lepanto.execution.operator.filter;
 
-import java.util.Arrays;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
-import java.util.List;
-import java.lang.invoke.MethodHandles;
 import io.lepanto.common.table.Partitioning;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * A split-block Bloom filter of key hashes, with one piece for each node that owns hash partitions.
@@ -42,7 +42,8 @@ final class BloomFilter {
 
   /** Concatenates filters of one piece each; see {@link RuntimeFilter#combinePieces}. */
   static BloomFilter concatenatePieces(List<BloomFilter> pieces, int[] sliceOwners) {
-    long[] blocks = new long[pieces.stream().mapToInt(piece -> piece.blocks.length).reduce(0, Math::addExact)];
+    long[] blocks =
+        new long[pieces.stream().mapToInt(piece -> piece.blocks.length).reduce(0, Math::addExact)];
     long[] regions = new long[pieces.size()];
     int offset = 0;
     for (int index = 0; index < pieces.size(); index++) {
@@ -51,7 +52,8 @@ final class BloomFilter {
       regions[index] = ((long) offset << Integer.SIZE) | pieceBlocks.length;
       offset += pieceBlocks.length;
     }
-    return new BloomFilter(blocks, Arrays.stream(sliceOwners).mapToLong(owner -> regions[owner]).toArray());
+    return new BloomFilter(
+        blocks, Arrays.stream(sliceOwners).mapToLong(owner -> regions[owner]).toArray());
   }
 
   static BloomFilter read(BinaryReader reader) {
@@ -111,7 +113,7 @@ final class BloomFilter {
 
   private void computeBlockIndexes(long[] hashes, int count, int[] blockIndexes) {
     int fragmentCount = sliceRegions.length / Partitioning.SLICE_COUNT;
- if (fragmentCount == 0) {
+    if (fragmentCount == 0) {
       int blockCount = blocks.length;
       for (int index = 0; index < count; index++) {
         blockIndexes[index] = computeBlockIndex(hashes[index], blockCount);

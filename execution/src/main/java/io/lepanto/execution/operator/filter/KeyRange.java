@@ -2,9 +2,9 @@ package io.lepanto.execution.operator.filter;
 
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.type.Values;
 import io.lepanto.common.vector.ColumnVector;
 import org.jspecify.annotations.Nullable;
-import io.lepanto.common.type.Values;
 
 /** The extremes of one key column, which are null if it has no value other than NULL. */
 record KeyRange(@Nullable Object minimum, @Nullable Object maximum, boolean hasNull) {
@@ -45,10 +45,15 @@ record KeyRange(@Nullable Object minimum, @Nullable Object maximum, boolean hasN
 
   KeyRange mergeWith(KeyRange other) {
     return new KeyRange(
-        selectExtreme(minimum, other.minimum, -1), selectExtreme(maximum, other.maximum, 1), hasNull || other.hasNull);
+        selectExtreme(minimum, other.minimum, -1),
+        selectExtreme(maximum, other.maximum, 1),
+        hasNull || other.hasNull);
   }
 
-  private static @Nullable Object selectExtreme(@Nullable Object left, @Nullable Object right, int sign) {
-    return left == null || (right != null && Integer.signum(Values.compare(right, left)) == sign) ? right : left;
+  private static @Nullable Object selectExtreme(
+      @Nullable Object left, @Nullable Object right, int sign) {
+    return left == null || (right != null && Integer.signum(Values.compare(right, left)) == sign)
+        ? right
+        : left;
   }
 }

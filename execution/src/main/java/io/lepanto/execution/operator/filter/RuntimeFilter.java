@@ -1,22 +1,23 @@
 package io.lepanto.execution.operator.filter;
 
-import io.lepanto.common.table.Partitioning;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.lepanto.execution.operator.BatchConsumer;
-import io.lepanto.execution.operator.Batches;
+import static java.util.Objects.requireNonNull;
+
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.table.ColumnConstraint;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.lepanto.execution.operator.OperatorContext;
-import io.lepanto.common.vector.RowBatch;
-import io.lepanto.execution.operator.RowBuffer;
+import io.lepanto.common.table.Partitioning;
 import io.lepanto.common.table.ValueRange;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.operator.BatchConsumer;
+import io.lepanto.execution.operator.Batches;
+import io.lepanto.execution.operator.OperatorContext;
+import io.lepanto.execution.operator.RowBuffer;
 import io.lepanto.execution.operator.hash.WordIndex;
-import static java.util.Objects.requireNonNull;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable superset of the keys of a join's build side, by the hashes of {@link
@@ -38,9 +39,10 @@ public final class RuntimeFilter {
   private final @Nullable ExactSet exactSet;
 
   /** Distinct hashes, and an index of them. */
- private record ExactSet(long[] hashes, WordIndex index) {}
+  private record ExactSet(long[] hashes, WordIndex index) {}
 
-  private RuntimeFilter(List<KeyRange> ranges, BloomFilter bloomFilter, @Nullable ExactSet exactSet) {
+  private RuntimeFilter(
+      List<KeyRange> ranges, BloomFilter bloomFilter, @Nullable ExactSet exactSet) {
     this.ranges = ranges;
     this.bloomFilter = bloomFilter;
     this.exactSet = exactSet;
@@ -79,7 +81,8 @@ public final class RuntimeFilter {
                 batch.computeHashes(keyColumns, hashes);
                 System.arraycopy(Batches.getIdentity(count), 0, selection, 0, count);
                 for (int keyIndex = 0; !keepsNulls && keyIndex < keyColumns.length; keyIndex++) {
-                  count = Batches.removeNulls(batch.getColumn(keyColumns[keyIndex]), selection, count);
+                  count =
+                      Batches.removeNulls(batch.getColumn(keyColumns[keyIndex]), selection, count);
                 }
                 for (int index = 0; index < count; index++) {
                   hashes[index] = hashes[selection[index]];
@@ -90,7 +93,8 @@ public final class RuntimeFilter {
                   bloomFilter.addHashes(hashes, count);
                 }
                 for (int keyIndex = 0; keyIndex < keyColumns.length; keyIndex++) {
-                  KeyRange range = KeyRange.measureRows(batch.getColumn(keyColumns[keyIndex]), selection, count);
+                  KeyRange range =
+                      KeyRange.measureRows(batch.getColumn(keyColumns[keyIndex]), selection, count);
                   synchronized (ranges) {
                     ranges[keyIndex] = ranges[keyIndex].mergeWith(range);
                   }
@@ -107,21 +111,30 @@ public final class RuntimeFilter {
 
   /**
    * Combines results of {@link #build}. Unless all are exact, the piece at {@code
-   * sliceOwners[fragment * SLICE_COUNT + slice]} must have all keys that {@link Partitioning} maps to
-   * that fragment and slice.
+   * sliceOwners[fragment * SLICE_COUNT + slice]} must have all keys that {@link Partitioning} maps
+   * to that fragment and slice.
    */
   public static RuntimeFilter combinePieces(List<RuntimeFilter> pieces, int[] sliceOwners) {
     List<KeyRange> ranges =
         IntStream.range(0, pieces.getFirst().ranges.size())
-            .mapToObj(key -> pieces.stream().map(piece -> piece.ranges.get(key)).reduce(KeyRange.EMPTY, KeyRange::mergeWith))
+            .mapToObj(
+                key ->
+                    pieces.stream()
+                        .map(piece -> piece.ranges.get(key))
+                        .reduce(KeyRange.EMPTY, KeyRange::mergeWith))
             .toList();
     if (pieces.stream().allMatch(RuntimeFilter::isExact)) {
       return createExact(
           ranges,
-          pieces.stream().flatMapToLong(piece -> Arrays.stream(requireNonNull(piece.exactSet).hashes())).toArray());
+          pieces.stream()
+              .flatMapToLong(piece -> Arrays.stream(requireNonNull(piece.exactSet).hashes()))
+              .toArray());
     }
     return new RuntimeFilter(
-        ranges, BloomFilter.concatenatePieces(pieces.stream().map(piece -> piece.bloomFilter).toList(), sliceOwners), null);
+        ranges,
+        BloomFilter.concatenatePieces(
+            pieces.stream().map(piece -> piece.bloomFilter).toList(), sliceOwners),
+        null);
   }
 
   public static RuntimeFilter read(BinaryReader reader) {
@@ -156,7 +169,9 @@ public final class RuntimeFilter {
 
   /** Returns approximately the number of bytes that {@link #write} produces. */
   public long getSizeInBytes() {
-    return exactSet == null ? bloomFilter.getSizeInBytes() : (long) Long.BYTES * exactSet.hashes().length;
+    return exactSet == null
+        ? bloomFilter.getSizeInBytes()
+        : (long) Long.BYTES * exactSet.hashes().length;
   }
 
   /** Returns what the table column that corresponds to a key column must satisfy. */
@@ -164,21 +179,31 @@ public final class RuntimeFilter {
     KeyRange range = ranges.get(keyIndex);
     return new ColumnConstraint(
         tableColumnIndex,
-        range.minimum() == null ? List.of() : List.of(new ValueRange(range.minimum(), true, range.maximum(), true)),
+        range.minimum() == null
+            ? List.of()
+            : List.of(new ValueRange(range.minimum(), true, range.maximum(), true)),
         range.hasNull());
   }
 
   /** Returns a probe for one driver, whose batches have the key at {@code keyColumns}. */
   public RuntimeFilterProbe createProbe(int[] keyColumns) {
-    return new RuntimeFilterProbe(bloomFilter, exactSet == null ? null : exactSet.index(), keyColumns);
+    return new RuntimeFilterProbe(
+        bloomFilter, exactSet == null ? null : exactSet.index(), keyColumns);
   }
 
   private static RuntimeFilter createExact(List<KeyRange> ranges, long[] hashes) {
     WordIndex index = new WordIndex(hashes.length);
     int[] distinctRows = new int[hashes.length];
     int distinctCount =
-        index.findOrAddIds(hashes, null, hashes.length, new int[hashes.length], distinctRows, new WordIndex.Scratch());
-    long[] distinctHashes = Arrays.stream(distinctRows, 0, distinctCount).mapToLong(row -> hashes[row]).toArray();
+        index.findOrAddIds(
+            hashes,
+            null,
+            hashes.length,
+            new int[hashes.length],
+            distinctRows,
+            new WordIndex.Scratch());
+    long[] distinctHashes =
+        Arrays.stream(distinctRows, 0, distinctCount).mapToLong(row -> hashes[row]).toArray();
     BloomFilter bloomFilter = BloomFilter.createEmpty((long) distinctCount * EXACT_BITS_PER_KEY);
     bloomFilter.addHashes(distinctHashes, distinctCount);
     return new RuntimeFilter(ranges, bloomFilter, new ExactSet(distinctHashes, index));

@@ -1,10 +1,10 @@
 package io.lepanto.execution.operator.filter;
 
+import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.operator.Batches;
+import io.lepanto.execution.operator.hash.WordIndex;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import io.lepanto.common.vector.RowBatch;
-import io.lepanto.execution.operator.hash.WordIndex;
 
 /**
  * Applies a {@link RuntimeFilter} for one driver. While the filter passes most rows, the probe
@@ -61,7 +61,8 @@ public final class RuntimeFilterProbe {
     }
     selectedKeys.gather(keys, selection, count);
     passedRows = Batches.ensureLength(passedRows, count);
-    int selectedCount = selectKeys(selectedKeys, IntStream.range(0, keyColumns.length).toArray(), passedRows);
+    int selectedCount =
+        selectKeys(selectedKeys, IntStream.range(0, keyColumns.length).toArray(), passedRows);
     Batches.gatherInts(selection, passedRows, selectedCount, selection);
     return selectedCount;
   }

@@ -1,14 +1,14 @@
 package io.lepanto.execution.operator.hash;
 
-import java.util.Arrays;
-import io.lepanto.execution.operator.Batches;
 import io.lepanto.common.type.Hashing;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.lepanto.common.vector.LongVector;
-import org.jspecify.annotations.Nullable;
 import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.operator.Batches;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers distinct keys consecutively from zero. NULL equals NULL. Not thread-safe. */
 public final class GroupTable {

@@ -1,10 +1,10 @@
 package io.lepanto.execution.operator.hash;
 
-import io.lepanto.common.vector.ColumnVector;
-import java.util.List;
-import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.vector.RowBatch;
+import java.util.List;
 
 /** Compares keys, which are batches of key columns. NULL equals NULL. */
 public final class Keys {
@@ -34,7 +34,8 @@ public final class Keys {
       boolean isEqual =
           switch (left.getColumn(column)) {
             case LongVector longs ->
-                areLongsEqual(longs, leftRows, (LongVector) right.getColumn(column), rightRows, count);
+                areLongsEqual(
+                    longs, leftRows, (LongVector) right.getColumn(column), rightRows, count);
             case ColumnVector values ->
                 areValuesEqual(values, leftRows, right.getColumn(column), rightRows, count);
           };

@@ -1,15 +1,15 @@
 package io.lepanto.execution.operator.hash;
 
-import java.util.Arrays;
 import io.lepanto.execution.operator.Batches;
 import java.lang.invoke.MethodHandles;
-import org.jspecify.annotations.Nullable;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A linear-probing hash table from 64-bit words to ids, which joins, aggregations and filters share.
- * A word is either a whole key or the hash of one. Lookups work on batches, in branch-free passes
- * whose cache misses overlap.
+ * A linear-probing hash table from 64-bit words to ids, which joins, aggregations and filters
+ * share. A word is either a whole key or the hash of one. Lookups work on batches, in branch-free
+ * passes whose cache misses overlap.
  *
  * <p>Lookups may run concurrently, each with its own {@link Scratch}.
  */
@@ -49,7 +49,6 @@ public final class WordIndex {
   public static long estimateBytes(long capacity) {
     return capacity * (Long.BYTES + 4L * Integer.BYTES);
   }
-
 
   public long getRetainedBytes() {
     return (long) Integer.BYTES * slots.length + (long) Long.BYTES * words.length;
@@ -95,7 +94,12 @@ public final class WordIndex {
    * @return the number of new ids
    */
   public int findOrAddIds(
-      long[] keys, boolean @Nullable [] nulls, int count, int[] ids, int[] addedRows, Scratch scratch) {
+      long[] keys,
+      boolean @Nullable [] nulls,
+      int count,
+      int[] ids,
+      int[] addedRows,
+      Scratch scratch) {
     findIds(keys, count, ids, scratch);
     if (nulls != null) {
       replaceNulls(nulls, count, ids, nullId);

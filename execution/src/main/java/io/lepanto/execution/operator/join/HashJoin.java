@@ -1,30 +1,29 @@
 package io.lepanto.execution.operator.join;
 
-import java.util.Arrays;
+import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.execution.operator.BatchConsumer;
 import io.lepanto.execution.operator.Batches;
 import io.lepanto.execution.operator.ChunkStore;
-import java.util.stream.IntStream;
-import io.lepanto.sql.plan.JoinType;
-import java.util.List;
-import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.execution.operator.OperatorContext;
 import io.lepanto.execution.operator.PartitionedBuffer;
-import io.lepanto.common.type.Representation;
-import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.operator.RowBuffer;
 import io.lepanto.execution.operator.RowSource;
 import io.lepanto.execution.operator.RowSources;
-import java.util.function.Supplier;
-
+import io.lepanto.sql.plan.JoinType;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Joins a streamed probe side with a materialized build side.
  *
- * <p>If the table does not fit in memory, both sides are partitioned to disk and joined partition by
- * partition, recursively. A partition that hashing does not shrink, because one key dominates it, is
- * joined in blocks: each block of build rows is probed with all probe rows of the partition.
+ * <p>If the table does not fit in memory, both sides are partitioned to disk and joined partition
+ * by partition, recursively. A partition that hashing does not shrink, because one key dominates
+ * it, is joined in blocks: each block of build rows is probed with all probe rows of the partition.
  */
 public final class HashJoin {
   /** A table of this size is built even without a grant, so that a join always makes progress. */
@@ -47,8 +46,8 @@ public final class HashJoin {
   }
 
   /**
-   * Returns the lazily evaluated join. It produces {@code probe} exactly once, even if {@code build}
-   * is empty. The caller closes {@code build} afterwards.
+   * Returns the lazily evaluated join. It produces {@code probe} exactly once, even if {@code
+   * build} is empty. The caller closes {@code build} afterwards.
    */
   public static RowSource join(
       OperatorContext context, JoinSpecification specification, RowBuffer build, RowSource probe) {
@@ -82,15 +81,23 @@ public final class HashJoin {
 
   private void joinPartitions(RowBuffer build, RowSource probe, int level) {
     try (PartitionedBuffer buildPartitions =
-            partitionRows(build, build.getRepresentations(), specification.getBuildKeyColumns(), level);
+            partitionRows(
+                build, build.getRepresentations(), specification.getBuildKeyColumns(), level);
         PartitionedBuffer probePartitions =
-            partitionRows(probe, specification.probeRepresentations(), specification.getProbeKeyColumns(), level)) {
+            partitionRows(
+                probe,
+                specification.probeRepresentations(),
+                specification.getProbeKeyColumns(),
+                level)) {
       for (int index = 0; index < PartitionedBuffer.PARTITION_COUNT; index++) {
         RowBuffer buildPartition = buildPartitions.getPartition(index);
         RowBuffer probePartition = probePartitions.getPartition(index);
         if (probePartition.getRowCount() > 0 || specification.type().tracksRightMatches()) {
           boolean isDominant = buildPartition.getRowCount() > build.getRowCount() / 8 * 7;
-          joinRows(buildPartition, probePartition, isDominant ? PartitionedBuffer.LEVEL_COUNT : level + 1);
+          joinRows(
+              buildPartition,
+              probePartition,
+              isDominant ? PartitionedBuffer.LEVEL_COUNT : level + 1);
         }
       }
     }
@@ -114,7 +121,8 @@ public final class HashJoin {
       long remainingBytes = getTableLimitBytes();
       do {
         remainingBytes -= estimateChunkBytes(build, endChunk++);
-      } while (endChunk < build.getChunkCount() && estimateChunkBytes(build, endChunk) <= remainingBytes);
+      } while (endChunk < build.getChunkCount()
+          && estimateChunkBytes(build, endChunk) <= remainingBytes);
       boolean isLastBlock = endChunk == build.getChunkCount();
       JoinTable table = buildTable(build, startChunk, endChunk);
       RowSources.createParallel(
@@ -124,7 +132,8 @@ public final class HashJoin {
                 JoinProbe joinProbe = new JoinProbe(context, specification, table, consumer);
                 RowBatch scratch = RowBatch.create(probe.getRepresentations());
                 return chunk ->
-                    joinProbe.probeBlock(probe.readChunk(chunk, scratch), matchedRows[chunk], isLastBlock);
+                    joinProbe.probeBlock(
+                        probe.readChunk(chunk, scratch), matchedRows[chunk], isLastBlock);
               })
           .produce(consumers);
       finishTable(table);
@@ -137,7 +146,9 @@ public final class HashJoin {
 
   private JoinTable buildTable(RowBuffer build, int startChunk, int endChunk) {
     reservation.forceReserve(
-        IntStream.range(startChunk, endChunk).mapToLong(chunk -> estimateChunkBytes(build, chunk)).sum());
+        IntStream.range(startChunk, endChunk)
+            .mapToLong(chunk -> estimateChunkBytes(build, chunk))
+            .sum());
     int rowCount = IntStream.range(startChunk, endChunk).map(build::getChunkRowCount).sum();
     RowBatch rows = Batches.allocateBatch(build.getRepresentations(), rowCount);
     RowBatch scratch = RowBatch.create(build.getRepresentations());
@@ -158,7 +169,10 @@ public final class HashJoin {
             Math.ceilDiv(isMatched.length, RowBatch.TARGET_ROW_COUNT),
             consumer -> {
               JoinProjection output =
-                  new JoinProjection(specification.outputColumns(), specification.probeRepresentations(), table.getRows());
+                  new JoinProjection(
+                      specification.outputColumns(),
+                      specification.probeRepresentations(),
+                      table.getRows());
               int[] selection = new int[Math.min(isMatched.length, RowBatch.TARGET_ROW_COUNT)];
               return taskIndex -> {
                 int start = taskIndex * RowBatch.TARGET_ROW_COUNT;

@@ -1,27 +1,27 @@
 package io.lepanto.execution.operator.join;
 
-import java.util.Arrays;
-import io.lepanto.execution.operator.BatchConsumer;
-import io.lepanto.execution.operator.Batches;
+import static io.lepanto.execution.operator.join.JoinTable.NO_ROW;
+
 import io.lepanto.common.error.DatabaseException;
-import io.lepanto.execution.operator.ForwardingConsumer;
-import io.lepanto.sql.plan.JoinType;
-import io.lepanto.execution.operator.hash.Keys;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.lepanto.execution.operator.OperatorContext;
+import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
-import io.lepanto.common.error.SqlState;
-
+import io.lepanto.execution.operator.BatchConsumer;
+import io.lepanto.execution.operator.Batches;
+import io.lepanto.execution.operator.ForwardingConsumer;
+import io.lepanto.execution.operator.OperatorContext;
+import io.lepanto.execution.operator.hash.Keys;
+import io.lepanto.sql.plan.JoinType;
+import java.util.Arrays;
 import java.util.BitSet;
-import static io.lepanto.execution.operator.join.JoinTable.NO_ROW;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Probes a {@link JoinTable} for one driver.
  *
- * <p>A batch becomes pairs of a probe row and a build row, at most one batch of pairs at a time. The
- * pairs that pass the condition are emitted or only recorded, according to the join type.
+ * <p>A batch becomes pairs of a probe row and a build row, at most one batch of pairs at a time.
+ * The pairs that pass the condition are emitted or only recorded, according to the join type.
  */
 final class JoinProbe extends ForwardingConsumer {
   private final OperatorContext context;
@@ -57,7 +57,8 @@ final class JoinProbe extends ForwardingConsumer {
     emitsPairs = type.emitsLeftColumns() && type.emitsRightColumns();
     keyColumns = specification.getProbeKeyColumns();
     List<Representation> probeRepresentations = specification.probeRepresentations();
-    output = new JoinProjection(specification.outputColumns(), probeRepresentations, table.getRows());
+    output =
+        new JoinProjection(specification.outputColumns(), probeRepresentations, table.getRows());
     JoinSpecification.Condition condition = specification.condition();
     residual =
         condition == null
@@ -92,7 +93,8 @@ final class JoinProbe extends ForwardingConsumer {
   }
 
   private void startBatch(int rowCount) {
-    int pairCapacity = table.hasDuplicates() ? Math.max(rowCount, RowBatch.TARGET_ROW_COUNT) : rowCount;
+    int pairCapacity =
+        table.hasDuplicates() ? Math.max(rowCount, RowBatch.TARGET_ROW_COUNT) : rowCount;
     heads = Batches.ensureLength(heads, rowCount);
     matches = Batches.ensureLength(matches, rowCount);
     probeRows = Batches.ensureLength(probeRows, pairCapacity);
@@ -190,13 +192,21 @@ final class JoinProbe extends ForwardingConsumer {
 
   /** If {@code isWholeBatch}, pair i has probe row i, and every probe row has a pair. */
   private void matchPairs(
-      RowBatch batch, int[] pairProbeRows, int[] pairBuildRows, int pairCount, boolean isWholeBatch) {
+      RowBatch batch,
+      int[] pairProbeRows,
+      int[] pairBuildRows,
+      int pairCount,
+      boolean isWholeBatch) {
     if (table.hasCollisions()) {
-      pairCount = removeFalsePairs(batch.selectColumns(keyColumns), pairProbeRows, pairBuildRows, pairCount);
+      pairCount =
+          removeFalsePairs(
+              batch.selectColumns(keyColumns), pairProbeRows, pairBuildRows, pairCount);
     }
     if (residual != null && pairCount > 0) {
       RowBatch pairs =
-          residual.input().projectRows(batch, isWholeBatch ? null : pairProbeRows, pairBuildRows, pairCount);
+          residual
+              .input()
+              .projectRows(batch, isWholeBatch ? null : pairProbeRows, pairBuildRows, pairCount);
       int selectedCount = residual.predicate().selectRows(pairs, selection);
       if (selectedCount < pairCount) {
         Batches.gatherInts(pairProbeRows, selection, selectedCount, probeRows);
@@ -216,7 +226,8 @@ final class JoinProbe extends ForwardingConsumer {
     }
   }
 
-  private int removeFalsePairs(RowBatch keys, int[] pairProbeRows, int[] pairBuildRows, int pairCount) {
+  private int removeFalsePairs(
+      RowBatch keys, int[] pairProbeRows, int[] pairBuildRows, int pairCount) {
     int equalCount = 0;
     for (int pair = 0; pair < pairCount; pair++) {
       if (Keys.areEqual(keys, pairProbeRows[pair], table.getKeyRows(), pairBuildRows[pair])) {
@@ -258,7 +269,8 @@ final class JoinProbe extends ForwardingConsumer {
               ? Batches.selectNonNegative(matches, rowCount, selection)
               : Batches.selectNegative(matches, rowCount, selection);
       if (count > 0 && !isSatisfied()) {
-        downstream.accept(output.projectRows(batch, count == rowCount ? null : selection, null, count));
+        downstream.accept(
+            output.projectRows(batch, count == rowCount ? null : selection, null, count));
       }
     }
   }

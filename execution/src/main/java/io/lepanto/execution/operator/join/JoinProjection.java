@@ -1,14 +1,14 @@
 package io.lepanto.execution.operator.join;
 
-import java.util.ArrayList;
-import io.lepanto.common.vector.ColumnVector;
-import io.lepanto.execution.operator.Columns;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.lepanto.common.vector.LongVector;
-import org.jspecify.annotations.Nullable;
 import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.operator.Columns;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Assembles batches of chosen columns from probe rows and build rows. Not thread-safe. */
 final class JoinProjection {
@@ -72,7 +72,7 @@ final class JoinProjection {
         marks.reset(rowCount);
         long[] values = marks.getValues();
         for (int row = 0; row < rowCount; row++) {
-          values[row] = ~matches[row] >>> 31;
+          values[row] = ~(long) matches[row] >>> 63;
         }
       }
     }

@@ -1,20 +1,20 @@
 package io.lepanto.execution.operator.join;
 
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.lepanto.execution.operator.Batches;
 import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.LongVector;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.operator.Batches;
+import io.lepanto.execution.operator.OperatorContext;
+import io.lepanto.execution.operator.hash.Keys;
+import io.lepanto.execution.operator.hash.WordIndex;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import io.lepanto.execution.operator.hash.Keys;
-import java.util.List;
-import io.lepanto.common.vector.LongVector;
-import java.lang.invoke.MethodHandles;
 import org.jspecify.annotations.Nullable;
-import io.lepanto.execution.operator.OperatorContext;
-import io.lepanto.common.vector.RowBatch;
-import java.lang.invoke.VarHandle;
-import io.lepanto.execution.operator.hash.WordIndex;
 
 /**
  * The build rows of a join, in contiguous columns, with a chain of rows for each key.
@@ -65,7 +65,8 @@ final class JoinTable {
     nextRows = new int[rowCount];
     isMatched = new boolean[specification.type().tracksRightMatches() ? rowCount : 0];
 
-    long[] words = isSingleLong ? ((LongVector) keyRows.getColumn(0)).getValues() : new long[rowCount];
+    long[] words =
+        isSingleLong ? ((LongVector) keyRows.getColumn(0)).getValues() : new long[rowCount];
     if (!isSingleLong) {
       rows.computeHashes(keyColumns, words);
     }

@@ -1,20 +1,19 @@
 package io.lepanto.execution.operator.sort;
 
-import java.util.Arrays;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.DecimalVector;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.lepanto.common.vector.LongVector;
-import io.lepanto.execution.operator.OperatorContext;
 import io.lepanto.common.vector.RowBatch;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Sorts the rows of one batch, stably.
  *
- * <p>It sorts by one column at a time, and then each range of ties by what follows. A pass packs the
- * significant bits of each value and its position into one long and sorts those primitives.
+ * <p>It sorts by one column at a time, and then each range of ties by what follows. A pass packs
+ * the significant bits of each value and its position into one long and sorts those primitives.
  */
 public final class BatchSorter {
   private static final int MAX_INSERTION_SORT_COUNT = 12;
@@ -25,7 +24,7 @@ public final class BatchSorter {
   /** Bounds the recursion, which is one level deeper for each word. */
   private static final int MAX_DEPTH = 64;
 
-  private final OperatorContext context;
+  private final Runnable checkpoint;
   private final RowBatch batch;
   private final List<SortColumn> ordering;
   private final RowComparator comparator;
@@ -33,8 +32,8 @@ public final class BatchSorter {
   private final int[] rowScratch;
   private final long[] words;
 
-  private BatchSorter(OperatorContext context, RowBatch batch, List<SortColumn> ordering) {
-    this.context = context;
+  private BatchSorter(RowBatch batch, List<SortColumn> ordering, Runnable checkpoint) {
+    this.checkpoint = checkpoint;
     this.batch = batch;
     this.ordering = ordering;
     comparator = new RowComparator(ordering);
@@ -43,9 +42,12 @@ public final class BatchSorter {
     words = new long[rows.length];
   }
 
-  /** Returns the indexes of the rows of {@code batch} in order. */
-  public static int[] sortRows(OperatorContext context, RowBatch batch, List<SortColumn> ordering) {
-    BatchSorter sorter = new BatchSorter(context, batch, ordering);
+  /**
+   * Returns the indexes of the rows of {@code batch} in order, calling {@code checkpoint} between
+   * passes.
+   */
+  public static int[] sortRows(RowBatch batch, List<SortColumn> ordering, Runnable checkpoint) {
+    BatchSorter sorter = new BatchSorter(batch, ordering, checkpoint);
     sorter.sortRange(0, batch.getRowCount(), 0, 0, 0);
     return sorter.rows;
   }
@@ -61,7 +63,7 @@ public final class BatchSorter {
       return;
     }
     if (end - start >= RowBatch.TARGET_ROW_COUNT) {
-      context.checkpoint();
+      checkpoint.run();
     }
     SortColumn key = ordering.get(keyIndex);
     ColumnVector column = batch.getColumn(key.columnIndex());
@@ -82,7 +84,8 @@ public final class BatchSorter {
       }
     }
     int positionBits = Integer.SIZE - Integer.numberOfLeadingZeros(end - start);
-    boolean isTruncated = sortByWord(column, key.isDescending(), start, end, byteOffset, positionBits);
+    boolean isTruncated =
+        sortByWord(column, key.isDescending(), start, end, byteOffset, positionBits);
     for (int tieStart = start, tieEnd; tieStart < end; tieStart = tieEnd) {
       tieEnd = tieStart + 1;
       while (tieEnd < end && (words[tieEnd] ^ words[tieStart]) >>> positionBits == 0) {
@@ -117,7 +120,12 @@ public final class BatchSorter {
 
   /** Returns whether low bits of the words had to be dropped to make room for the positions. */
   private boolean sortByWord(
-      ColumnVector column, boolean isDescending, int start, int end, int byteOffset, int positionBits) {
+      ColumnVector column,
+      boolean isDescending,
+      int start,
+      int end,
+      int byteOffset,
+      int positionBits) {
     long minimum = Long.MAX_VALUE;
     long maximum = Long.MIN_VALUE;
     for (int index = start; index < end; index++) {
@@ -148,7 +156,8 @@ public final class BatchSorter {
     int length = Math.min(strings.getLengths()[row] - byteOffset, WORD_PREFIX_BYTES + 1);
     long word = length;
     for (int index = 0; index < Math.min(length, WORD_PREFIX_BYTES); index++) {
-      word |= (strings.getData()[start + index] & 0xffL) << (Byte.SIZE * (WORD_PREFIX_BYTES - index));
+      word |=
+          (strings.getData()[start + index] & 0xffL) << (Byte.SIZE * (WORD_PREFIX_BYTES - index));
     }
     return word ^ Long.MIN_VALUE;
   }
@@ -166,7 +175,7 @@ public final class BatchSorter {
       return;
     }
     if (end - start >= RowBatch.TARGET_ROW_COUNT) {
-      context.checkpoint();
+      checkpoint.run();
     }
     int middle = (start + end) >>> 1;
     sortByComparison(start, middle);

@@ -1,8 +1,8 @@
 package io.lepanto.execution.operator.sort;
 
 import io.lepanto.common.vector.ColumnVector;
-import java.util.List;
 import io.lepanto.common.vector.RowBatch;
+import java.util.List;
 
 /** Compares rows of batches by an ordering. Stateless. */
 public final class RowComparator {
@@ -12,11 +12,18 @@ public final class RowComparator {
     this.ordering = ordering.toArray(SortColumn[]::new);
   }
 
-  /** Returns a negative value, zero or a positive value as the left row is before, tied or after. */
+  /**
+   * Returns a negative value, zero or a positive value as the left row is before, tied or after.
+   */
   public int compareRows(RowBatch left, int leftRow, RowBatch right, int rightRow) {
     for (SortColumn key : ordering) {
       int order =
-          compareValues(key, left.getColumn(key.columnIndex()), leftRow, right.getColumn(key.columnIndex()), rightRow);
+          compareValues(
+              key,
+              left.getColumn(key.columnIndex()),
+              leftRow,
+              right.getColumn(key.columnIndex()),
+              rightRow);
       if (order != 0) {
         return order;
       }

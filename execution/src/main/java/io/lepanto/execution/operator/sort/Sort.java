@@ -1,17 +1,19 @@
 package io.lepanto.execution.operator.sort;
 
-import java.util.ArrayList;
-import io.lepanto.execution.operator.BatchConsumer;
-import io.lepanto.execution.operator.ChunkStore;
-import java.util.Collections;
-import io.lepanto.execution.operator.Limit;
-import java.util.List;
-import io.lepanto.execution.memory.MemoryReservation;
-import io.lepanto.execution.operator.OperatorContext;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.memory.MemoryReservation;
+import io.lepanto.execution.operator.BatchConsumer;
+import io.lepanto.execution.operator.ChunkStore;
+import io.lepanto.execution.operator.Limit;
+import io.lepanto.execution.operator.OperatorContext;
 import io.lepanto.execution.operator.RowBuffer;
 import io.lepanto.execution.operator.RowSource;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * An external merge sort. Drivers sort runs in parallel, the runs spill as needed, and one driver
@@ -37,7 +39,8 @@ public final class Sort {
   private final MemoryReservation reservation;
   private final List<RowBuffer> runs = Collections.synchronizedList(new ArrayList<>());
 
-  private Sort(OperatorContext context, List<Representation> representations, List<SortColumn> ordering) {
+  private Sort(
+      OperatorContext context, List<Representation> representations, List<SortColumn> ordering) {
     this.context = context;
     this.representations = representations;
     this.ordering = ordering;
@@ -47,7 +50,10 @@ public final class Sort {
 
   /** Consumes {@code input} and returns an ordered source of its rows. */
   public static RowSource sortRows(
-      OperatorContext context, List<Representation> representations, List<SortColumn> ordering, RowSource input) {
+      OperatorContext context,
+      List<Representation> representations,
+      List<SortColumn> ordering,
+      RowSource input) {
     Sort sort = new Sort(context, representations, ordering);
     input.produce(() -> sort.new RunBuilder());
     while (sort.runs.size() > MAX_MERGE_FAN_IN) {
@@ -64,12 +70,18 @@ public final class Sort {
 
   /** Consumes {@code input} and returns an ordered source of its first {@code count} rows. */
   public static RowSource selectTopRows(
-      OperatorContext context, List<Representation> representations, List<SortColumn> ordering, long count, RowSource input) {
+      OperatorContext context,
+      List<Representation> representations,
+      List<SortColumn> ordering,
+      long count,
+      RowSource input) {
     RowSource candidates =
         count > MAX_TOP_ROW_COUNT || count == 0 || ordering.isEmpty()
             ? input
             : input.addOperator(
-                downstream -> new TopRowSelector(context, representations, ordering, (int) count, downstream));
+                downstream ->
+                    new TopRowSelector(
+                        context, representations, ordering, (int) count, downstream));
     return Limit.limitRows(sortRows(context, representations, ordering, candidates), 0, count);
   }
 
@@ -77,7 +89,12 @@ public final class Sort {
     if (inputs.size() == 1) {
       inputs.getFirst().replayInOrder(consumer);
     } else {
-      SortedMerge.mergeRuns(context, representations, ordering, inputs.stream().map(this::openRun).toList(), consumer);
+      SortedMerge.mergeRuns(
+          context,
+          representations,
+          ordering,
+          inputs.stream().map(this::openRun).toList(),
+          consumer);
     }
   }
 
@@ -105,7 +122,8 @@ public final class Sort {
         runs.size(),
         groupIndex -> {
           int start = groupIndex * MAX_MERGE_FAN_IN;
-          List<RowBuffer> group = inputs.subList(start, Math.min(inputs.size(), start + MAX_MERGE_FAN_IN));
+          List<RowBuffer> group =
+              inputs.subList(start, Math.min(inputs.size(), start + MAX_MERGE_FAN_IN));
           mergeRuns(group, runs.get(groupIndex).createWriter(RUN_CHUNK_ROW_COUNT));
           group.forEach(RowBuffer::close);
         });
@@ -136,7 +154,7 @@ public final class Sort {
 
     private void writeRun() {
       if (rows.getRowCount() > 0) {
-        int[] sortedRows = BatchSorter.sortRows(context, rows, ordering);
+        int[] sortedRows = BatchSorter.sortRows(rows, ordering, context::checkpoint);
         RowBuffer run = new RowBuffer(store, representations);
         RowBuffer.Writer writer = run.createWriter(RUN_CHUNK_ROW_COUNT);
         writer.appendSelected(rows, sortedRows, 0, sortedRows.length);

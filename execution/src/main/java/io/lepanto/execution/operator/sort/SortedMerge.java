@@ -1,10 +1,10 @@
 package io.lepanto.execution.operator.sort;
 
-import io.lepanto.execution.operator.BatchConsumer;
-import java.util.List;
-import io.lepanto.execution.operator.OperatorContext;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.operator.BatchConsumer;
+import io.lepanto.execution.operator.OperatorContext;
+import java.util.List;
 
 /** Merges sorted runs. Tied rows keep the order of their runs. */
 public final class SortedMerge {
@@ -22,7 +22,8 @@ public final class SortedMerge {
     boolean readBatch(RowBatch target);
   }
 
-  private SortedMerge(List<Representation> representations, List<SortColumn> ordering, List<Run> runs) {
+  private SortedMerge(
+      List<Representation> representations, List<SortColumn> ordering, List<Run> runs) {
     comparator = new RowComparator(ordering);
     heap = new Cursor[runs.size()];
     for (Run run : runs) {
@@ -38,7 +39,11 @@ public final class SortedMerge {
 
   /** Emits the rows in order until {@code consumer} is satisfied, and finishes it. */
   public static void mergeRuns(
-      OperatorContext context, List<Representation> representations, List<SortColumn> ordering, List<Run> runs, BatchConsumer consumer) {
+      OperatorContext context,
+      List<Representation> representations,
+      List<SortColumn> ordering,
+      List<Run> runs,
+      BatchConsumer consumer) {
     SortedMerge merge = new SortedMerge(representations, ordering, runs);
     RowBatch output = RowBatch.create(representations);
     while (merge.heapSize > 0 && !consumer.isSatisfied()) {

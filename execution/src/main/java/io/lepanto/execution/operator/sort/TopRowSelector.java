@@ -1,14 +1,14 @@
 package io.lepanto.execution.operator.sort;
 
+import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.LongVector;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.execution.operator.BatchConsumer;
 import io.lepanto.execution.operator.Batches;
 import io.lepanto.execution.operator.ForwardingConsumer;
-import java.util.List;
-import io.lepanto.common.vector.LongVector;
-import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.execution.operator.OperatorContext;
-import io.lepanto.common.type.Representation;
-import io.lepanto.common.vector.RowBatch;
+import java.util.List;
 
 /**
  * Passes on the first rows of one driver in sort order. It keeps candidates until there are twice
@@ -30,7 +30,11 @@ final class TopRowSelector extends ForwardingConsumer {
   private boolean hasThreshold;
 
   TopRowSelector(
-      OperatorContext context, List<Representation> representations, List<SortColumn> ordering, int topRowCount, BatchConsumer downstream) {
+      OperatorContext context,
+      List<Representation> representations,
+      List<SortColumn> ordering,
+      int topRowCount,
+      BatchConsumer downstream) {
     super(downstream);
     this.context = context;
     this.ordering = ordering;
@@ -79,7 +83,8 @@ final class TopRowSelector extends ForwardingConsumer {
     int rowCount = batch.getRowCount();
     SortColumn key = ordering.getFirst();
     if (!(batch.getColumn(key.columnIndex()) instanceof LongVector column)
-        || !(candidates.getColumn(key.columnIndex()).getValue(topRowCount - 1) instanceof Long threshold)) {
+        || !(candidates.getColumn(key.columnIndex()).getValue(topRowCount - 1)
+            instanceof Long threshold)) {
       System.arraycopy(Batches.getIdentity(rowCount), 0, selection, 0, rowCount);
       return rowCount;
     }
@@ -97,7 +102,7 @@ final class TopRowSelector extends ForwardingConsumer {
   }
 
   private void dropSurplusRows() {
-    int[] sortedRows = BatchSorter.sortRows(context, candidates, ordering);
+    int[] sortedRows = BatchSorter.sortRows(candidates, ordering, context::checkpoint);
     RowBatch survivors = spare;
     survivors.clear();
     survivors.appendSelected(candidates, sortedRows, 0, Math.min(topRowCount, sortedRows.length));
