@@ -1,7 +1,12 @@
 package io.lepanto.storage;
 
+import io.lepanto.common.type.Hashing;
+
 /** HyperLogLog over 1,024 one-byte registers, which has a standard error of about 3%. */
 public final class DistinctSketch {
+  /** The initial hash of a value, which differs from the one that places rows. */
+  public static final long SEED = ~Hashing.SEED;
+
   private static final int INDEX_BITS = 10;
   private static final int REGISTER_COUNT = 1 << INDEX_BITS;
 
@@ -11,7 +16,7 @@ public final class DistinctSketch {
     return new byte[REGISTER_COUNT];
   }
 
-  /** Adds a hash that is independent of the one that places rows in fragments and slices. */
+  /** Adds the hash of a value, computed from {@link #SEED}. */
   public static void addHash(byte[] registers, long hash) {
     int index = (int) hash & (REGISTER_COUNT - 1);
     int rank = Long.numberOfLeadingZeros(hash | (REGISTER_COUNT - 1)) + 1;

@@ -44,6 +44,17 @@ public final class TableWrites {
     return layers;
   }
 
+  TableWrites copy() {
+    TableWrites copy = new TableWrites(tableId);
+    copy.schema = schema;
+    copy.isDropped = isDropped;
+    copy.layers.addAll(layers);
+    if (!layers.isEmpty() && layers.getLast() instanceof WriteLayer.BufferedRows rows) {
+      copy.layers.set(layers.size() - 1, new WriteLayer.BufferedRows(new TreeMap<>(rows.writes())));
+    }
+    return copy;
+  }
+
   void setSchema(TableSchema newSchema) {
     schema = newSchema;
   }

@@ -87,6 +87,14 @@ public final class WriteSet {
     }
   }
 
+  /** Returns a copy that later writes to this set do not affect. */
+  public WriteSet copy() {
+    WriteSet copy = new WriteSet();
+    tables.forEach((tableId, table) -> copy.tables.put(tableId, table.copy()));
+    copy.bufferedBytes = bufferedBytes;
+    return copy;
+  }
+
   public boolean isEmpty() {
     return tables.isEmpty();
   }

@@ -4,11 +4,24 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.storage.FragmentStore;
 import io.lepanto.storage.StorageConfiguration;
+import io.lepanto.storage.file.BlockCache;
+import io.lepanto.storage.file.DataFile;
+import io.lepanto.storage.file.FileDescription;
+import io.lepanto.storage.file.StoreDirectory;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** A node's storage: the block cache and limits that its stores share. Thread-safe. */
-public class StorageEngine {
-  public StorageEngine(NodeEnvironment environment, StorageConfiguration configuration) {}
+public final class StorageEngine {
+  private final NodeEnvironment environment;
+  private final StorageConfiguration configuration;
+  private final BlockCache blockCache;
+
+  public StorageEngine(NodeEnvironment environment, StorageConfiguration configuration) {
+    this.environment = environment;
+    this.configuration = configuration;
+    blockCache = new BlockCache(configuration.blockCacheBytes());
+  }
 
   /**
    * Opens the latest checkpoint in the existing {@code directory}, or an empty store. Blocks. Fails
@@ -16,6 +29,35 @@ public class StorageEngine {
    * loop.
    */
   public FragmentStore openStore(String directory, Consumer<DatabaseException> damageListener) {
-    throw DatabaseException.createUnsupported("storage");
+    AtomicBoolean isOpen = new AtomicBoolean();
+    Consumer<DatabaseException> listener =
+        damage -> {
+          if (isOpen.get()) {
+            environment.eventLoop().execute(() -> damageListener.accept(damage));
+          }
+        };
+    FragmentStore store =
+        new LocalFragmentStore(
+            new StoreDirectory(environment, directory, blockCache, listener), configuration);
+    isOpen.set(true);
+    return store;
+  }
+
+  /** Verifies all files of the checkpoint in {@code directory}, or fails with XX001. Blocks. */
+  public void verifyStore(String directory) {
+    StoreDirectory storeDirectory = new StoreDirectory(environment, directory, blockCache, _ -> {});
+    for (FileDescription description : Manifest.readFile(storeDirectory).files()) {
+      DataFile file = DataFile.open(storeDirectory, description);
+      try {
+        file.verifyContent();
+      } finally {
+        file.close();
+      }
+    }
+  }
+
+  /** Returns the heap bytes that cached blocks take. */
+  public long getCachedBytes() {
+    return blockCache.getUsedBytes();
   }
 }

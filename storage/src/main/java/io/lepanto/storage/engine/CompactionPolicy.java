@@ -1,0 +1,101 @@
+package io.lepanto.storage.engine;
+
+import io.lepanto.storage.file.DataFile;
+import io.lepanto.storage.table.SegmentRun;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Chooses the segments of a table to merge next.
+ *
+ * <p>Segments fall into tiers by row count, a factor of four apart, and merge within their tier, so
+ * a row is rewritten about once for each tier. Inputs are neighbours in key order, which keeps
+ * time-correlated keys clustered. Beyond a modest size, segments merge only while their key ranges
+ * overlap or the table has very many, because otherwise merging makes no read faster.
+ */
+final class CompactionPolicy {
+  private static final int MIN_INPUT_COUNT = 4;
+  private static final int MAX_INPUT_COUNT = 12;
+  private static final int FIRST_TIER_BITS = 10;
+  private static final int SMALL_ROW_COUNT = 1 << 16;
+  private static final int LARGE_ROW_COUNT = 1 << 22;
+  private static final int MAX_OUTPUT_ROW_COUNT = MIN_INPUT_COUNT * LARGE_ROW_COUNT;
+  private static final int CROWDED_SEGMENT_COUNT = 256;
+
+  /** A segment is rewritten once this share of its rows is invisible to every reader. */
+  private static final double DEAD_SHARE = 0.25;
+
+  private CompactionPolicy() {}
+
+  /** Returns the inputs of the next compaction, or none. */
+  static List<SegmentRun> selectInputs(List<SegmentRun> runs, long horizon) {
+    NavigableMap<Integer, List<SegmentRun>> tiers = new TreeMap<>();
+    for (SegmentRun run : runs) {
+      if (run.getVersionCount() < LARGE_ROW_COUNT) {
+        tiers.computeIfAbsent(computeTier(run), _ -> new ArrayList<>()).add(run);
+      }
+    }
+    for (List<SegmentRun> tier : tiers.values()) {
+      tier.sort(Comparator.comparingLong(run -> run.getSegment().getMinimumKeyWord()));
+      boolean ignoresOverlap =
+          tier.getFirst().getVersionCount() < SMALL_ROW_COUNT
+              || runs.size() > CROWDED_SEGMENT_COUNT;
+      for (int first = 0; first + MIN_INPUT_COUNT <= tier.size(); first++) {
+        List<SegmentRun> inputs =
+            selectNeighbours(tier.subList(first, tier.size()), ignoresOverlap);
+        if (inputs.size() >= MIN_INPUT_COUNT) {
+          return inputs;
+        }
+      }
+    }
+    for (SegmentRun run : runs) {
+      if (run.getDeleteVector().countDeletedRows(horizon) >= DEAD_SHARE * run.getVersionCount()) {
+        return List.of(run);
+      }
+    }
+    return List.of();
+  }
+
+  /** Returns the files in which wide values that {@code runs} refer to fill less than half. */
+  static Set<DataFile> findSparseValueFiles(List<SegmentRun> runs) {
+    Map<DataFile, Long> usedBytes = new HashMap<>();
+    for (SegmentRun run : runs) {
+      for (DataFile file : run.getSegment().getValueFiles()) {
+        usedBytes.merge(file, run.getSegment().getWideValueBytes(file), Long::sum);
+      }
+    }
+    usedBytes.entrySet().removeIf(entry -> entry.getValue() >= entry.getKey().getSize() / 2);
+    return usedBytes.keySet();
+  }
+
+  private static int computeTier(SegmentRun run) {
+    int bitCount = Integer.SIZE - Integer.numberOfLeadingZeros(run.getVersionCount());
+    return Math.ceilDiv(Math.max(0, bitCount - FIRST_TIER_BITS), 2);
+  }
+
+  /** Returns leading candidates; unless overlap is ignored, their key ranges share a point. */
+  private static List<SegmentRun> selectNeighbours(
+      List<SegmentRun> candidates, boolean ignoresOverlap) {
+    List<SegmentRun> inputs = new ArrayList<>();
+    long lowestMaximum = Long.MAX_VALUE;
+    long rowCount = 0;
+    for (SegmentRun run : candidates) {
+      rowCount += run.getVersionCount();
+      boolean overlaps = run.getSegment().getMinimumKeyWord() <= lowestMaximum;
+      if (inputs.size() == MAX_INPUT_COUNT
+          || rowCount > MAX_OUTPUT_ROW_COUNT
+          || !(overlaps || ignoresOverlap)) {
+        break;
+      }
+      lowestMaximum = Math.min(lowestMaximum, run.getSegment().getMaximumKeyWord());
+      inputs.add(run);
+    }
+    return inputs;
+  }
+}

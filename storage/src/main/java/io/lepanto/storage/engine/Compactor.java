@@ -1,0 +1,170 @@
+package io.lepanto.storage.engine;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.storage.file.BlockAccess;
+import io.lepanto.storage.file.DataFile;
+import io.lepanto.storage.read.StoreState;
+import io.lepanto.storage.table.DeleteResolver;
+import io.lepanto.storage.table.GroupDeletes;
+import io.lepanto.storage.table.ResolvedRun;
+import io.lepanto.storage.table.RunMerger;
+import io.lepanto.storage.table.SegmentRun;
+import io.lepanto.storage.table.TableState;
+import io.lepanto.storage.table.Tombstones;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one compaction of a store at a time, as short background steps with a pause after each. Its
+ * output replaces the inputs in memory at once, and on disk with the next checkpoint. Event loop
+ * only.
+ */
+final class Compactor {
+  private static final int STEP_ROW_COUNT = 1 << 15;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
+
+  private final StoreContents contents;
+  private final StoreFiles files;
+  private final NodeEnvironment environment;
+  private final double pauseRatio;
+  private @Nullable Compaction current;
+  private boolean isWaitingToRetry;
+
+  Compactor(StoreContents contents, StoreFiles files, double pauseRatio) {
+    this.contents = contents;
+    this.files = files;
+    this.environment = files.getDirectory().environment();
+    this.pauseRatio = pauseRatio;
+  }
+
+  /** Returns the generation after which the running compaction's output will need tombstones. */
+  long getResolvedGeneration(long tableId) {
+    return current != null && current.table.schema().tableId() == tableId
+        ? current.table.getFrozenGeneration()
+        : Long.MAX_VALUE;
+  }
+
+  /** Starts a compaction if one is due and none is running. */
+  void startIfDue() {
+    if (current != null || isWaitingToRetry || files.isClosed()) {
+      return;
+    }
+    StoreState state = contents.getState();
+    for (TableState table : state.tables().values()) {
+      List<SegmentRun> inputs =
+          table.dropTimestamp() == GroupDeletes.NEVER
+              ? CompactionPolicy.selectInputs(table.getSegmentRuns(), state.horizon())
+              : List.of();
+      if (!inputs.isEmpty()) {
+        current = new Compaction(table, inputs, state.horizon());
+        current.runStep();
+        return;
+      }
+    }
+  }
+
+  private final class Compaction {
+    private final TableState table;
+    private final List<SegmentRun> inputs;
+    private final long horizon;
+    private final long lease = files.acquireLease();
+
+    // The background steps write these; the executors order them with the event loop.
+    private @Nullable RunMerger merger;
+    private @Nullable SegmentRun output;
+    private long stepNanos;
+
+    Compaction(TableState table, List<SegmentRun> inputs, long horizon) {
+      this.table = table;
+      this.inputs = inputs;
+      this.horizon = horizon;
+    }
+
+    void runStep() {
+      if (files.isClosed()) {
+        if (merger != null) {
+          environment.backgroundExecutor().execute(merger::closeOutput);
+        }
+        finish();
+        return;
+      }
+      files.runTask(this::mergeRows, this::continueOrInstall, this::retryLater);
+    }
+
+    /** Runs one step in the background, and returns whether another is needed. */
+    private boolean mergeRows() {
+      long startNanos = environment.clock().getNanos();
+      if (merger == null) {
+        merger = createMerger();
+      }
+      try {
+        if (merger.mergeRows(STEP_ROW_COUNT)) {
+          stepNanos = environment.clock().getNanos() - startNanos;
+          return true;
+        }
+        output = merger.finishRun(table.getFrozenGeneration());
+        return false;
+      } catch (DatabaseException failure) {
+        merger.abandonOutput();
+        throw failure;
+      }
+    }
+
+    private RunMerger createMerger() {
+      List<Tombstones> frozenTombstones =
+          table.tombstones().stream()
+              .filter(source -> source.getGeneration() <= table.getFrozenGeneration())
+              .toList();
+      List<ResolvedRun> runs =
+          DeleteResolver.resolveRuns(
+              ResolvedRun.captureRuns(inputs), frozenTombstones, BlockAccess.BACKGROUND);
+      Set<DataFile> sparseFiles = CompactionPolicy.findSparseValueFiles(table.getSegmentRuns());
+      return new RunMerger(
+          files.getDirectory(), table.schema(), runs, horizon, sparseFiles::contains);
+    }
+
+    private void continueOrInstall(boolean hasMoreRows) {
+      if (hasMoreRows) {
+        environment
+            .eventLoop()
+            .schedule(Duration.ofNanos((long) (stepNanos * pauseRatio)), this::runStep);
+        return;
+      }
+      if (output != null) {
+        files.addFile(output.getSegment().getFile());
+      }
+      TableState latest = contents.getState().tables().get(table.schema().tableId());
+      if (latest != null) {
+        contents.putTable(latest.replaceRuns(inputs, output));
+      }
+      for (SegmentRun input : inputs) {
+        DataFile file = input.getSegment().getFile();
+        contents.addReclaimableBytes(file.getSize() - input.getSegment().getWideValueBytes(file));
+      }
+      finish();
+      startIfDue();
+    }
+
+    private void retryLater(DatabaseException failure) {
+      files.reportFailure(failure);
+      finish();
+      isWaitingToRetry = true;
+      environment
+          .eventLoop()
+          .schedule(
+              RETRY_DELAY,
+              () -> {
+                isWaitingToRetry = false;
+                startIfDue();
+              });
+    }
+
+    private void finish() {
+      current = null;
+      files.releaseLease(lease);
+    }
+  }
+}

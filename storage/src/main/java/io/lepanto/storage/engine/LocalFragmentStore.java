@@ -1,0 +1,269 @@
+package io.lepanto.storage.engine;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.EventLoop;
+import io.lepanto.common.table.TableSchema;
+import io.lepanto.common.type.ByteString;
+import io.lepanto.storage.FragmentStore;
+import io.lepanto.storage.KeyRange;
+import io.lepanto.storage.ReadResult;
+import io.lepanto.storage.ReadView;
+import io.lepanto.storage.StagedChunk;
+import io.lepanto.storage.StorageConfiguration;
+import io.lepanto.storage.StoreCheckpoint;
+import io.lepanto.storage.StoreMetrics;
+import io.lepanto.storage.TableWrites;
+import io.lepanto.storage.WriteSet;
+import io.lepanto.storage.file.BlockAccess;
+import io.lepanto.storage.file.ColdBlockException;
+import io.lepanto.storage.file.DataFile;
+import io.lepanto.storage.file.StoreDirectory;
+import io.lepanto.storage.read.PointReader;
+import io.lepanto.storage.read.StoreState;
+import io.lepanto.storage.read.StoreView;
+import io.lepanto.storage.table.TableState;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link FragmentStore} of one directory. */
+final class LocalFragmentStore implements FragmentStore {
+  /** Unflushed data may reach this multiple of the checkpoint threshold. */
+  private static final int BACK_PRESSURE_FACTOR = 3;
+
+  /** Unreferenced files may reach this multiple of the checkpoint threshold. */
+  private static final int RECLAIM_FACTOR = 4;
+
+  private final StoreFiles files;
+  private final StoreContents contents;
+  private final Compactor compactor;
+  private final Checkpointer checkpointer;
+  private final Manifest.Header recovered;
+  private final long memtableLimitBytes;
+  private final PointReader pointReader = new PointReader(BlockAccess.NON_BLOCKING);
+  private final LongAdder scannedBytes = new LongAdder();
+  private final NavigableMap<Long, Integer> pinCounts = new TreeMap<>();
+  private long requestedHorizon;
+
+  /** Recovers the store in {@code directory}. Blocks. */
+  LocalFragmentStore(StoreDirectory directory, StorageConfiguration configuration) {
+    files = new StoreFiles(directory);
+    contents = new StoreContents(files);
+    StoreRecovery recovery = new StoreRecovery(files);
+    recovered = recovery.recoverContents(contents);
+    compactor = new Compactor(contents, files, configuration.compactionPauseRatio());
+    checkpointer = new Checkpointer(contents, files, compactor, recovery.getSavedDeletes());
+    memtableLimitBytes = configuration.memtableBytes();
+  }
+
+  @Override
+  public long getRecoveredIndex() {
+    return recovered.logIndex();
+  }
+
+  @Override
+  public byte[] getRecoveredAttachment() {
+    return recovered.attachment();
+  }
+
+  @Override
+  public void applyWrites(WriteSet writes, long commitTimestamp) {
+    if (contents.applyWrites(writes, commitTimestamp)) {
+      compactor.startIfDue();
+    }
+  }
+
+  @Override
+  public @Nullable TableSchema findSchema(long tableId, @Nullable WriteSet ownWrites) {
+    TableState table =
+        contents.getState().findTable(tableId, LATEST, findWrites(ownWrites, tableId));
+    return table == null ? null : table.schema();
+  }
+
+  @Override
+  public ReadResult readRow(
+      long tableId, ByteString key, long timestamp, @Nullable WriteSet ownWrites) {
+    KeyRange range = KeyRange.createForPrefix(key);
+    return readRows(tableId, new PointReader.Request(range, true, 1, timestamp, true), ownWrites);
+  }
+
+  @Override
+  public ReadResult readKey(
+      long tableId, ByteString key, long timestamp, @Nullable WriteSet ownWrites) {
+    KeyRange range = KeyRange.createForPrefix(key);
+    return readRows(tableId, new PointReader.Request(range, true, 1, timestamp, false), ownWrites);
+  }
+
+  @Override
+  public ReadResult readRange(
+      long tableId, KeyRange range, int maxRowCount, long timestamp, @Nullable WriteSet ownWrites) {
+    if (maxRowCount <= 0 || range.low().compareTo(range.high()) >= 0) {
+      return new ReadResult.Rows(List.of(), 0);
+    }
+    return readRows(
+        tableId, new PointReader.Request(range, false, maxRowCount, timestamp, true), ownWrites);
+  }
+
+  @Override
+  public ReadView createView(long timestamp, @Nullable WriteSet ownWrites) {
+    checkOpen();
+    StoreState state = contents.getState();
+    state.checkReadable(timestamp);
+    long lease = files.acquireLease();
+    EventLoop eventLoop = files.getDirectory().environment().eventLoop();
+    return new StoreView(
+        state,
+        Math.min(timestamp, contents.getLastCommitTimestamp()),
+        ownWrites == null ? new WriteSet() : ownWrites.copy(),
+        scannedBytes,
+        () -> eventLoop.execute(() -> files.releaseLease(lease)));
+  }
+
+  @Override
+  public void pinSnapshot(long timestamp) {
+    contents.getState().checkReadable(timestamp);
+    pinCounts.merge(timestamp, 1, Integer::sum);
+  }
+
+  @Override
+  public void unpinSnapshot(long timestamp) {
+    Integer pinCount = pinCounts.remove(timestamp);
+    if (pinCount == null) {
+      throw new IllegalArgumentException("snapshot is not pinned: timestamp=" + timestamp);
+    }
+    if (pinCount > 1) {
+      pinCounts.put(timestamp, pinCount - 1);
+    }
+    advanceHorizon(requestedHorizon);
+  }
+
+  @Override
+  public void advanceHorizon(long timestamp) {
+    requestedHorizon = Math.max(requestedHorizon, timestamp);
+    long horizon =
+        pinCounts.isEmpty() ? requestedHorizon : Math.min(requestedHorizon, pinCounts.firstKey());
+    if (horizon > getHorizon()) {
+      contents.setHorizon(horizon);
+    }
+  }
+
+  @Override
+  public long getHorizon() {
+    return contents.getState().horizon();
+  }
+
+  @Override
+  public void appendStagedChunk(long stagedId, StagedChunk chunk) {
+    checkOpen();
+    contents.appendStagedChunk(stagedId, chunk);
+  }
+
+  @Override
+  public void discardStagedSegment(long stagedId) {
+    contents.discardStagedSegment(stagedId);
+  }
+
+  @Override
+  public boolean needsCheckpoint() {
+    return !checkpointer.isRunning()
+        && (contents.getMemtableBytes() >= memtableLimitBytes
+            || contents.getReclaimableBytes() >= RECLAIM_FACTOR * memtableLimitBytes
+            || !canAcceptWrites());
+  }
+
+  @Override
+  public boolean canAcceptWrites() {
+    return getUnflushedBytes() < BACK_PRESSURE_FACTOR * memtableLimitBytes;
+  }
+
+  @Override
+  public CompletableFuture<StoreCheckpoint> createCheckpoint(long logIndex, byte[] attachment) {
+    return checkpointer.createCheckpoint(logIndex, attachment);
+  }
+
+  @Override
+  public CompletableFuture<Long> verifyChecksums() {
+    checkOpen();
+    CompletableFuture<Long> verified = new CompletableFuture<>();
+    long lease = files.acquireLease();
+    Iterator<DataFile> remaining = files.getLiveFiles().iterator();
+    files.runTask(
+        () -> Manifest.readFile(files.getDirectory()),
+        _ -> verifyNextFile(remaining, 0, verified),
+        verified::completeExceptionally);
+    verified.whenComplete((_, _) -> files.releaseLease(lease));
+    return verified;
+  }
+
+  @Override
+  public StoreMetrics getMetrics() {
+    int segmentCount =
+        contents.getState().tables().values().stream()
+            .mapToInt(table -> table.getSegmentRuns().size())
+            .sum();
+    return new StoreMetrics(
+        getUnflushedBytes(), files.getTotalBytes(), segmentCount, scannedBytes.sum());
+  }
+
+  @Override
+  public CompletableFuture<Void> close() {
+    return files.close();
+  }
+
+  private long getUnflushedBytes() {
+    return contents.getMemtableBytes() + contents.getUnwrittenBytes();
+  }
+
+  private void checkOpen() {
+    if (files.isClosed()) {
+      throw new DatabaseException(
+          SqlState.CANNOT_CONNECT_NOW, "store is closed: directory=" + files.getDirectory().path());
+    }
+  }
+
+  private static @Nullable TableWrites findWrites(@Nullable WriteSet ownWrites, long tableId) {
+    return ownWrites == null ? null : ownWrites.findTable(tableId);
+  }
+
+  /** Reads from memory; on a cold block, repeats the read in the background to load its blocks. */
+  private ReadResult readRows(
+      long tableId, PointReader.Request request, @Nullable WriteSet ownWrites) {
+    StoreState state = contents.getState();
+    state.checkReadable(request.timestamp());
+    TableState table =
+        state.overlayTable(
+            tableId, request.timestamp(), findWrites(ownWrites, tableId), request.range());
+    try {
+      return pointReader.readRows(table, request);
+    } catch (ColdBlockException _) {
+      checkOpen();
+      CompletableFuture<Void> loaded = new CompletableFuture<>();
+      files.runTask(
+          () -> new PointReader(BlockAccess.FOREGROUND).readRows(table, request),
+          _ -> loaded.complete(null),
+          loaded::completeExceptionally);
+      return new ReadResult.Cold(loaded);
+    }
+  }
+
+  private void verifyNextFile(
+      Iterator<DataFile> remaining, long verifiedBytes, CompletableFuture<Long> verified) {
+    if (!remaining.hasNext() || files.isClosed()) {
+      verified.complete(verifiedBytes);
+      return;
+    }
+    DataFile file = remaining.next();
+    files.runTask(
+        () -> {
+          file.verifyContent();
+          return file.getSize();
+        },
+        size -> verifyNextFile(remaining, verifiedBytes + size, verified),
+        verified::completeExceptionally);
+  }
+}

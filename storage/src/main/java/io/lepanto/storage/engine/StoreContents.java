@@ -1,0 +1,211 @@
+package io.lepanto.storage.engine;
+
+import io.lepanto.common.table.TableSchema;
+import io.lepanto.storage.FragmentStore;
+import io.lepanto.storage.StagedChunk;
+import io.lepanto.storage.TableWrites;
+import io.lepanto.storage.WriteLayer;
+import io.lepanto.storage.WriteSet;
+import io.lepanto.storage.file.DataFile;
+import io.lepanto.storage.read.StoreState;
+import io.lepanto.storage.segment.Segment;
+import io.lepanto.storage.table.Memtable;
+import io.lepanto.storage.table.Run;
+import io.lepanto.storage.table.SegmentTombstones;
+import io.lepanto.storage.table.TableState;
+import io.lepanto.storage.table.Tombstones;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The current {@link StoreState} of a store, and the writes that change it. Event loop only. */
+final class StoreContents {
+  private final StoreFiles files;
+  private final NavigableMap<Long, PartialSegment> partialSegments = new TreeMap<>();
+  private final List<DataFile> unwrittenFiles = new ArrayList<>();
+  private StoreState state = new StoreState(new TreeMap<>(), new TreeMap<>(), 0);
+  private long lastCommitTimestamp;
+  private long memtableBytes;
+  private long reclaimableBytes;
+
+  StoreContents(StoreFiles files) {
+    this.files = files;
+  }
+
+  void restoreState(
+      StoreState recovered, Map<Long, PartialSegment> partials, long commitTimestamp) {
+    state = recovered;
+    partialSegments.putAll(partials);
+    lastCommitTimestamp = commitTimestamp;
+  }
+
+  StoreState getState() {
+    return state;
+  }
+
+  NavigableMap<Long, PartialSegment> copyPartialSegments() {
+    return new TreeMap<>(partialSegments);
+  }
+
+  /** Returns the highest commit timestamp that has been applied. */
+  long getLastCommitTimestamp() {
+    return lastCommitTimestamp;
+  }
+
+  long getMemtableBytes() {
+    return memtableBytes;
+  }
+
+  /** Returns the bytes of complete staged segments that have not reached the disk. */
+  long getUnwrittenBytes() {
+    unwrittenFiles.removeIf(file -> !file.isInMemory());
+    long totalBytes = 0;
+    for (DataFile file : unwrittenFiles) {
+      totalBytes += file.getSize();
+    }
+    return totalBytes;
+  }
+
+  /** Returns the approximate bytes of files that the next checkpoint will release. */
+  long getReclaimableBytes() {
+    return reclaimableBytes;
+  }
+
+  void addReclaimableBytes(long byteCount) {
+    reclaimableBytes += byteCount;
+  }
+
+  void setHorizon(long horizon) {
+    state = new StoreState(state.tables(), state.stagedSegments(), horizon);
+  }
+
+  void putTable(TableState table) {
+    NavigableMap<Long, TableState> tables = new TreeMap<>(state.tables());
+    tables.put(table.schema().tableId(), table);
+    state = new StoreState(tables, state.stagedSegments(), state.horizon());
+  }
+
+  /** Replaces every table by its image under {@code update}, or removes it if that is null. */
+  void updateTables(Function<TableState, @Nullable TableState> update) {
+    NavigableMap<Long, TableState> tables = new TreeMap<>();
+    memtableBytes = 0;
+    for (TableState table : state.tables().values()) {
+      TableState updated = update.apply(table);
+      if (updated != null) {
+        tables.put(table.schema().tableId(), updated);
+        for (Run run : updated.runs()) {
+          memtableBytes += run instanceof Memtable memtable ? memtable.getSizeInBytes() : 0;
+        }
+      }
+    }
+    state = new StoreState(tables, state.stagedSegments(), state.horizon());
+  }
+
+  /** Commits {@code writes}, and returns whether that added segments. */
+  boolean applyWrites(WriteSet writes, long timestamp) {
+    if (timestamp <= 0 || timestamp >= FragmentStore.LATEST) {
+      throw new IllegalArgumentException("commitTimestamp is out of range: " + timestamp);
+    }
+    lastCommitTimestamp = Math.max(lastCommitTimestamp, timestamp);
+    for (TableWrites tableWrites : writes.getTables()) {
+      applyTableWrites(tableWrites, timestamp);
+    }
+    List<Long> stagedIds = writes.getStagedIds();
+    if (stagedIds.isEmpty()) {
+      return false;
+    }
+    updateStagedSegments(segments -> stagedIds.forEach(segments::remove));
+    return true;
+  }
+
+  void appendStagedChunk(long stagedId, StagedChunk chunk) {
+    PartialSegment partial = partialSegments.remove(stagedId);
+    if (chunk.offset() == 0) {
+      partial = PartialSegment.create(chunk);
+    } else if (partial == null) {
+      return; // An abort has discarded the earlier chunks.
+    } else {
+      partial = partial.appendChunk(chunk);
+    }
+    if (!partial.isComplete()) {
+      partialSegments.put(stagedId, partial);
+      return;
+    }
+    DataFile file =
+        DataFile.createInMemory(
+            files.getDirectory(), partial.content(), (int) partial.checksum().getValue());
+    Segment segment = new Segment(file, _ -> file);
+    files.addFile(file);
+    unwrittenFiles.add(file);
+    updateStagedSegments(segments -> segments.put(stagedId, segment));
+    files.runWriteTask(file::persist); // If this fails, the next checkpoint tries again.
+  }
+
+  void discardStagedSegment(long stagedId) {
+    partialSegments.remove(stagedId);
+    Segment segment = state.stagedSegments().get(stagedId);
+    if (segment != null) {
+      reclaimableBytes += segment.getFile().getSize();
+      updateStagedSegments(segments -> segments.remove(stagedId));
+    }
+  }
+
+  /** Returns the ids of the files that the current state refers to. */
+  Set<Long> collectFileIds() {
+    List<Segment> segments = new ArrayList<>(state.stagedSegments().values());
+    for (TableState table : state.tables().values()) {
+      table.getSegmentRuns().forEach(run -> segments.add(run.getSegment()));
+      for (Tombstones tombstones : table.tombstones()) {
+        if (tombstones instanceof SegmentTombstones deletion) {
+          segments.add(deletion.getSegment());
+        }
+      }
+    }
+    Set<Long> fileIds = new HashSet<>();
+    for (Segment segment : segments) {
+      fileIds.add(segment.getFile().getFileId());
+      segment.getValueFiles().forEach(file -> fileIds.add(file.getFileId()));
+    }
+    return fileIds;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Most writes leave the same state object.
+  private void applyTableWrites(TableWrites writes, long timestamp) {
+    TableState original = state.tables().get(writes.getTableId());
+    TableState table = original;
+    TableSchema schema = writes.getSchema();
+    if (schema != null) {
+      table = table == null ? TableState.createEmpty(schema) : table.withSchema(schema);
+    }
+    if (table == null) {
+      throw new IllegalArgumentException(
+          "write to an unknown table: tableId=" + writes.getTableId());
+    }
+    for (WriteLayer layer : writes.getLayers()) {
+      Memtable before = table.activeMemtable();
+      long sizeBefore = before == null ? 0 : before.getSizeInBytes();
+      table = table.applyLayer(layer, timestamp, state::getStagedSegment);
+      Memtable after = table.activeMemtable();
+      memtableBytes += after == null ? 0 : after.getSizeInBytes() - sizeBefore;
+    }
+    if (writes.isDropped()) {
+      table = table.withDropTimestamp(Math.min(table.dropTimestamp(), timestamp));
+    }
+    if (table != original) {
+      putTable(table);
+    }
+  }
+
+  private void updateStagedSegments(Consumer<NavigableMap<Long, Segment>> update) {
+    NavigableMap<Long, Segment> segments = new TreeMap<>(state.stagedSegments());
+    update.accept(segments);
+    state = new StoreState(state.tables(), segments, state.horizon());
+  }
+}

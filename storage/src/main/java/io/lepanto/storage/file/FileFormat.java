@@ -1,0 +1,80 @@
+package io.lepanto.storage.file;
+
+import io.lepanto.common.codec.BinaryReader;
+import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.ByteString;
+import io.lepanto.storage.encoding.LittleEndian;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/**
+ * The envelope of every metadata structure on disk.
+ *
+ * <pre>
+ * envelope = magic:i32 version:i32 payload crc32c:i32      the checksum covers all before it
+ * </pre>
+ */
+public enum FileFormat {
+  MANIFEST("LPMF"),
+  SEGMENT_FOOTER("LPSG"),
+  DELETE_VECTOR("LPDV"),
+  PARTIAL_SEGMENT("LPPS");
+
+  private static final int VERSION = 1;
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  private final int magic;
+
+  FileFormat(String magicText) {
+    magic = LittleEndian.getInt(ByteString.encodeUtf8(magicText).getBytes(), 0);
+  }
+
+  /** Returns the envelope of the payload that {@code payloadWriter} writes. */
+  public byte[] encodeEnvelope(Consumer<BinaryWriter> payloadWriter) {
+    BinaryWriter writer = new BinaryWriter();
+    writer.writeInt(magic);
+    writer.writeInt(VERSION);
+    payloadWriter.accept(writer);
+    writer.writeInt(computeChecksum(writer.getBuffer(), 0, writer.getSize()));
+    return writer.toByteArray();
+  }
+
+  /** Verifies an envelope that was read from {@code path}, and returns a reader of its payload. */
+  public BinaryReader decodeEnvelope(byte[] envelope, String path) {
+    int end = envelope.length - Integer.BYTES;
+    if (end < HEADER_BYTES) {
+      throw createDamageError(path, "%s is truncated: size=%d".formatted(this, envelope.length));
+    }
+    checkEqual(path, "magic", LittleEndian.getInt(envelope, 0), magic);
+    checkEqual(
+        path, "checksum", computeChecksum(envelope, 0, end), LittleEndian.getInt(envelope, end));
+    int version = LittleEndian.getInt(envelope, Integer.BYTES);
+    if (version != VERSION) {
+      throw new DatabaseException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "file \"%s\" has an unsupported format: version=%d, supportedVersion=%d"
+              .formatted(path, version, VERSION));
+    }
+    return new BinaryReader(envelope, HEADER_BYTES, end - HEADER_BYTES);
+  }
+
+  public static int computeChecksum(byte[] data, int offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(data, offset, length);
+    return (int) checksum.getValue();
+  }
+
+  /** Fails with XX001 unless the {@code property} of the file at {@code path} is as expected. */
+  public static void checkEqual(String path, String property, long actual, long expected) {
+    if (actual != expected) {
+      throw createDamageError(path, "%s=%d, expected=%d".formatted(property, actual, expected));
+    }
+  }
+
+  public static DatabaseException createDamageError(String path, String detail) {
+    return new DatabaseException(
+        SqlState.DATA_CORRUPTED, "file \"%s\" is damaged: %s".formatted(path, detail));
+  }
+}

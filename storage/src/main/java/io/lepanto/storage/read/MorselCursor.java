@@ -1,0 +1,159 @@
+package io.lepanto.storage.read;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.LongVector;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.storage.Morsel;
+import io.lepanto.storage.ScanCursor;
+import io.lepanto.storage.encoding.ColumnBlock;
+import io.lepanto.storage.encoding.RowSelection;
+import io.lepanto.storage.file.BlockAccess;
+import io.lepanto.storage.segment.Segment;
+import io.lepanto.storage.segment.SegmentReader;
+import io.lepanto.storage.table.ColumnPredicate;
+import io.lepanto.storage.table.SegmentRun;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link ScanCursor} of all runs. A batch spans up to four consecutive pages that the page zone
+ * maps do not exclude. Timestamps are examined only in groups with newer or deleted versions.
+ */
+final class MorselCursor implements ScanCursor {
+  private static final int BATCH_ROWS = RowBatch.TARGET_ROW_COUNT;
+  private static final int PAGE_ROWS = ColumnBlock.PAGE_ROWS;
+
+  private final SegmentReader reader = new SegmentReader(BlockAccess.SCAN);
+  private final LongAdder scannedBytes;
+  private final RowSelection batchRows = new RowSelection();
+  private final RowSelection selectedRows = new RowSelection();
+  private final LongVector commitTimestamps = new LongVector();
+  private final LongVector deleteTimestamps = new LongVector();
+  private int[] batchIndexes = new int[0];
+  private int[] selectedIndexes = new int[0];
+  private TableScan.@Nullable GroupMorsel morsel;
+
+  /** One bit for each page of the morsel that remains to be read. */
+  private int pageMask;
+
+  private long reportedBytes;
+
+  MorselCursor(LongAdder scannedBytes) {
+    this.scannedBytes = scannedBytes;
+  }
+
+  @Override
+  public void openMorsel(Morsel opened) {
+    TableScan.GroupMorsel next = (TableScan.GroupMorsel) opened;
+    morsel = next;
+    pageMask = (1 << Math.ceilDiv(next.getRowCount(), PAGE_ROWS)) - 1;
+    if (next.run() instanceof SegmentRun run && pageMask > 1) {
+      for (ColumnPredicate predicate : next.scan().predicates()) {
+        prunePages(run.getSegment(), next.group(), predicate);
+      }
+    }
+  }
+
+  @Override
+  public int nextBatch() {
+    TableScan.GroupMorsel current = requireNonNull(morsel);
+    while (pageMask != 0) {
+      int firstPage = Integer.numberOfTrailingZeros(pageMask);
+      int pageCount =
+          Math.min(
+              BATCH_ROWS / PAGE_ROWS, Integer.numberOfTrailingZeros(~(pageMask >>> firstPage)));
+      pageMask &= -1 << (firstPage + pageCount);
+      int firstRow = current.startRow() + firstPage * PAGE_ROWS;
+      batchRows.selectRange(firstRow, Math.min(pageCount * PAGE_ROWS, current.endRow() - firstRow));
+      filterVersions(current, firstRow);
+      if (batchRows.getCount() > 0) {
+        return batchRows.getCount();
+      }
+    }
+    scannedBytes.add(reader.getBytesRead() - reportedBytes);
+    reportedBytes = reader.getBytesRead();
+    return 0;
+  }
+
+  @Override
+  public void readColumn(int columnIndex, ColumnVector output) {
+    readRows(columnIndex, batchRows, output);
+  }
+
+  @Override
+  public void readSelected(int columnIndex, int[] selection, int count, ColumnVector output) {
+    if (count == batchRows.getCount()) {
+      readColumn(columnIndex, output);
+      return;
+    }
+    if (selectedIndexes.length < count) {
+      selectedIndexes = new int[BATCH_ROWS];
+    }
+    for (int index = 0; index < count; index++) {
+      selectedIndexes[index] = batchRows.getRow(selection[index]);
+    }
+    selectedRows.selectRows(selectedIndexes, count);
+    readRows(columnIndex, selectedRows, output);
+  }
+
+  @Override
+  public long getBytesRead() {
+    return reader.getBytesRead();
+  }
+
+  private void readRows(int column, RowSelection rows, ColumnVector output) {
+    TableScan.GroupMorsel current = requireNonNull(morsel);
+    current
+        .run()
+        .readColumn(reader, current.scan().schema(), current.group(), column, rows, output);
+  }
+
+  private void prunePages(Segment segment, int group, ColumnPredicate predicate) {
+    int column = predicate.getColumnIndex();
+    if (pageMask == 0
+        || !predicate.isLongColumn()
+        || column >= segment.getColumnCount()
+        || predicate.coversBounds(segment.getGroup(group).zoneMaps()[column])) {
+      return;
+    }
+    byte[] block = reader.loadBlock(segment, group, column);
+    for (int pages = pageMask; pages != 0; pages &= pages - 1) {
+      int page = Integer.numberOfTrailingZeros(pages);
+      if (!predicate.mayMatchPage(block, page)) {
+        pageMask &= ~(1 << page);
+      }
+    }
+  }
+
+  /** Narrows the range of rows in {@code batchRows} to the versions that the scan yields. */
+  private void filterVersions(TableScan.GroupMorsel current, int firstRow) {
+    VersionFilter filter = current.scan().filter();
+    int count = batchRows.getCount();
+    long maximumTimestamp = current.run().getMaximumTimestamp(current.group());
+    if (filter.isSnapshot() && maximumTimestamp <= filter.timestamp()) {
+      if (current.deletes().rows().length == 0) {
+        return;
+      }
+      commitTimestamps.fill(maximumTimestamp, count);
+    } else {
+      current.run().readTimestamps(reader, current.group(), batchRows, commitTimestamps);
+    }
+    deleteTimestamps.reset(count);
+    long[] commits = commitTimestamps.getValues();
+    long[] deletes = deleteTimestamps.getValues();
+    current.deletes().expandTimestamps(firstRow, count, deletes);
+    if (batchIndexes.length < count) {
+      batchIndexes = new int[BATCH_ROWS];
+    }
+    int acceptedCount = 0;
+    for (int index = 0; index < count; index++) {
+      batchIndexes[acceptedCount] = firstRow + index;
+      acceptedCount += filter.acceptsVersion(commits[index], deletes[index]) ? 1 : 0;
+    }
+    if (acceptedCount < count) {
+      batchRows.selectRows(batchIndexes, acceptedCount);
+    }
+  }
+}

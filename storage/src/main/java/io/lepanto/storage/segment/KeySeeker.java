@@ -1,0 +1,165 @@
+package io.lepanto.storage.segment;
+
+import io.lepanto.common.type.ByteString;
+import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.BytesVector;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.storage.KeyRange;
+import io.lepanto.storage.encoding.ColumnBlock;
+import io.lepanto.storage.encoding.KeyFilter;
+import io.lepanto.storage.encoding.RowSelection;
+import io.lepanto.storage.file.Block;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds rows of a segment by key: through the group bounds and page keys in memory, the group's key
+ * filter, and a binary search of one decoded page. It is part of a {@link SegmentReader}.
+ */
+public final class KeySeeker {
+  /** Receives rows in key order. */
+  @FunctionalInterface
+  public interface RangeVisitor {
+    /** Returns whether to continue. It may read other columns of the same group. */
+    boolean visitRow(ByteString key, int groupIndex, int row);
+  }
+
+  /** Receives the rows that have one of the probed keys. */
+  @FunctionalInterface
+  public interface MatchVisitor {
+    /** It may read other columns of the same group. */
+    void visitMatch(int keyIndex, int groupIndex, int row);
+  }
+
+  private static final int NO_PAGE = -1;
+
+  private final SegmentReader reader;
+  private final RowSelection pageRows = new RowSelection();
+  private final BytesVector rowKey = new BytesVector();
+  private final Map<List<Representation>, RowBatch> keyBatches = new HashMap<>();
+  private RowBatch keyColumns = RowBatch.create(List.of());
+  private @Nullable RowGroup loadedGroup;
+  private int loadedPage = NO_PAGE;
+
+  KeySeeker(SegmentReader reader) {
+    this.reader = reader;
+  }
+
+  void forgetPage() {
+    loadedPage = NO_PAGE;
+  }
+
+  public void visitRange(Segment segment, KeyRange range, RangeVisitor visitor) {
+    int endGroup = segment.getFirstGroup(range.getSlice() + 1);
+    for (int groupIndex = segment.findGroup(range.low()); groupIndex < endGroup; groupIndex++) {
+      RowGroup group = segment.getGroup(groupIndex);
+      if (group.getFirstKey().compareTo(range.high()) >= 0) {
+        return;
+      }
+      Long filterHash = segment.getKeyEncoder().findFilterHash(range);
+      if (filterHash != null && !mayContainHash(segment, groupIndex, filterHash)) {
+        continue;
+      }
+      for (int row = seekRow(segment, groupIndex, range.low()); row < group.rowCount(); row++) {
+        ByteString key = KeyEncoder.copyKey(encodeKey(segment, groupIndex, row), 0);
+        if (key.compareTo(range.high()) >= 0 || !visitor.visitRow(key, groupIndex, row)) {
+          return;
+        }
+      }
+    }
+  }
+
+  public boolean containsKey(Segment segment, KeyRange range) {
+    AtomicBoolean isFound = new AtomicBoolean();
+    visitRange(segment, range, (_, _, _) -> isFound.getAndSet(true));
+    return isFound.get();
+  }
+
+  /** Visits the rows that have one of {@code keys}, which ascend within one slice. */
+  public void matchKeys(Segment segment, BytesVector keys, MatchVisitor visitor) {
+    ByteString firstKey = KeyEncoder.copyKey(keys, 0);
+    int endGroup = segment.getFirstGroup(firstKey.getBytes()[0] + 1);
+    for (int groupIndex = segment.findGroup(firstKey); groupIndex < endGroup; groupIndex++) {
+      RowGroup group = segment.getGroup(groupIndex);
+      int from =
+          KeyEncoder.findFirst(
+              0,
+              keys.getSize(),
+              index -> KeyEncoder.compareKeys(keys, index, group.getFirstKey()) >= 0);
+      if (from == keys.getSize()) {
+        return;
+      }
+      int to =
+          KeyEncoder.findFirst(
+              from,
+              keys.getSize(),
+              index -> KeyEncoder.compareKeys(keys, index, group.lastKey()) > 0);
+      matchInGroup(segment, groupIndex, keys, from, to, visitor);
+    }
+  }
+
+  private void matchInGroup(
+      Segment segment, int groupIndex, BytesVector keys, int from, int to, MatchVisitor visitor) {
+    int rowCount = segment.getGroup(groupIndex).rowCount();
+    for (int keyIndex = from; keyIndex < to; keyIndex++) {
+      long filterHash = segment.getKeyEncoder().computeFilterHash(keys, keyIndex);
+      if (!mayContainHash(segment, groupIndex, filterHash)) {
+        continue;
+      }
+      ByteString key = KeyEncoder.copyKey(keys, keyIndex);
+      int row = seekRow(segment, groupIndex, key);
+      while (row < rowCount && compareRow(segment, groupIndex, row, key) == 0) {
+        visitor.visitMatch(keyIndex, groupIndex, row++);
+      }
+    }
+  }
+
+  private boolean mayContainHash(Segment segment, int groupIndex, long hash) {
+    Block[] blocks = segment.getGroup(groupIndex).blocks();
+    int slot = blocks.length - 1;
+    byte[] filter = reader.loadBlock(segment, groupIndex, slot);
+    return KeyFilter.mayContainHash(filter, blocks[slot].length(), hash);
+  }
+
+  /** Returns the first row of a group whose key is not below {@code key}, or the row count. */
+  private int seekRow(Segment segment, int groupIndex, ByteString key) {
+    RowGroup group = segment.getGroup(groupIndex);
+    ByteString[] pageKeys = group.pageKeys();
+    int nextPage =
+        KeyEncoder.findFirst(0, pageKeys.length, page -> pageKeys[page].compareTo(key) >= 0);
+    if (nextPage == 0) {
+      return 0;
+    }
+    return KeyEncoder.findFirst(
+        (nextPage - 1) * ColumnBlock.PAGE_ROWS,
+        Math.min(group.rowCount(), nextPage * ColumnBlock.PAGE_ROWS),
+        row -> compareRow(segment, groupIndex, row, key) >= 0);
+  }
+
+  private int compareRow(Segment segment, int groupIndex, int row, ByteString key) {
+    return KeyEncoder.compareKeys(encodeKey(segment, groupIndex, row), 0, key);
+  }
+
+  /** Returns a vector whose only value is the key of {@code row}. */
+  @SuppressWarnings("ReferenceEquality") // A group is identified by its one instance.
+  private BytesVector encodeKey(Segment segment, int groupIndex, int row) {
+    RowGroup group = segment.getGroup(groupIndex);
+    KeyEncoder encoder = segment.getKeyEncoder();
+    int page = row / ColumnBlock.PAGE_ROWS;
+    int firstRow = page * ColumnBlock.PAGE_ROWS;
+    if (group != loadedGroup || page != loadedPage) {
+      loadedPage = NO_PAGE; // A cold block may abandon the read halfway.
+      keyColumns = keyBatches.computeIfAbsent(encoder.getRepresentations(), RowBatch::create);
+      pageRows.selectRange(firstRow, Math.min(ColumnBlock.PAGE_ROWS, group.rowCount() - firstRow));
+      reader.readKeyColumns(segment, groupIndex, pageRows, keyColumns);
+      loadedGroup = group;
+      loadedPage = page;
+    }
+    rowKey.clear();
+    encoder.appendKey(group.getSlice(), keyColumns, row - firstRow, rowKey);
+    return rowKey;
+  }
+}

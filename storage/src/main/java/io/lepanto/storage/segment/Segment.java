@@ -1,0 +1,164 @@
+package io.lepanto.storage.segment;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lepanto.common.io.IoPriority;
+import io.lepanto.common.table.Partitioning;
+import io.lepanto.common.table.TableSchema;
+import io.lepanto.common.type.ByteString;
+import io.lepanto.storage.KeyRange;
+import io.lepanto.storage.encoding.LittleEndian;
+import io.lepanto.storage.file.Block;
+import io.lepanto.storage.file.DataFile;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+
+/** An immutable file of rows in (slice, primary key) order, stored by column. Thread-safe. */
+public final class Segment {
+  private final DataFile file;
+  private final SegmentFooter footer;
+  private final KeyEncoder keyEncoder;
+  private final RowGroup[] groups;
+  private final NavigableMap<Long, DataFile> valueFiles = new TreeMap<>();
+  private final int[] sliceStarts = new int[Partitioning.SLICE_COUNT + 1];
+  private final int rowCount;
+  private final long minimumKeyWord;
+  private final long maximumKeyWord;
+
+  /**
+   * Reads the footer of {@code file}, which blocks unless the file is in memory.
+   *
+   * @param fileResolver returns the other files that hold wide values, by id
+   */
+  public Segment(DataFile file, LongFunction<DataFile> fileResolver) {
+    this.file = file;
+    footer = SegmentFooter.read(file);
+    keyEncoder = new KeyEncoder(footer.schema());
+    groups = footer.groups().toArray(RowGroup[]::new);
+    for (long fileId : footer.wideValueBytes().keySet()) {
+      valueFiles.put(
+          fileId, fileId == ValueReference.SAME_FILE ? file : fileResolver.apply(fileId));
+    }
+    int totalRowCount = 0;
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    for (RowGroup group : groups) {
+      sliceStarts[group.getSlice() + 1]++;
+      totalRowCount += group.rowCount();
+      minimum = Math.min(minimum, computeKeyWord(group.getFirstKey()));
+      maximum = Math.max(maximum, computeKeyWord(group.lastKey()));
+    }
+    for (int slice = 0; slice < Partitioning.SLICE_COUNT; slice++) {
+      sliceStarts[slice + 1] += sliceStarts[slice];
+    }
+    rowCount = totalRowCount;
+    minimumKeyWord = minimum;
+    maximumKeyWord = maximum;
+  }
+
+  /** Returns the eight bytes that follow the slice of {@code key}, as a long in the same order. */
+  public static long computeKeyWord(ByteString key) {
+    byte[] bytes = key.getBytes();
+    if (bytes.length <= Long.BYTES) {
+      bytes = Arrays.copyOf(bytes, 1 + Long.BYTES);
+    }
+    return Long.reverseBytes(LittleEndian.getLong(bytes, 1)) ^ Long.MIN_VALUE;
+  }
+
+  public DataFile getFile() {
+    return file;
+  }
+
+  public SegmentFooter getFooter() {
+    return footer;
+  }
+
+  public TableSchema getSchema() {
+    return footer.schema();
+  }
+
+  public KeyEncoder getKeyEncoder() {
+    return keyEncoder;
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the number of stored columns, which is also the index of the commit timestamps. */
+  public int getColumnCount() {
+    return footer.schema().columns().size();
+  }
+
+  public RowGroup getGroup(int groupIndex) {
+    return groups[groupIndex];
+  }
+
+  /** Returns the index of the first group of {@code slice} or a later slice, or the group count. */
+  public int getFirstGroup(int slice) {
+    return sliceStarts[slice];
+  }
+
+  /** Returns the smallest {@link #computeKeyWord} of any row. */
+  public long getMinimumKeyWord() {
+    return minimumKeyWord;
+  }
+
+  public long getMaximumKeyWord() {
+    return maximumKeyWord;
+  }
+
+  /** Returns the files that hold this segment's wide values, which may include its own. */
+  public Collection<DataFile> getValueFiles() {
+    return valueFiles.values();
+  }
+
+  /** Returns the bytes of wide values in {@code valueFile} that this segment refers to. */
+  public long getWideValueBytes(DataFile valueFile) {
+    long fileId = valueFile.equals(file) ? ValueReference.SAME_FILE : valueFile.getFileId();
+    return footer.wideValueBytes().getOrDefault(fileId, 0L);
+  }
+
+  DataFile getValueFile(ValueReference reference) {
+    return requireNonNull(valueFiles.get(reference.fileId()));
+  }
+
+  /** Returns the first group whose last key is not below {@code key}, or the group count. */
+  int findGroup(ByteString key) {
+    int slice = key.getBytes()[0];
+    return KeyEncoder.findFirst(
+        sliceStarts[slice],
+        sliceStarts[slice + 1],
+        index -> groups[index].lastKey().compareTo(key) >= 0);
+  }
+
+  /** Returns false only if no key lies in {@code range}, judging by the metadata in memory. */
+  public boolean mayOverlapRange(KeyRange range) {
+    int groupIndex = findGroup(range.low());
+    return groupIndex < sliceStarts[range.getSlice() + 1]
+        && groups[groupIndex].getFirstKey().compareTo(range.high()) < 0;
+  }
+
+  /** Returns false only if the two segments have no key in common. */
+  public boolean mayOverlapSegment(Segment other) {
+    return minimumKeyWord <= other.maximumKeyWord && other.minimumKeyWord <= maximumKeyWord;
+  }
+
+  /** Loads the key filters into the cache, and the columns too if they fit {@code limitBytes}. */
+  public void warmCache(long limitBytes) {
+    long totalBytes = file.getSize() - getWideValueBytes(file);
+    for (RowGroup group : groups) {
+      Block[] blocks = group.blocks();
+      for (int slot = totalBytes <= limitBytes ? 0 : blocks.length - 1;
+          slot < blocks.length;
+          slot++) {
+        byte[] data = new byte[blocks[slot].length()];
+        file.readBlock(blocks[slot], data, IoPriority.BACKGROUND);
+        file.getBlockCache().addBlock(file, blocks[slot], data);
+      }
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package io.lepanto.storage.segment;
+
+import io.lepanto.common.vector.BytesVector;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.storage.encoding.ColumnBlock;
+import io.lepanto.storage.encoding.ColumnDecoder;
+import io.lepanto.storage.encoding.RowSelection;
+import io.lepanto.storage.file.Block;
+import io.lepanto.storage.file.BlockAccess;
+import io.lepanto.storage.file.DataFile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads row groups of any {@link Segment} into reused buffers. It belongs to one thread. A vector
+ * of byte strings that it fills is valid until it reads another row group.
+ */
+public final class SegmentReader {
+  private final BlockAccess access;
+  private final ColumnDecoder decoder = new ColumnDecoder();
+  private final BytesVector references = new BytesVector();
+  private final KeySeeker keySeeker = new KeySeeker(this);
+  private byte[] @Nullable [] loadedBlocks = new byte[0][];
+  private byte[] @Nullable [] buffers = new byte[0][];
+  private @Nullable RowGroup currentGroup;
+  private long bytesRead;
+
+  public SegmentReader(BlockAccess access) {
+    this.access = access;
+  }
+
+  /** Returns the encoded bytes consumed so far. */
+  public long getBytesRead() {
+    return bytesRead;
+  }
+
+  public KeySeeker getKeySeeker() {
+    return keySeeker;
+  }
+
+  /** Returns an array that starts with one of the {@link RowGroup#blocks} of a group. */
+  @SuppressWarnings("ReferenceEquality") // A group is identified by its one instance.
+  public byte[] loadBlock(Segment segment, int groupIndex, int slot) {
+    RowGroup group = segment.getGroup(groupIndex);
+    if (group != currentGroup) {
+      currentGroup = group;
+      keySeeker.forgetPage();
+      if (loadedBlocks.length < group.blocks().length) {
+        loadedBlocks = new byte[group.blocks().length][];
+        buffers = Arrays.copyOf(buffers, loadedBlocks.length);
+      }
+      Arrays.fill(loadedBlocks, null);
+    }
+    byte[] data = loadedBlocks[slot];
+    if (data == null) {
+      Block block = group.blocks()[slot];
+      data = access.loadBlock(segment.getFile(), block, length -> getBuffer(slot, length));
+      loadedBlocks[slot] = data;
+      bytesRead += block.length();
+    }
+    return data;
+  }
+
+  /** Reads rows of a column, or of the commit timestamps, into {@code output}. */
+  public void readColumn(
+      Segment segment, int groupIndex, int column, RowSelection rows, ColumnVector output) {
+    RowGroup group = segment.getGroup(groupIndex);
+    ZoneMap zoneMap = group.zoneMaps()[column];
+    boolean isConstant =
+        zoneMap.nullCount() == 0
+            && zoneMap.minimum() instanceof Long minimum
+            && minimum.equals(zoneMap.maximum());
+    if (isConstant || !zoneMap.hasValues()) {
+      output.fill(zoneMap.minimum(), rows.getCount());
+      return;
+    }
+    byte[] block = loadBlock(segment, groupIndex, column);
+    if (ColumnBlock.hasReferences(block)) {
+      decoder.decodeColumn(block, group.rowCount(), rows, references);
+      resolveReferences(segment, block, (BytesVector) output);
+    } else {
+      decoder.decodeColumn(block, group.rowCount(), rows, output);
+    }
+  }
+
+  /** Reads byte strings, leaving wide values as references and flagging them as such. */
+  public void readUnresolved(
+      Segment segment,
+      int groupIndex,
+      int column,
+      RowSelection rows,
+      BytesVector output,
+      boolean[] isReference) {
+    byte[] block = loadBlock(segment, groupIndex, column);
+    decoder.decodeColumn(block, segment.getGroup(groupIndex).rowCount(), rows, output);
+    for (int index = 0; index < rows.getCount(); index++) {
+      isReference[index] = !output.isNull(index) && decoder.isReference(block, index);
+    }
+  }
+
+  /** Reads the key columns of rows into a batch from {@link KeyEncoder#createKeyBatch}. */
+  public void readKeyColumns(Segment segment, int groupIndex, RowSelection rows, RowBatch output) {
+    List<Integer> keyColumns = segment.getSchema().keyColumns();
+    for (int index = 0; index < keyColumns.size(); index++) {
+      readColumn(segment, groupIndex, keyColumns.get(index), rows, output.getColumn(index));
+    }
+    output.setRowCount(rows.getCount());
+  }
+
+  /** Reads the key columns of a whole group, and its encoded keys into {@code keys}. */
+  public RowBatch readKeys(Segment segment, int groupIndex, BytesVector keys) {
+    RowGroup group = segment.getGroup(groupIndex);
+    RowSelection rows = new RowSelection();
+    rows.selectRange(0, group.rowCount());
+    RowBatch keyColumns = segment.getKeyEncoder().createKeyBatch();
+    readKeyColumns(segment, groupIndex, rows, keyColumns);
+    segment.getKeyEncoder().encodeKeys(group.getSlice(), keyColumns, keys);
+    return keyColumns;
+  }
+
+  private byte[] getBuffer(int slot, int length) {
+    byte[] buffer = buffers[slot];
+    if (buffer == null || buffer.length < length) {
+      buffer = new byte[length + length / 8];
+      buffers[slot] = buffer;
+    }
+    return buffer;
+  }
+
+  private void resolveReferences(Segment segment, byte[] block, BytesVector output) {
+    output.reset(references.getSize());
+    List<PendingValue> pending = new ArrayList<>();
+    for (int index = 0; index < references.getSize(); index++) {
+      if (references.isNull(index) || !decoder.isReference(block, index)) {
+        output.copyValue(index, references, index);
+        continue;
+      }
+      ValueReference reference = ValueReference.decode(references, index);
+      DataFile file = segment.getValueFile(reference);
+      Block value = reference.block();
+      bytesRead += value.length();
+      if (access.isPointRead()) {
+        output.setBytes(index, access.loadBlock(file, value, byte[]::new), 0, value.length());
+      } else {
+        pending.add(new PendingValue(file, value, output.allocateValue(index, value.length())));
+      }
+    }
+    readValues(pending, output.getData());
+  }
+
+  /** Reads wide values with one transfer for each sequence that is contiguous. */
+  private void readValues(List<PendingValue> values, byte[] output) {
+    int next = 0;
+    while (next < values.size()) {
+      PendingValue first = values.get(next);
+      int length = 0;
+      while (next < values.size() && values.get(next).isAtDistance(first, length)) {
+        length += values.get(next++).block().length();
+      }
+      first
+          .file()
+          .readBytes(first.block().offset(), output, first.start(), length, access.getPriority());
+    }
+    for (PendingValue value : values) {
+      value.file().verifyBlock(value.block(), output, value.start());
+    }
+  }
+
+  /** A wide value that belongs at {@code start} in the output's data. */
+  private record PendingValue(DataFile file, Block block, int start) {
+    boolean isAtDistance(PendingValue first, int distance) {
+      return file.equals(first.file)
+          && block.offset() == first.block.offset() + distance
+          && start == first.start + distance;
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.lepanto.storage.table;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lepanto.common.table.TableSchema;
+import io.lepanto.common.vector.LongVector;
+import io.lepanto.storage.file.DataFile;
+import io.lepanto.storage.file.DataFileWriter;
+import io.lepanto.storage.file.StoreDirectory;
+import io.lepanto.storage.segment.RowGroup;
+import io.lepanto.storage.segment.Segment;
+import io.lepanto.storage.segment.SegmentWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges frozen runs into one new segment, in steps. It drops the versions that were deleted at or
+ * before the horizon, and stores timestamps at or below the horizon as 0. A flush is a merge of one
+ * memtable. Its methods block.
+ */
+public final class RunMerger {
+  private final StoreDirectory directory;
+  private final List<MergeInput> inputs;
+  private final DataFileWriter fileWriter;
+  private final SegmentWriter writer;
+  private final Map<Long, DataFile> valueFiles = new TreeMap<>();
+
+  /** The position in the output and the deletion timestamp of each deleted version that is kept. */
+  private final LongVector deletedRows = new LongVector();
+
+  private final LongVector deleteTimestamps = new LongVector();
+  private long rowCount;
+
+  /**
+   * Creates the output file.
+   *
+   * @param shouldCopyValues selects the files whose wide values move to the output
+   */
+  public RunMerger(
+      StoreDirectory directory,
+      TableSchema schema,
+      List<ResolvedRun> runs,
+      long horizon,
+      Predicate<DataFile> shouldCopyValues) {
+    this.directory = directory;
+    inputs = runs.stream().map(run -> new MergeInput(schema, run, horizon)).toList();
+    for (ResolvedRun run : runs) {
+      if (run.run() instanceof SegmentRun segmentRun) {
+        segmentRun
+            .getSegment()
+            .getValueFiles()
+            .forEach(file -> valueFiles.put(file.getFileId(), file));
+      }
+    }
+    fileWriter = new DataFileWriter(directory);
+    writer = new SegmentWriter(schema, fileWriter, shouldCopyValues);
+  }
+
+  /** Merges about {@code maxRowCount} rows, and returns whether any may remain. */
+  public boolean mergeRows(long maxRowCount) {
+    long firstRow = rowCount;
+    while (rowCount - firstRow < maxRowCount) {
+      MergeInput smallest = null;
+      MergeInput second = null;
+      for (MergeInput input : inputs) {
+        if (!input.loadRows()) {
+          continue;
+        }
+        if (smallest == null || input.compareKeys(0, smallest) < 0) {
+          second = smallest;
+          smallest = input;
+        } else if (second == null || input.compareKeys(0, second) < 0) {
+          second = input;
+        }
+      }
+      if (smallest == null) {
+        return false;
+      }
+      transferRows(smallest, smallest.countRowsUpTo(second));
+    }
+    return true;
+  }
+
+  /** Syncs the output and returns it as a run of {@code generation}, or null if it has no rows. */
+  public @Nullable SegmentRun finishRun(long generation) {
+    if (rowCount == 0) {
+      abandonOutput();
+      return null;
+    }
+    writer.finish(false);
+    Segment segment =
+        new Segment(fileWriter.finishFile(), fileId -> requireNonNull(valueFiles.get(fileId)));
+    segment.warmCache(directory.blockCache().getCapacityBytes() / 16);
+    return new SegmentRun(segment, SegmentRun.STORED_TIMESTAMPS, generation, splitDeletes(segment));
+  }
+
+  /** Gives up without modifying the directory. */
+  public void closeOutput() {
+    fileWriter.closeFile();
+  }
+
+  public void abandonOutput() {
+    fileWriter.abandonFile();
+  }
+
+  private void transferRows(MergeInput input, int count) {
+    for (int offset = 0; offset < count; offset++) {
+      long timestamp = input.getDeleteTimestamp(offset);
+      if (timestamp != GroupDeletes.NEVER) {
+        deletedRows.appendLong(rowCount + offset);
+        deleteTimestamps.appendLong(timestamp);
+      }
+    }
+    input.writeRows(writer, count);
+    rowCount += count;
+  }
+
+  private List<GroupDeletes> splitDeletes(Segment segment) {
+    List<GroupDeletes> groups = new ArrayList<>();
+    int[] rows = new int[RowGroup.MAX_ROW_COUNT];
+    long[] timestamps = new long[RowGroup.MAX_ROW_COUNT];
+    long firstRow = 0;
+    int index = 0;
+    for (RowGroup group : segment.getFooter().groups()) {
+      int count = 0;
+      for (;
+          index < deletedRows.getSize()
+              && deletedRows.getValues()[index] < firstRow + group.rowCount();
+          index++) {
+        rows[count] = (int) (deletedRows.getValues()[index] - firstRow);
+        timestamps[count++] = deleteTimestamps.getValues()[index];
+      }
+      groups.add(GroupDeletes.copyOf(rows, timestamps, count));
+      firstRow += group.rowCount();
+    }
+    return groups;
+  }
+}
