@@ -21,4 +21,20 @@
       <version>3.55.1</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- Shares PostgresServer and FaultyProxy with the tests of other modules. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -15,7 +15,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "lepanto",
     description = "A shared-nothing parallel SQL database.",
-    subcommands = {ClusterCommand.class, NodeCommand.class})
+    subcommands = {DemoCommand.class, ClusterCommand.class, NodeCommand.class, BenchCommand.class})
 public final class LepantoCommand {
   @Option(
       names = {"-h", "--help"},

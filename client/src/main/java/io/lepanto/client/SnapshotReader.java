@@ -25,22 +25,24 @@ public final class SnapshotReader implements AutoCloseable {
   private final Duration probeTimeout;
   private final Duration recoveryTimeout;
   private int nodeIndex;
-  private @Nullable Gateway gateway;
+  private Gateway gateway;
   private @Nullable String snapshotId;
   private int resumeCount;
 
   /**
-   * Creates a reader, which takes its snapshot with the first query.
+   * Connects to node {@code nodeIndex}. The first query takes the snapshot.
    *
    * @param probeTimeout how long the gateway may leave a probe unanswered
    * @param recoveryTimeout how long after a query's first failure it may still be repeated
    */
   public SnapshotReader(
-      ClusterEndpoints endpoints, int nodeIndex, Duration probeTimeout, Duration recoveryTimeout) {
+      ClusterEndpoints endpoints, int nodeIndex, Duration probeTimeout, Duration recoveryTimeout)
+      throws SQLException {
     this.endpoints = endpoints;
     this.nodeIndex = nodeIndex;
     this.probeTimeout = probeTimeout;
     this.recoveryTimeout = recoveryTimeout;
+    gateway = openGateway();
   }
 
   /**
@@ -54,8 +56,12 @@ public final class SnapshotReader implements AutoCloseable {
     long deadlineNanos = 0;
     for (int failureCount = 0; ; failureCount++) {
       try {
-        Gateway current = gateway == null || failureCount > 0 ? replaceGateway() : gateway;
-        return current.runWhileResponsive(query);
+        if (failureCount > 0) {
+          replaceGateway();
+        } else if (snapshotId == null) {
+          snapshotId = gateway.runWhileResponsive(session -> beginSnapshot(session, null));
+        }
+        return gateway.runWhileResponsive(query);
       } catch (SQLException error) {
         if (failureCount == 0) {
           deadlineNanos = System.nanoTime() + recoveryTimeout.toNanos();
@@ -72,20 +78,18 @@ public final class SnapshotReader implements AutoCloseable {
     }
   }
 
-  /** Returns how often the snapshot has been imported through another node. */
+  /** Returns how often the transaction has moved to another node. */
   public int getResumeCount() {
     return resumeCount;
   }
 
   @Override
   public void close() {
-    if (gateway != null) {
-      gateway.closeGateway();
-    }
+    gateway.closeGateway();
   }
 
   /** Keeps the old gateway's transaction, which pins the snapshot, until the new one has it. */
-  private Gateway replaceGateway() throws SQLException, InterruptedException {
+  private void replaceGateway() throws SQLException, InterruptedException {
     Gateway newGateway = openGateway();
     try {
       String previousId = snapshotId;
@@ -94,12 +98,9 @@ public final class SnapshotReader implements AutoCloseable {
       newGateway.closeGateway();
       throw error;
     }
-    if (gateway != null) {
-      gateway.closeGateway();
-      resumeCount++;
-    }
+    gateway.closeGateway();
     gateway = newGateway;
-    return newGateway;
+    resumeCount++;
   }
 
   private Gateway openGateway() throws SQLException {

@@ -6,11 +6,13 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +95,29 @@ public final class TerminalClient implements AutoCloseable {
     }
     Status status = response.bindsOtherAttempts() ? Status.REJECTED : Status.UNKNOWN;
     return new Outcome(status, response.error(), attemptCount);
+  }
+
+  /**
+   * Runs a task that changes nothing, with the same retries and hedging, and returns its result.
+   *
+   * @throws SQLException if it is rejected, or if the policy's transaction timeout passes
+   */
+  public <T> T runQuery(ConnectionTask<T> query) throws SQLException, InterruptedException {
+    AtomicReference<@Nullable T> result = new AtomicReference<>();
+    HedgedCall read =
+        new HedgedCall(
+            connection -> {
+              result.set(query.runTask(connection));
+              return true;
+            },
+            System.nanoTime() + policy.transactionTimeout().toNanos());
+    Response response = read.awaitAnswer();
+    if (response != null && response.result()) {
+      return Objects.requireNonNull(result.get());
+    }
+    throw read.lastError != null
+        ? read.lastError
+        : new SQLException("no answer within " + policy.transactionTimeout(), "08006");
   }
 
   @Override

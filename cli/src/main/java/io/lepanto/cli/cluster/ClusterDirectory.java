@@ -1,9 +1,6 @@
 package io.lepanto.cli.cluster;
 
-import com.google.gson.FieldNamingPolicy;
-import com.google.gson.Gson;
-import com.google.gson.GsonBuilder;
-import com.google.gson.JsonParseException;
+import io.lepanto.workload.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,30 +15,19 @@ import java.util.stream.Stream;
 public record ClusterDirectory(Path path) {
   private static final int SECRET_BYTES = 24;
   private static final SecureRandom RANDOM = new SecureRandom();
-  private static final Gson GSON =
-      new GsonBuilder()
-          .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
-          .setPrettyPrinting()
-          .create();
 
   /** Returns the stored settings, or empty if the directory holds no cluster. */
   public Optional<ClusterSettings> readSettings() throws IOException {
-    if (!Files.exists(getSettingsFile())) {
-      return Optional.empty();
-    }
-    try {
-      return Optional.ofNullable(
-          GSON.fromJson(Files.readString(getSettingsFile()), ClusterSettings.class));
-    } catch (JsonParseException error) {
-      throw new IOException("invalid settings in " + getSettingsFile(), error);
-    }
+    return Files.exists(getSettingsFile())
+        ? Optional.of(Json.readFile(getSettingsFile(), ClusterSettings.class))
+        : Optional.empty();
   }
 
   /** Stores {@code settings}, and generates the secret and the password unless they exist. */
   void writeSettings(ClusterSettings settings) throws IOException {
     generateSecretFile(path.resolve("secret"));
     generateSecretFile(getPasswordFile());
-    Files.writeString(getSettingsFile(), GSON.toJson(settings) + "\n");
+    Json.writeFile(getSettingsFile(), settings);
   }
 
   public Path getPasswordFile() {

@@ -110,6 +110,18 @@ public final class LocalCluster implements AutoCloseable {
     return getNode(nodeId).getLogFile();
   }
 
+  /** Returns the last lines of every node's log, for a failure report. */
+  public synchronized String readLogTails() throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (int nodeId = 0; nodeId < getNodeCount() && !isClosed; nodeId++) {
+      String tail = getNode(nodeId).readLogTail();
+      if (!tail.isEmpty()) {
+        text.append("Log of node %d:\n%s\n".formatted(nodeId, tail));
+      }
+    }
+    return text.toString();
+  }
+
   public Path getPasswordFile() {
     return directory.getPasswordFile();
   }

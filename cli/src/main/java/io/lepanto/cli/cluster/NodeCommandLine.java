@@ -25,14 +25,18 @@ public final class NodeCommandLine {
   /**
    * Returns the command and its arguments.
    *
-   * @param heapMegabytes the maximum heap, or 0 for half of the machine's memory
+   * @param heapMegabytes the maximum heap, or 0 for half of the machine's memory up to 30 GiB
    */
   public static List<String> buildCommand(
       Path configurationFile, int heapMegabytes, int processorCount) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(buildIdentityOption(configurationFile));
-    command.add(heapMegabytes == 0 ? "-XX:MaxRAMPercentage=50" : "-Xmx" + heapMegabytes + "m");
+    // A larger ZGC heap needs more memory mappings than Linux allows by default.
+    command.addAll(
+        heapMegabytes == 0
+            ? List.of("-XX:MaxRAMPercentage=50", "-XX:ErgoHeapSizeLimit=30g")
+            : List.of("-Xmx" + heapMegabytes + "m"));
     boolean isSmallHeap = heapMegabytes != 0 && heapMegabytes < MIN_ZGC_HEAP_MEGABYTES;
     command.add(isSmallHeap ? "-XX:+UseSerialGC" : "-XX:+UseZGC");
     command.add("-XX:+UseCompactObjectHeaders");

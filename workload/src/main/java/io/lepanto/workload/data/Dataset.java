@@ -68,6 +68,10 @@ public final class Dataset {
     return Math.multiplyExact(parameters.ticketCount(), blockIndex) / getAllBlocks().end();
   }
 
+  public long countTickets(BlockRange blocks) {
+    return countTicketsBefore(blocks.end()) - countTicketsBefore(blocks.start());
+  }
+
   /** Passes each block of {@code range} to {@code consumer}, in one reused batch. */
   public void generateBlocks(BlockRange range, Consumer<PurchaseBatch> consumer) {
     PurchaseBatch batch = new PurchaseBatch(BLOCK_TICKETS, BLOCK_TICKETS);
@@ -113,8 +117,7 @@ public final class Dataset {
     int drawId = blockIndex / blocksPerDraw + 1;
     BlockRange drawBlocks = getDrawBlocks(drawId);
     long drawStart = countTicketsBefore(drawBlocks.start());
-    double secondsPerTicket =
-        (double) Draws.DRAW_INTERVAL_SECONDS / (countTicketsBefore(drawBlocks.end()) - drawStart);
+    double secondsPerTicket = (double) Draws.DRAW_INTERVAL_SECONDS / countTickets(drawBlocks);
     long openingSeconds = Draws.getClosingSeconds(drawId - 1);
     long position = countTicketsBefore(blockIndex);
     long end = countTicketsBefore(blockIndex + 1);

@@ -4,7 +4,7 @@ import java.time.LocalDate;
 
 /**
  * Receives the rows of one table, field by field in the schema's column order. A failure is thrown
- * as {@link java.io.UncheckedIOException}.
+ * as an unchecked exception.
  */
 public interface RowWriter {
   void beginRow();

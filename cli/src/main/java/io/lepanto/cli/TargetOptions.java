@@ -1,0 +1,129 @@
+package io.lepanto.cli;
+
+import io.lepanto.cli.cluster.ClusterSettings;
+import io.lepanto.cli.cluster.LocalCluster;
+import io.lepanto.client.ClusterEndpoints;
+import io.lepanto.server.ResourceLimits;
+import io.lepanto.workload.sql.Database;
+import io.lepanto.workload.sql.Dialect;
+import io.lepanto.workload.sql.DuckDbDatabase;
+import io.lepanto.workload.sql.ServerDatabase;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that choose the system that a benchmark runs against. */
+final class TargetOptions {
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "Start, and afterwards remove, a local cluster.")
+  @Nullable Integer nodeCount;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "Use the running local cluster in this directory.")
+  @Nullable Path clusterDirectory;
+
+  @Option(
+      names = "--url",
+      paramLabel = "JDBC_URL",
+      description = "Use running servers. List every node: jdbc:postgresql://h0:p0,h1:p1/lepanto")
+  @Nullable String url;
+
+  @Option(
+      names = "--dialect",
+      paramLabel = "NAME",
+      description = "The system at --url: lepanto (default), postgresql, citus or duckdb.")
+  Dialect dialect = Dialect.LEPANTO;
+
+  @Option(
+      names = "--password-file",
+      paramLabel = "FILE",
+      description = "Holds the password for --url. Default: PGPASSWORD, then ~/.pgpass.")
+  @Nullable Path passwordFile;
+
+  @Option(
+      names = "--work-dir",
+      paramLabel = "D",
+      description = "Where --nodes puts its cluster. Default: TMPDIR, or /tmp.")
+  Path workDirectory =
+      Path.of(System.getenv().getOrDefault("TMPDIR", System.getProperty("java.io.tmpdir")));
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "First client port for --nodes. Default: a free range.")
+  @Nullable Integer basePort;
+
+  @Option(
+      names = "--statement-timeout-seconds",
+      paramLabel = "S",
+      description = "Limit on a COPY or a settlement statement. Default: ${DEFAULT-VALUE}.")
+  int statementTimeoutSeconds = 900;
+
+  @Mixin LimitOptions limits = new LimitOptions();
+
+  /** Throws {@link IllegalArgumentException} unless the options name exactly one system. */
+  void checkOptions() {
+    long targetCount = Stream.of(nodeCount, clusterDirectory, url).filter(Objects::nonNull).count();
+    if (targetCount > 1 || (targetCount == 0 && dialect != Dialect.DUCKDB)) {
+      throw new IllegalArgumentException("give exactly one of --nodes, --dir and --url");
+    }
+    if (dialect != Dialect.LEPANTO && isLocalCluster()) {
+      throw new IllegalArgumentException("--dialect applies only to --url");
+    }
+    if (nodeCount == null
+        && (basePort != null
+            || !limits.overrideLimits(ResourceLimits.DEFAULT).equals(ResourceLimits.DEFAULT))) {
+      throw new IllegalArgumentException(
+          "--base-port, --memory and the throttles apply only to --nodes");
+    }
+  }
+
+  boolean isLocalCluster() {
+    return nodeCount != null || clusterDirectory != null;
+  }
+
+  /** Returns the local cluster, or null for {@code --url}. Closing it removes a temporary one. */
+  @Nullable LocalCluster openCluster() throws IOException, InterruptedException {
+    if (nodeCount == null) {
+      return clusterDirectory == null ? null : LocalCluster.openCluster(clusterDirectory);
+    }
+    ResourceLimits nodeLimits = limits.overrideLimits(ResourceLimits.DEFAULT);
+    ClusterSettings settings =
+        basePort == null
+            ? ClusterSettings.createOnFreePorts(nodeCount, nodeLimits)
+            : new ClusterSettings(nodeCount, basePort, nodeLimits);
+    System.err.printf("Starting %d nodes%n", nodeCount);
+    return LocalCluster.startTemporaryCluster(workDirectory, settings);
+  }
+
+  Database openDatabase(@Nullable LocalCluster cluster) throws IOException, SQLException {
+    if (dialect == Dialect.DUCKDB) {
+      return new DuckDbDatabase(Objects.requireNonNullElse(url, DuckDbDatabase.IN_MEMORY_URL));
+    }
+    return new ServerDatabase(
+        dialect,
+        cluster == null ? parseEndpoints() : cluster.getEndpoints(),
+        Duration.ofSeconds(statementTimeoutSeconds));
+  }
+
+  private ClusterEndpoints parseEndpoints() throws IOException {
+    ClusterEndpoints endpoints = ClusterEndpoints.parseUrl(Objects.requireNonNull(url));
+    String userName =
+        dialect == Dialect.LEPANTO ? LocalCluster.USER_NAME : System.getProperty("user.name");
+    endpoints = endpoints.withProperty("user", System.getenv().getOrDefault("PGUSER", userName));
+    String password =
+        passwordFile == null ? System.getenv("PGPASSWORD") : Files.readString(passwordFile).strip();
+    return password == null ? endpoints : endpoints.withProperty("password", password);
+  }
+}

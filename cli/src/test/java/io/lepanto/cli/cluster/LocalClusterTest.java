@@ -1,0 +1,87 @@
+package io.lepanto.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lepanto.server.ResourceLimits;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalClusterTest {
+  private static final ResourceLimits LIMITS =
+      new ResourceLimits(384, 0, 0, ResourceLimits.DEFAULT_MAX_CONNECTIONS);
+  private static final Duration SYNC_TIMEOUT = Duration.ofMinutes(1);
+
+  private final ClusterSettings settings = ClusterSettings.createOnFreePorts(2, LIMITS);
+
+  @TempDir Path directory;
+
+  @Test
+  void controlsNodesThroughTheDirectoryAlone() throws Exception {
+    LocalCluster started = LocalCluster.startCluster(directory, settings);
+    try {
+      LocalCluster cluster = LocalCluster.openCluster(directory);
+      String password = cluster.readPassword();
+      assertThat(Files.getPosixFilePermissions(cluster.getPasswordFile()))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+      assertThatThrownBy(() -> cluster.startNode(1)).hasMessageContaining("already running");
+      assertThatThrownBy(() -> cluster.eraseNodeData(1)).hasMessageContaining("running node 1");
+
+      cluster.killNodes(1);
+      assertThatThrownBy(() -> cluster.awaitInSync(Duration.ZERO))
+          .hasMessageContaining("not in sync");
+      cluster.startNode(1);
+      cluster.awaitInSync(SYNC_TIMEOUT);
+
+      cluster.pauseNode(0);
+      cluster.stopNodes();
+      assertThat(cluster.findProcess(0)).isEmpty();
+      assertThat(LocalCluster.startCluster(directory, settings).readPassword()).isEqualTo(password);
+      ClusterSettings resized = new ClusterSettings(3, settings.basePort(), LIMITS);
+      assertThatThrownBy(() -> LocalCluster.startCluster(directory, resized))
+          .hasMessageContaining("2 nodes, not 3");
+    } finally {
+      started.killNodes(0, 1);
+    }
+  }
+
+  @Test
+  void removesTemporaryClusterOnClose() throws Exception {
+    ProcessHandle process;
+    try (LocalCluster cluster = LocalCluster.startTemporaryCluster(directory, settings)) {
+      process = cluster.findProcess(0).orElseThrow();
+    }
+    assertThat(NodeProcess.isTerminated(process)).isTrue();
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void leavesNoNodeRunningWhenPortIsInUse() throws Exception {
+    int port = settings.basePort() + 1;
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      assertThatThrownBy(() -> LocalCluster.startCluster(directory, settings))
+          .hasMessage("node 1 cannot start: port %d is in use".formatted(port));
+    }
+    assertThat(LocalCluster.openCluster(directory).findProcess(0)).isEmpty();
+  }
+
+  @Test
+  void ignoresPidThatBelongsToAnotherProgram() throws Exception {
+    new ClusterDirectory(directory).writeSettings(settings);
+    Process other = new ProcessBuilder("cat").start();
+    try {
+      Path nodeDirectory = Files.createDirectory(directory.resolve("node-0"));
+      Files.writeString(nodeDirectory.resolve("pid"), other.pid() + "\n");
+      LocalCluster.openCluster(directory).stopNodes();
+      assertThat(other.isAlive()).isTrue();
+    } finally {
+      other.destroy();
+    }
+  }
+}

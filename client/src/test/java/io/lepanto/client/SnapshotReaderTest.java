@@ -1,0 +1,55 @@
+package io.lepanto.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class SnapshotReaderTest extends ProxiedServerTest {
+  @Test
+  void resumesOnTheSameSnapshotWhenTheGatewayPauses() throws Exception {
+    server.executeSql("INSERT INTO orders VALUES (1, 5)");
+    try (SnapshotReader reader = openReader()) {
+      assertThat(reader.runQuery(SnapshotReaderTest::countOrders)).isEqualTo(1);
+      server.executeSql("INSERT INTO orders VALUES (2, 5)");
+      firstNode.pauseTraffic();
+      assertThat(reader.runQuery(SnapshotReaderTest::countOrders)).isEqualTo(1);
+      assertThat(reader.getResumeCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void failsInsteadOfChangingSnapshotWhenTheSnapshotIsGone() throws Exception {
+    try (SnapshotReader reader = openReader()) {
+      long backendId =
+          reader.runQuery(
+              connection -> PostgresServer.queryLong(connection, "SELECT pg_backend_pid()"));
+      server.executeSql("SELECT pg_terminate_backend(%d, 30000)".formatted(backendId));
+      assertThatThrownBy(() -> reader.runQuery(SnapshotReaderTest::countOrders))
+          .isInstanceOf(SQLException.class)
+          .hasMessageContaining("snapshot");
+    }
+  }
+
+  @Test
+  void doesNotRepeatRejectedQuery() throws Exception {
+    try (SnapshotReader reader = openReader()) {
+      assertThatThrownBy(
+              () -> reader.runQuery(session -> PostgresServer.queryLong(session, "SELECT 1 / 0")))
+          .isInstanceOfSatisfying(
+              SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("22012"));
+      assertThat(reader.getResumeCount()).isZero();
+    }
+  }
+
+  private SnapshotReader openReader() throws SQLException {
+    return new SnapshotReader(endpoints, 0, Duration.ofSeconds(1), Duration.ofSeconds(30));
+  }
+
+  private static long countOrders(Connection connection) throws SQLException {
+    return PostgresServer.queryLong(connection, "SELECT count(*) FROM orders");
+  }
+}

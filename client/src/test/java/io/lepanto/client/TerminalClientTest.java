@@ -1,0 +1,166 @@
+package io.lepanto.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lepanto.client.Outcome.Status;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TerminalClientTest extends ProxiedServerTest {
+  private static final Duration LONG_TIME = Duration.ofSeconds(50);
+  private static final Duration SHORT_TIME = Duration.ofMillis(20);
+  private static final RetryPolicy NEVER_HEDGING =
+      new RetryPolicy(true, LONG_TIME, LONG_TIME, LONG_TIME);
+  private static final RetryPolicy HEDGING =
+      new RetryPolicy(true, SHORT_TIME, LONG_TIME, LONG_TIME);
+  private static final RetryPolicy SHORT_DEADLINE =
+      new RetryPolicy(true, LONG_TIME, LONG_TIME, Duration.ofMillis(300));
+  private static final String VALID_INSERT = "INSERT INTO orders VALUES (1, 5)";
+  private static final String INVALID_INSERT = "INSERT INTO orders VALUES (1, -5)";
+
+  /** Runs the statement that {@code statements} gives for each attempt, counted from 1. */
+  private static final class Order implements IdempotentTransaction {
+    final CountDownLatch twoAttemptsEnded = new CountDownLatch(2);
+    private final IntFunction<String> statements;
+    private final AtomicInteger attemptCount = new AtomicInteger();
+
+    Order(IntFunction<String> statements) {
+      this.statements = statements;
+    }
+
+    @Override
+    public boolean applyChanges(Connection connection) throws SQLException {
+      try (Statement statement = connection.createStatement()) {
+        return statement.executeUpdate(statements.apply(attemptCount.incrementAndGet())) > 0;
+      } finally {
+        twoAttemptsEnded.countDown();
+      }
+    }
+
+    @Override
+    public boolean isCommitted(Connection connection) throws SQLException {
+      return PostgresServer.queryLong(connection, "SELECT count(*) FROM orders WHERE id = 1") == 1;
+    }
+  }
+
+  @Test
+  void commitsWithOneAttemptOnHealthyNodes() throws Exception {
+    try (TerminalClient client = TerminalClient.openClient(endpoints, 0, NEVER_HEDGING)) {
+      assertThat(client.runTransaction(new Order(_ -> VALID_INSERT)))
+          .isEqualTo(new Outcome(Status.COMMITTED, null, 1));
+    }
+  }
+
+  @Test
+  void reportsDuplicateKeyAsRejectionWhenNoAttemptIsInDoubt() throws Exception {
+    server.executeSql(VALID_INSERT);
+    try (TerminalClient client = TerminalClient.openClient(endpoints, 0, NEVER_HEDGING)) {
+      Outcome outcome = client.runTransaction(new Order(_ -> VALID_INSERT));
+      assertThat(outcome.status()).isEqualTo(Status.REJECTED);
+      assertThat(outcome.error().getSQLState()).isEqualTo("23505");
+    }
+  }
+
+  @Test
+  void hedgesPastPausedNodeAndCommitsOnce() throws Exception {
+    try (TerminalClient client = TerminalClient.openClient(endpoints, 0, HEDGING)) {
+      firstNode.pauseTraffic();
+      Order order = new Order(_ -> VALID_INSERT);
+      assertThat(client.runTransaction(order).status()).isEqualTo(Status.COMMITTED);
+      Outcome nextOutcome =
+          client.runTransaction(new Order(_ -> "INSERT INTO orders VALUES (2, 5)"));
+      assertThat(nextOutcome).isEqualTo(new Outcome(Status.COMMITTED, null, 1));
+      firstNode.resumeTraffic();
+      order.twoAttemptsEnded.await();
+      assertThat(server.queryLong("SELECT count(*) FROM orders")).isEqualTo(2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {VALID_INSERT, INVALID_INSERT, "DELETE FROM orders WHERE false"})
+  void resolvesLostAcknowledgementAsCommitted(String retriedStatement) throws Exception {
+    try (TerminalClient client = TerminalClient.openClient(endpoints, 0, NEVER_HEDGING)) {
+      firstNode.loseResponses();
+      Order order = new Order(attempt -> attempt == 1 ? VALID_INSERT : retriedStatement);
+      assertThat(client.runTransaction(order).status()).isEqualTo(Status.COMMITTED);
+      assertThat(server.queryLong("SELECT count(*) FROM orders")).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void resolvesLostRejectionAsRejected() throws Exception {
+    try (TerminalClient client = TerminalClient.openClient(endpoints, 0, NEVER_HEDGING)) {
+      firstNode.loseResponses();
+      Outcome outcome = client.runTransaction(new Order(_ -> INVALID_INSERT));
+      assertThat(outcome.status()).isEqualTo(Status.REJECTED);
+      assertThat(outcome.error().getSQLState()).isEqualTo("23514");
+    }
+  }
+
+  @Test
+  void reportsUnknownWhenOneNodeFailsWhileAnAttemptIsPending() throws Exception {
+    try (TerminalClient client = TerminalClient.openClient(endpoints, 0, HEDGING)) {
+      firstNode.pauseTraffic();
+      Outcome outcome = client.runTransaction(new Order(_ -> raiseError("53200")));
+      assertThat(outcome.status()).isEqualTo(Status.UNKNOWN);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"40001", "40P01", "57P03", "40003"})
+  void retriesAfterRetryableError(String sqlState) throws Exception {
+    try (TerminalClient client = TerminalClient.openClient(endpoints, 0, NEVER_HEDGING)) {
+      Order order = new Order(attempt -> attempt <= 3 ? raiseError(sqlState) : VALID_INSERT);
+      assertThat(client.runTransaction(order)).isEqualTo(new Outcome(Status.COMMITTED, null, 4));
+    }
+  }
+
+  @Test
+  void reportsUnknownWhenEveryNodeIsSilent() throws Exception {
+    try (TerminalClient client = TerminalClient.openClient(endpoints, 0, SHORT_DEADLINE)) {
+      firstNode.pauseTraffic();
+      secondNode.pauseTraffic();
+      assertThat(client.runTransaction(new Order(_ -> VALID_INSERT)).status())
+          .isEqualTo(Status.UNKNOWN);
+    }
+  }
+
+  @Test
+  void connectsElsewhereWhenItsNodeIsDown() throws Exception {
+    firstNode.close();
+    try (TerminalClient client = TerminalClient.openClient(endpoints, 0, NEVER_HEDGING)) {
+      long value = client.runQuery(connection -> PostgresServer.queryLong(connection, "SELECT 7"));
+      assertThat(value).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void failsToOpenWhenEveryNodeIsDown() throws Exception {
+    firstNode.close();
+    secondNode.close();
+    assertThatThrownBy(() -> TerminalClient.openClient(endpoints, 0, HEDGING))
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("08001"));
+  }
+
+  @Test
+  void omitsPasswordFromUrlError() {
+    assertThatThrownBy(() -> ClusterEndpoints.parseUrl("jdbc:other://host/db?password=hidden"))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("jdbc:other://host/db")
+        .hasMessageNotContaining("hidden");
+  }
+
+  private static String raiseError(String sqlState) {
+    return "DO $$ BEGIN RAISE SQLSTATE '%s'; END $$".formatted(sqlState);
+  }
+}

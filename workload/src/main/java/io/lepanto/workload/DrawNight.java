@@ -1,0 +1,173 @@
+package io.lepanto.workload;
+
+import io.lepanto.workload.check.CheckResult;
+import io.lepanto.workload.check.Verifier;
+import io.lepanto.workload.data.Dataset;
+import io.lepanto.workload.data.DatasetParameters;
+import io.lepanto.workload.data.Timestamps;
+import io.lepanto.workload.load.Loader;
+import io.lepanto.workload.load.Progress;
+import io.lepanto.workload.sales.Ledger;
+import io.lepanto.workload.sales.Sales;
+import io.lepanto.workload.sql.Database;
+import io.lepanto.workload.sql.ServerDatabase;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import me.tongfei.progressbar.ProgressBar;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the phases of one process's {@link RunPlan}, with progress on standard error. */
+public final class DrawNight {
+  private static final String NIGHT_FILE = "report.json";
+
+  private final Database database;
+  private final Dataset dataset;
+  private final RunPlan plan;
+  private final @Nullable Fault fault;
+  private final Map<String, Object> settings = new LinkedHashMap<>();
+  private @Nullable NightRecord night;
+  private @Nullable Ledger ledger;
+
+  public DrawNight(Database database, Dataset dataset, RunPlan plan, @Nullable Fault fault) {
+    DatasetParameters.checkRange(
+        "gateway-node", plan.gatewayNode(), 0, database.getNodeCount() - 1);
+    this.database = database;
+    this.dataset = dataset;
+    this.plan = plan;
+    this.fault = fault;
+    DatasetParameters parameters = dataset.getParameters();
+    settings.put("dialect", database.getDialect().name().toLowerCase(Locale.ROOT));
+    settings.put("nodes", database.getNodeCount());
+    settings.put("tickets", parameters.ticketCount());
+    settings.put("seed", parameters.seed());
+    settings.put("hot_share", parameters.hotShare());
+    settings.put("history_receipt_bytes", parameters.historyReceiptBytes());
+    settings.put("receipt_bytes", plan.sales().receiptBytes());
+    settings.put("terminals", plan.sales().terminalCount());
+  }
+
+  /** Returns the result if the plan includes {@link Phase#VERIFY}. */
+  public Optional<RunResult> runPhases() throws SQLException, IOException, InterruptedException {
+    if (plan.runDirectory() != null) {
+      Files.createDirectories(plan.runDirectory());
+    }
+    setUpTables();
+    if (hasPhase(Phase.SELL) && plan.sales().rate() > 0) {
+      sellTickets();
+    } else if (hasPhase(Phase.REPORT)) {
+      if (plan.sales().rate() > 0) {
+        Thread.sleep(plan.sales().warmUp()); // Other processes start to sell meanwhile.
+      }
+      runNight();
+    }
+    if (plan.runDirectory() != null) {
+      if (night != null) {
+        Json.writeFile(resolveRunFile(NIGHT_FILE), night);
+      }
+      if (ledger != null) {
+        ledger.writeFile(getLedgerFile(plan.part().index()));
+      }
+    }
+    return hasPhase(Phase.VERIFY) ? Optional.of(verifyRun()) : Optional.empty();
+  }
+
+  private void setUpTables() throws SQLException, InterruptedException {
+    Loader loader = new Loader(database, dataset, plan.load());
+    if (hasPhase(Phase.CREATE)) {
+      printStep("Creating the tables for " + dataset.getParameters().formatOptions());
+      loader.createTables();
+    } else {
+      loader.checkLoadedParameters();
+    }
+    if (hasPhase(Phase.LOAD)) {
+      long startMicros = Timestamps.getCurrentMicros();
+      try (ProgressBar bar = Progress.startBar("Loading", loader.countTickets(plan.part()))) {
+        loader.loadHistory(plan.part(), bar::stepBy);
+      }
+      settings.put(
+          "load_seconds", RunResult.computeSeconds(startMicros, Timestamps.getCurrentMicros()));
+    }
+    if (hasPhase(Phase.PREPARE)) {
+      printStep("Settling draw 39");
+      loader.prepareTables();
+    }
+  }
+
+  private void sellTickets() throws SQLException, IOException, InterruptedException {
+    if (!(database instanceof ServerDatabase servers)) {
+      throw new IllegalArgumentException("rate must be 0 for " + database.getDialect());
+    }
+    printStep("Connecting the terminals");
+    try (Sales sales = Sales.startSales(servers, dataset, plan.sales(), plan.part())) {
+      long endMicros =
+          Timestamps.getCurrentMicros() + TimeUnit.MICROSECONDS.convert(plan.salesDuration());
+      printStep("Selling at %d purchases/s".formatted(plan.sales().rate() / plan.part().count()));
+      if (hasPhase(Phase.REPORT)) {
+        Thread.sleep(plan.sales().warmUp());
+        NightRecord finished = runNight();
+        endMicros =
+            Math.max(endMicros, RunResult.computeRateEndMicros(finished, plan.sales().rate()));
+      }
+      TimeUnit.MICROSECONDS.sleep(endMicros - Timestamps.getCurrentMicros());
+      ledger = sales.stopSales();
+    }
+  }
+
+  private NightRecord runNight() throws SQLException, IOException, InterruptedException {
+    printStep("Sealing and settling draw 40, then running the report");
+    NightRecord finished =
+        new NightRunner(database, dataset.getDraws(), plan.gatewayNode(), fault).runNight();
+    if (fault != null) {
+      printStep("Waiting for the cluster to recover from: " + fault.getDescription());
+      long startMicros = Timestamps.getCurrentMicros();
+      fault.repairFault();
+      finished =
+          finished.withRejoin(
+              new NightRecord.Rejoin(
+                  fault.getDescription(), startMicros, Timestamps.getCurrentMicros()));
+    }
+    night = finished;
+    return finished;
+  }
+
+  private RunResult verifyRun() throws SQLException, IOException, InterruptedException {
+    printStep("Checking the answers and reading back every purchase");
+    NightRecord finished =
+        night != null ? night : Json.readFile(resolveRunFile(NIGHT_FILE), NightRecord.class);
+    List<Ledger> ledgers = new ArrayList<>();
+    for (int index = 0; plan.sales().rate() > 0 && index < plan.part().count(); index++) {
+      boolean isOwnLedger = index == plan.part().index();
+      ledgers.add(isOwnLedger && ledger != null ? ledger : Ledger.readFile(getLedgerFile(index)));
+    }
+    List<CheckResult> checks =
+        new Verifier(database, dataset, plan.sales().receiptBytes())
+            .runChecks(finished.answers(), ledgers);
+    return new RunResult(settings, plan.sales().rate(), finished, ledgers, checks);
+  }
+
+  private boolean hasPhase(Phase phase) {
+    return plan.phases().contains(phase);
+  }
+
+  private Path getLedgerFile(int partIndex) {
+    return resolveRunFile("sales-%d.ledger".formatted(partIndex));
+  }
+
+  private Path resolveRunFile(String name) {
+    return Objects.requireNonNull(plan.runDirectory()).resolve(name);
+  }
+
+  private static void printStep(String description) {
+    System.err.println(description);
+  }
+}

@@ -1,0 +1,36 @@
+package io.lepanto.workload;
+
+import io.lepanto.workload.sql.Answer;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the reporting process observed. Times are microseconds since the Unix epoch.
+ *
+ * @param answers the report's answers in order, after the sealed totals
+ * @param resumeCount how often the report moved to another node
+ */
+public record NightRecord(
+    long closeMicros,
+    long sealedMicros,
+    long settledMicros,
+    long reportedMicros,
+    Map<String, Double> querySeconds,
+    Map<String, Answer> answers,
+    int resumeCount,
+    @Nullable Rejoin rejoin) {
+  /** The return of the node that a fault hit, from its restart until the cluster is in sync. */
+  public record Rejoin(String fault, long startMicros, long endMicros) {}
+
+  NightRecord withRejoin(Rejoin newRejoin) {
+    return new NightRecord(
+        closeMicros,
+        sealedMicros,
+        settledMicros,
+        reportedMicros,
+        querySeconds,
+        answers,
+        resumeCount,
+        newRejoin);
+  }
+}

@@ -1,0 +1,94 @@
+package io.lepanto.workload.check;
+
+import io.lepanto.workload.data.Dataset;
+import io.lepanto.workload.data.Draws;
+import io.lepanto.workload.oracle.DuckDbOracle;
+import io.lepanto.workload.oracle.GeneratorOracle;
+import io.lepanto.workload.sales.Ledger;
+import io.lepanto.workload.sales.Ledger.Sale;
+import io.lepanto.workload.sales.Purchase;
+import io.lepanto.workload.sql.Answer;
+import io.lepanto.workload.sql.Database;
+import io.lepanto.workload.sql.Database.Session;
+import io.lepanto.workload.sql.WorkloadSql;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Checks a finished draw night: the answers against the oracles, and the tables against the
+ * terminals' ledgers. Sales must have ended.
+ *
+ * @param receiptBytes the width of the live receipts
+ */
+public record Verifier(Database database, Dataset dataset, int receiptBytes) {
+  private static final String SEALED_TOTALS = "sealed_totals";
+  private static final String PRIZE_TOTALS = "prize_totals";
+
+  /**
+   * Runs every check.
+   *
+   * @param answers the report's answers, and {@code sealed_totals} as read just after the close
+   */
+  public List<CheckResult> runChecks(Map<String, Answer> answers, List<Ledger> ledgers)
+      throws SQLException, InterruptedException {
+    List<Sale> sales = ledgers.stream().flatMap(ledger -> ledger.sales().stream()).toList();
+    List<CheckResult> results = new ArrayList<>();
+    PurchaseReadBack readBack = new PurchaseReadBack(dataset, receiptBytes);
+    results.add(readBack.checkSales(database, sales));
+    List<Purchase> committed = readBack.getCommittedPurchases();
+    List<Purchase> closingDrawPurchases =
+        committed.stream().filter(purchase -> purchase.drawId() == Draws.CLOSING_DRAW).toList();
+    Map<String, List<List<String>>> expected =
+        GeneratorOracle.computeAnswers(dataset, closingDrawPurchases);
+    results.add(compareAnswers("sealed_totals", List.of(SEALED_TOTALS), expected, answers));
+    results.add(
+        compareAnswers("report", WorkloadSql.getReportQueries().keySet(), expected, answers));
+    try (Session session = database.openSession(0)) {
+      results.add(checkCurrentAnswer("totals_unchanged", session, SEALED_TOTALS, expected));
+      results.add(checkCurrentAnswer("prizes", session, PRIZE_TOTALS, expected));
+      SideEffectChecks sideEffects = new SideEffectChecks(session, dataset, sales, committed);
+      results.add(sideEffects.checkBalances());
+      results.add(sideEffects.checkRaffleEntries());
+      results.add(
+          sideEffects.checkClaims(
+              ledgers.stream().flatMap(ledger -> ledger.claims().stream()).toList()));
+    }
+    if (dataset.getParameters().ticketCount() <= DuckDbOracle.MAX_TICKET_COUNT) {
+      Check check = new Check("oracle_equals_duckdb");
+      DuckDbOracle.computeAnswers(dataset.getParameters(), closingDrawPurchases, expected.keySet())
+          .forEach(
+              (name, rows) ->
+                  check.compareRows(name, rows, expected.getOrDefault(name, List.of())));
+      results.add(check.getResult());
+    }
+    return results;
+  }
+
+  private static CheckResult checkCurrentAnswer(
+      String checkName, Session session, String queryName, Map<String, List<List<String>>> expected)
+      throws SQLException, InterruptedException {
+    Answer answer = session.runQuery(queryName, Map.of("draw", Draws.CLOSING_DRAW)).formatAnswer();
+    return compareAnswers(checkName, List.of(queryName), expected, Map.of(queryName, answer));
+  }
+
+  private static CheckResult compareAnswers(
+      String checkName,
+      Collection<String> queryNames,
+      Map<String, List<List<String>>> expected,
+      Map<String, Answer> actual) {
+    Check check = new Check(checkName);
+    for (String name : queryNames) {
+      Answer answer = actual.get(name);
+      List<List<String>> expectedRows = expected.get(name);
+      if (answer == null || expectedRows == null) {
+        check.addViolation(name + " has no answer to compare");
+      } else {
+        check.compareRows(name, expectedRows, answer.rows());
+      }
+    }
+    return check.getResult();
+  }
+}

@@ -1,0 +1,31 @@
+package io.lepanto.workload.load;
+
+import io.lepanto.workload.data.DatasetParameters;
+
+/**
+ * How the tables are created and filled.
+ *
+ * @param connectionCount the parallel connections, or 0 for two to each node, and at least eight
+ * @param transactionTickets the tickets in one COPY, unless wide receipts require fewer
+ * @param dropsExistingTables whether to drop tables that an earlier run did not create
+ */
+public record LoadOptions(
+    int connectionCount, int transactionTickets, boolean dropsExistingTables) {
+  public static final int DEFAULT_TRANSACTION_TICKETS = 500_000;
+  public static final LoadOptions DEFAULT = new LoadOptions(0, DEFAULT_TRANSACTION_TICKETS, false);
+
+  private static final int MIN_DEFAULT_CONNECTIONS = 8;
+
+  public LoadOptions {
+    DatasetParameters.checkRange("load-connections", connectionCount, 0, 4096);
+    DatasetParameters.checkRange("load-batch-tickets", transactionTickets, 1, Integer.MAX_VALUE);
+  }
+
+  /** Returns the connection count, by default no more than two for each core of this machine. */
+  public int chooseConnectionCount(int nodeCount) {
+    int coreLimit = 2 * Runtime.getRuntime().availableProcessors();
+    return connectionCount > 0
+        ? connectionCount
+        : Math.min(coreLimit, Math.max(MIN_DEFAULT_CONNECTIONS, 2 * nodeCount));
+  }
+}

@@ -1,0 +1,28 @@
+package io.lepanto.workload.sales;
+
+import io.lepanto.client.RetryPolicy;
+import io.lepanto.workload.data.DatasetParameters;
+import io.lepanto.workload.data.PurchaseIds;
+import java.time.Duration;
+
+/**
+ * The load of the terminals. The rate and the terminal count are totals over all parts.
+ *
+ * @param rate purchases per second; 0 means no sales
+ * @param receiptBytes the width of a live ticket's receipt; 0 stores NULL
+ * @param warmUp the time from the first sale to the close; the rate ramps up over its first half
+ */
+public record SalesOptions(
+    int rate, int terminalCount, int receiptBytes, Duration warmUp, RetryPolicy retryPolicy) {
+  public static final int FULL_RECEIPT_BYTES = 2000;
+
+  private static final int MAX_RATE = 10_000_000;
+
+  public SalesOptions {
+    DatasetParameters.checkRange("rate", rate, 0, MAX_RATE);
+    DatasetParameters.checkRange("terminals", terminalCount, 1, PurchaseIds.MAX_TERMINAL_ID);
+    DatasetParameters.checkRange(
+        "receipt-bytes", receiptBytes, 0, DatasetParameters.MAX_RECEIPT_BYTES);
+    DatasetParameters.checkRange("warm-up-seconds", warmUp.toSeconds(), 0, Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,244 @@
+package io.lepanto.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lepanto.client.ClusterEndpoints;
+import io.lepanto.client.FaultyProxy;
+import io.lepanto.client.PostgresServer;
+import io.lepanto.client.RetryPolicy;
+import io.lepanto.workload.check.CheckResult;
+import io.lepanto.workload.check.Verifier;
+import io.lepanto.workload.data.Dataset;
+import io.lepanto.workload.data.DatasetParameters;
+import io.lepanto.workload.data.Part;
+import io.lepanto.workload.load.LoadOptions;
+import io.lepanto.workload.sales.Ledger;
+import io.lepanto.workload.sales.Ledger.Claim;
+import io.lepanto.workload.sales.Ledger.Sale;
+import io.lepanto.workload.sales.Result;
+import io.lepanto.workload.sales.SalesOptions;
+import io.lepanto.workload.sql.Answer;
+import io.lepanto.workload.sql.Database;
+import io.lepanto.workload.sql.Dialect;
+import io.lepanto.workload.sql.ServerDatabase;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Runs one draw night on PostgreSQL, behind two proxies as nodes, one of which starts to lose its
+ * responses during the report. Then plants errors in the outcome, which the checks must find.
+ */
+class DrawNightTest {
+  private static final int RECEIPT_BYTES = 100;
+  private static final Dataset DATASET = new Dataset(new DatasetParameters(100_000, 7, 0.11, 13));
+  private static final String LAST_SALE = "purchase_id = (SELECT max(purchase_id) FROM purchases)";
+
+  private static PostgresServer server;
+  private static Database database;
+  private static RunResult result;
+
+  @BeforeAll
+  static void runDrawNight() throws Exception {
+    server = PostgresServer.startServer();
+    database = createDatabase(server.getPort());
+    try (FaultyProxy proxy = new FaultyProxy(server.getPort())) {
+      Fault fault =
+          new Fault() {
+            @Override
+            public String getDescription() {
+              return "lose the responses of node 1";
+            }
+
+            @Override
+            public void injectFault() {
+              proxy.loseResponses();
+            }
+
+            @Override
+            public void repairFault() {}
+          };
+      Database proxied = createDatabase(server.getPort(), proxy.getPort());
+      result =
+          new DrawNight(proxied, DATASET, createPlan(EnumSet.allOf(Phase.class)), fault)
+              .runPhases()
+              .orElseThrow();
+    }
+  }
+
+  @AfterAll
+  static void stopServer() throws IOException, InterruptedException {
+    server.stopServer();
+  }
+
+  @Test
+  void verifiesRunWithEveryKindOfOutcome() {
+    assertThat(result.checks()).hasSize(9).allMatch(CheckResult::isPassed);
+    assertThat(result.getErrors()).isEmpty();
+    assertThat(result.isSuccessful()).isTrue();
+    assertThat(getLedger().sales().stream().map(Sale::result).distinct())
+        .containsExactlyInAnyOrder(
+            Result.COMMITTED,
+            Result.DRAW_CLOSED,
+            Result.INSUFFICIENT_BALANCE,
+            Result.SERIAL_NUMBER_SOLD);
+    assertThat(getLedger().claims().stream().map(Claim::result).distinct())
+        .containsExactlyInAnyOrder(Result.COMMITTED, Result.ALREADY_CLAIMED);
+    assertThat(getLedger().sales()).anyMatch(sale -> sale.attemptCount() > 2);
+  }
+
+  @ParameterizedTest(name = "{0}: {2}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "purchases_read_back | tickets | DELETE FROM tickets WHERE line_number = 1 AND "
+            + LAST_SALE,
+        "purchases_read_back | tickets | UPDATE tickets SET receipt = sha256(receipt) WHERE "
+            + LAST_SALE,
+        "purchases_read_back | purchases | DELETE FROM purchases WHERE " + LAST_SALE,
+        "purchases_read_back | purchases | INSERT INTO purchases"
+            + " VALUES (1::bigint << 50, 41, 1, 1, NULL, 200, now())",
+        "totals_unchanged | tickets | UPDATE tickets SET draw_id = 40 WHERE purchase_id = 1",
+        "prizes | prizes | UPDATE prizes SET prize_cents = 1 WHERE match_count = 6",
+        "account_balances | accounts | UPDATE accounts SET balance_cents = balance_cents + 1"
+            + " WHERE player_id = (SELECT min(player_id) FROM accounts)",
+        "raffle_entries | raffle_entries | DELETE FROM raffle_entries WHERE serial_number = 1",
+        "prize_claims | prizes | UPDATE prizes SET claimed_at = NULL"
+      })
+  void findsErrorPlantedInTable(String expectedCheck, String tableName, String statement)
+      throws Exception {
+    server.executeSql("CREATE TABLE saved AS TABLE %s; %s".formatted(tableName, statement));
+    try {
+      assertThat(findFailedChecks(result.night().answers(), getLedger())).contains(expectedCheck);
+    } finally {
+      server.executeSql(
+          "TRUNCATE %1$s; INSERT INTO %1$s TABLE saved; DROP TABLE saved".formatted(tableName));
+    }
+  }
+
+  @Test
+  void findsWrongValueInEveryAnswer() throws Exception {
+    Map<String, Answer> answers = new HashMap<>();
+    result
+        .night()
+        .answers()
+        .forEach(
+            (name, answer) -> {
+              List<List<String>> rows = new ArrayList<>(answer.rows());
+              List<String> lastRow = new ArrayList<>(rows.removeLast());
+              lastRow.add(lastRow.removeLast() + "0");
+              rows.add(lastRow);
+              answers.put(name, new Answer(answer.columnNames(), rows));
+            });
+    assertThat(runChecks(answers, getLedger()))
+        .filteredOn(check -> !check.isPassed())
+        .map(check -> check.name() + " " + check.violationCount())
+        .containsExactly("sealed_totals 1", "report 10");
+  }
+
+  @ParameterizedTest(name = "{0} recorded as {1}")
+  @CsvSource({
+    "COMMITTED, DRAW_CLOSED, purchases_read_back",
+    "DRAW_CLOSED, COMMITTED, sealed_totals",
+    "SERIAL_NUMBER_SOLD, COMMITTED, raffle_entries"
+  })
+  void findsWrongOutcomeOfPurchase(Result actual, Result recorded, String expectedCheck)
+      throws Exception {
+    assertThat(findFailedChecks(result.night().answers(), replaceResults(actual, recorded)))
+        .contains(expectedCheck);
+  }
+
+  @Test
+  void resolvesUnknownOutcomesByReadingBack() throws Exception {
+    Ledger ledger = replaceResults(Result.COMMITTED, Result.UNKNOWN);
+    assertThat(findFailedChecks(result.night().answers(), ledger)).isEmpty();
+  }
+
+  @Test
+  void findsPrizePaidTwice() throws Exception {
+    List<Claim> claims =
+        getLedger().claims().stream()
+            .map(
+                old ->
+                    new Claim(
+                        old.ticket(), old.claimedAtMicros(), Result.COMMITTED, old.paidCents()))
+            .toList();
+    Ledger ledger = new Ledger(getLedger().sales(), claims, 0, List.of());
+    assertThat(findFailedChecks(result.night().answers(), ledger)).containsExactly("prize_claims");
+  }
+
+  @Test
+  void refusesDatasetThatWasNotLoaded() {
+    Dataset otherDataset = new Dataset(new DatasetParameters(100_000, 8, 0.11, 13));
+    RunPlan plan = createPlan(EnumSet.of(Phase.LOAD));
+    assertThatThrownBy(() -> new DrawNight(database, otherDataset, plan, null).runPhases())
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("--seed 7");
+  }
+
+  @Test
+  void keepsTablesThatItDidNotCreate() throws SQLException {
+    server.executeSql("ALTER TABLE draw_night_parameters RENAME TO renamed");
+    try {
+      RunPlan plan = createPlan(EnumSet.of(Phase.CREATE));
+      assertThatThrownBy(() -> new DrawNight(database, DATASET, plan, null).runPhases())
+          .isInstanceOf(SQLException.class)
+          .hasMessageContaining("--drop-existing");
+      assertThat(server.queryLong("SELECT count(*) FROM draws")).isEqualTo(41);
+    } finally {
+      server.executeSql("ALTER TABLE renamed RENAME TO draw_night_parameters");
+    }
+  }
+
+  private static Ledger getLedger() {
+    return result.ledgers().getFirst();
+  }
+
+  private static Ledger replaceResults(Result actual, Result recorded) {
+    List<Sale> sales =
+        getLedger().sales().stream()
+            .map(old -> old.result() == actual ? new Sale(old.purchase(), recorded, 0, 0, 1) : old)
+            .toList();
+    return new Ledger(sales, getLedger().claims(), 0, List.of());
+  }
+
+  private static List<String> findFailedChecks(Map<String, Answer> answers, Ledger ledger)
+      throws SQLException, InterruptedException {
+    return runChecks(answers, ledger).stream()
+        .filter(check -> !check.isPassed())
+        .map(CheckResult::name)
+        .toList();
+  }
+
+  private static List<CheckResult> runChecks(Map<String, Answer> answers, Ledger ledger)
+      throws SQLException, InterruptedException {
+    return new Verifier(database, DATASET, RECEIPT_BYTES).runChecks(answers, List.of(ledger));
+  }
+
+  private static Database createDatabase(int... ports) {
+    return new ServerDatabase(
+        Dialect.POSTGRESQL,
+        ClusterEndpoints.parseUrl(PostgresServer.buildUrl(ports)),
+        Duration.ofMinutes(1));
+  }
+
+  private static RunPlan createPlan(Set<Phase> phases) {
+    SalesOptions sales =
+        new SalesOptions(1000, 16, RECEIPT_BYTES, Duration.ofSeconds(2), RetryPolicy.DEFAULT);
+    return new RunPlan(
+        phases, Part.WHOLE, new LoadOptions(4, 10_000, false), sales, Duration.ZERO, 0, null);
+  }
+}
