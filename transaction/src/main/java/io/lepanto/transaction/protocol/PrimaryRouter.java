@@ -147,7 +147,9 @@ public final class PrimaryRouter {
     }
 
     private void onFailure(DatabaseException error) {
+      // A primary that has met a damaged file hands its role to the other copy.
       if (error.getSqlState() == SqlState.CANNOT_CONNECT_NOW
+          || error.getSqlState() == SqlState.DATA_CORRUPTED
           || (isIdempotent && TransactionErrors.isOutcomeUnknown(error))) {
         retryLater();
       } else {

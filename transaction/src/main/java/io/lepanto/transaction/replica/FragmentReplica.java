@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** One copy of a fragment, which connects its replicated log to its store. */
 final class FragmentReplica implements StateMachine {
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration FIRST_SCRUB_DELAY = Duration.ofMinutes(5);
+  private static final Duration SCRUB_INTERVAL = Duration.ofHours(1);
 
   /** The intervals for which old versions are kept without a pin. */
   private static final int RETENTION_INTERVAL_COUNT = 10;
@@ -52,6 +54,7 @@ final class FragmentReplica implements StateMachine {
     state.bootstrapTables(host.getBootstrapTables());
     host.addReplica(log.getFragmentId(), this);
     runMaintenance();
+    node.scheduler().schedule(FIRST_SCRUB_DELAY, this::scrubStore);
   }
 
   @Override
@@ -145,6 +148,15 @@ final class FragmentReplica implements StateMachine {
     }
     requestCheckpointIfNeeded();
     node.scheduler().schedule(MAINTENANCE_INTERVAL, this::runMaintenance);
+  }
+
+  /** Looks for damage in data that nobody reads. The store reports any to the log. */
+  private void scrubStore() {
+    if (!isClosed) {
+      store
+          .verifyChecksums()
+          .whenComplete((_, _) -> node.scheduler().schedule(SCRUB_INTERVAL, this::scrubStore));
+    }
   }
 
   private void requestCheckpointIfNeeded() {

@@ -90,6 +90,11 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
   }
 
   @Override
+  public void verifyCheckpoint(String directory) {
+    storage.verifyStore(directory);
+  }
+
+  @Override
   public ReadView openReadView(TransactionHandle handle, int fragmentId) {
     return awaitView(() -> openView(handle, fragmentId).thenApply(Optional::of)).orElseThrow();
   }

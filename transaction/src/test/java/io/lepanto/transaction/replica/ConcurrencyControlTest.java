@@ -1,0 +1,181 @@
+package io.lepanto.transaction.replica;
+
+import static io.lepanto.transaction.replica.ScenarioCluster.createAppend;
+import static io.lepanto.transaction.replica.ScenarioCluster.createRead;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lepanto.transaction.ProcedureCall;
+import io.lepanto.transaction.ProcedureResult;
+import io.lepanto.transaction.Transaction;
+import io.lepanto.transaction.replica.Ledger.Operation;
+import io.lepanto.transaction.replica.Ledger.RowId;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Scripted conflicts on a healthy cluster. All durations are simulated. */
+class ConcurrencyControlTest {
+  private static final RowId FIRST = new RowId(0, 0, 0);
+  private static final RowId NEIGHBOR = new RowId(0, 0, 1);
+  private static final RowId UNRELATED = new RowId(0, 1, 0);
+  private static final RowId REMOTE = new RowId(3, 0, 0);
+  private static final Duration PURCHASE_LIMIT = Duration.ofMillis(200);
+
+  private final ScenarioCluster cluster = new ScenarioCluster(1);
+
+  @Test
+  void failedResultAbortsEveryFragmentAndReturnsAllResults() {
+    cluster.awaitResult(cluster.startCommit(1, createAppend(FIRST, 1)));
+    ProcedureCall claim = Ledger.createCall(0, List.of(new Operation.Claim(FIRST, 2, 0)));
+
+    assertThat(cluster.awaitResult(cluster.startCommit(1, claim, createAppend(REMOTE, 2))))
+        .extracting(ProcedureResult::isFailed)
+        .containsExactly(true, false);
+    assertThat(cluster.awaitResult(cluster.startCommit(1, createAppend(REMOTE, 2), claim)))
+        .extracting(ProcedureResult::isFailed)
+        .containsExactly(false, true);
+    assertThat(cluster.readWriters(2, REMOTE)).isEmpty();
+  }
+
+  @Test
+  void youngerTransactionWaitsForOlder() {
+    Transaction older = cluster.beginTransaction(1);
+    cluster.executeCall(older, createAppend(FIRST, 1));
+    CompletableFuture<?> younger = cluster.startCommit(2, createAppend(FIRST, 2));
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(younger).isNotDone();
+
+    cluster.awaitResult(older.commit());
+    cluster.awaitResult(younger);
+    assertThat(cluster.readWriters(3, FIRST)).containsExactly(1, 2);
+  }
+
+  @Test
+  void retryKeepsItsPriorityAndWoundsYoungerTransaction() {
+    Transaction aborted = cluster.beginTransaction(1);
+    aborted.rollback();
+    Transaction younger = cluster.beginTransaction(2);
+    cluster.executeCall(younger, createAppend(FIRST, 2));
+
+    Transaction retry = cluster.getGateway(1).beginRetry(aborted);
+    cluster.executeCall(retry, createAppend(FIRST, 1));
+    cluster.awaitResult(retry.commit());
+    cluster.awaitError("40001", younger.commit());
+    assertThat(cluster.readWriters(3, FIRST)).containsExactly(1);
+  }
+
+  @Test
+  void lockWaitTimesOut() {
+    cluster.executeCall(cluster.beginTransaction(1), createAppend(FIRST, 1));
+
+    assertThat(cluster.awaitError("40001", cluster.startCommit(2, createAppend(FIRST, 2))))
+        .hasMessageContaining("lock timeout");
+  }
+
+  @Test
+  void idleReaderDoesNotStallReadersQueuedBehindWriter() {
+    Transaction idleReader = cluster.beginTransaction(1);
+    cluster.executeCall(idleReader, createRead(FIRST));
+    CompletableFuture<?> writer = cluster.startCommit(2, createAppend(FIRST, 2));
+    cluster.runFor(Duration.ofMillis(5));
+
+    cluster.awaitWithin(PURCHASE_LIMIT, cluster.startCommit(3, createRead(FIRST)));
+    assertThat(writer).isCompleted();
+    cluster.awaitError("40001", idleReader.commit());
+  }
+
+  @Test
+  void rangeLockBlocksOnlyKeysInRange() {
+    Transaction reader = cluster.beginTransaction(1);
+    cluster.executeCall(reader, Ledger.createCall(0, List.of(new Operation.ReadGeneration(0))));
+    CompletableFuture<?> phantom = cluster.startCommit(2, createAppend(NEIGHBOR, 2));
+
+    cluster.awaitWithin(PURCHASE_LIMIT, cluster.startCommit(2, createAppend(UNRELATED, 3)));
+    assertThat(phantom).isNotDone();
+  }
+
+  @Test
+  void scanConflictsOnlyWithMatchingRows() {
+    Transaction unaffected = cluster.beginTransaction(1);
+    cluster.awaitResult(cluster.scanGeneration(unaffected, FIRST, 1));
+    cluster.executeCall(unaffected, createAppend(REMOTE, 1));
+    cluster.awaitResult(cluster.startCommit(2, createAppend(UNRELATED, 2)));
+    cluster.awaitResult(unaffected.commit());
+
+    Transaction affected = cluster.beginTransaction(1);
+    cluster.awaitResult(cluster.scanGeneration(affected, FIRST, 1));
+    cluster.executeCall(affected, createAppend(REMOTE, 3));
+    cluster.awaitResult(cluster.startCommit(2, createAppend(NEIGHBOR, 4)));
+    cluster.awaitError("40001", affected.commit());
+  }
+
+  @Test
+  void writeSkewOnSnapshotReadsAbortsOneTransaction() {
+    Transaction first = cluster.beginTransaction(1);
+    Transaction second = cluster.beginTransaction(2);
+    cluster.readSnapshotWriters(first, REMOTE);
+    cluster.readSnapshotWriters(second, FIRST);
+    cluster.executeCall(first, createAppend(FIRST, 1));
+    cluster.executeCall(second, createAppend(REMOTE, 2));
+
+    CompletableFuture<?> secondCommit = second.commit();
+    cluster.awaitResult(first.commit());
+    cluster.awaitError("40001", secondCommit);
+  }
+
+  @Test
+  void stagedInsertReportsDuplicateKey() {
+    cluster.awaitResult(cluster.startCommit(1, createAppend(FIRST, 1)));
+
+    assertThat(cluster.stageInsert(cluster.beginTransaction(1), FIRST, 2))
+        .contains(FIRST.getKeyValues());
+  }
+
+  @Test
+  void concurrentLoadsCommitUnlessTheyShareKey() {
+    Transaction first = cluster.beginTransaction(1);
+    Transaction disjoint = cluster.beginTransaction(2);
+    Transaction overlapping = cluster.beginTransaction(3);
+    cluster.stageInsert(first, FIRST, 1);
+    cluster.stageInsert(disjoint, NEIGHBOR, 2);
+    cluster.stageInsert(overlapping, FIRST, 3);
+
+    CompletableFuture<?> overlappingCommit = overlapping.commit();
+    cluster.awaitResult(CompletableFuture.allOf(first.commit(), disjoint.commit()));
+    cluster.awaitError("40001", overlappingCommit);
+    assertThat(cluster.readWriters(4, FIRST)).containsExactly(1);
+    assertThat(cluster.readWriters(4, NEIGHBOR)).containsExactly(2);
+  }
+
+  @Test
+  void snapshotNeitherWaitsForNorAbortsPreparedTransaction() {
+    Transaction holder = cluster.beginTransaction(1);
+    cluster.executeCall(holder, createAppend(REMOTE, 1));
+    CompletableFuture<?> prepared =
+        cluster.startCommit(2, createAppend(FIRST, 2), createAppend(REMOTE, 2));
+    cluster.runFor(Duration.ofMillis(50));
+
+    Transaction query = cluster.beginTransaction(4);
+    assertThat(cluster.awaitWithin(PURCHASE_LIMIT, cluster.scanGeneration(query, FIRST, 1)))
+        .isEmpty();
+    cluster.awaitResult(holder.commit());
+    cluster.awaitResult(prepared);
+    assertThat(cluster.readSnapshotWriters(query, FIRST)).isEmpty();
+    assertThat(cluster.readSnapshotWriters(query, REMOTE)).isEmpty();
+  }
+
+  @Test
+  void dropWaitsForWriterOfTable() {
+    Transaction writer = cluster.beginTransaction(1);
+    cluster.stageInsert(writer, FIRST, 1);
+    CompletableFuture<?> drop =
+        cluster.startCommit(2, Ledger.createCall(0, List.of(new Operation.DropTable())));
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(drop).isNotDone();
+
+    cluster.awaitResult(writer.commit());
+    cluster.awaitResult(drop);
+    cluster.awaitError("42P01", cluster.startCommit(2, createAppend(FIRST, 2)));
+  }
+}

@@ -1,0 +1,171 @@
+package io.lepanto.transaction.replica;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.table.ScanConstraint;
+import io.lepanto.simulation.Simulation;
+import io.lepanto.transaction.ProcedureCall;
+import io.lepanto.transaction.Transaction;
+import io.lepanto.transaction.TransactionHandle;
+import io.lepanto.transaction.replica.Ledger.Operation;
+import io.lepanto.transaction.replica.Ledger.Row;
+import io.lepanto.transaction.replica.Ledger.RowId;
+import io.lepanto.transaction.replica.TransactionCluster.Process;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/** Clients on every node that run {@link RandomTransaction}s, and the checks at the end. */
+final class RandomWorkload {
+  private static final int TRANSACTIONS_PER_GENERATION = 40;
+  private static final int MAX_BURST_SIZE = 4;
+  private static final int MAX_RUNNING_COUNT = 6;
+  private static final Set<SqlState> EXPECTED_ERRORS =
+      EnumSet.of(
+          SqlState.SERIALIZATION_FAILURE,
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          SqlState.CANNOT_CONNECT_NOW,
+          SqlState.UNIQUE_VIOLATION,
+          SqlState.QUERY_CANCELED,
+          SqlState.SNAPSHOT_TOO_OLD,
+          SqlState.DATA_CORRUPTED);
+
+  private final TransactionCluster cluster;
+  private final Simulation simulation;
+  private final RandomGenerator random;
+  private final History history;
+
+  /** The transactions in progress on each node's current process. */
+  private final Map<Integer, Set<Integer>> runningNumbers = new LinkedHashMap<>();
+
+  private Duration meanBurstInterval;
+  private boolean isStopped;
+
+  RandomWorkload(TransactionCluster cluster, Duration meanBurstInterval) {
+    this.cluster = cluster;
+    this.meanBurstInterval = meanBurstInterval;
+    simulation = cluster.getSimulation();
+    random = simulation.getRandom();
+    history = new History(simulation::getNanos);
+    cluster.setStartListener(this::startClient);
+  }
+
+  void setMeanBurstInterval(Duration interval) {
+    meanBurstInterval = interval;
+  }
+
+  long countCommitted() {
+    return history.countCommitted();
+  }
+
+  /** Stops the clients of a healthy cluster, and checks every {@link Invariant}. */
+  void stopAndCheck() {
+    isStopped = true;
+    long deadlineNanos = simulation.getNanos() + TransactionCluster.TIMEOUT.toNanos();
+    while (!runningNumbers.values().stream().allMatch(Set::isEmpty)) {
+      Invariant.LIVENESS.check(simulation.getNanos() < deadlineNanos, "running=%s", runningNumbers);
+      simulation.runFor(Duration.ofMillis(50));
+    }
+    cluster.waitUntilRecovered();
+    writeEveryRow();
+    history.checkAgainst(readFinalWriters());
+  }
+
+  private void startClient(Process process) {
+    Set<Integer> running = new HashSet<>();
+    runningNumbers.put(process.environment().nodeId(), running);
+    scheduleBurst(process, running);
+  }
+
+  private void scheduleBurst(Process process, Set<Integer> running) {
+    Duration delay = Duration.ofNanos(random.nextLong(2 * meanBurstInterval.toNanos()));
+    process.environment().eventLoop().schedule(delay, () -> runBurst(process, running));
+  }
+
+  private void runBurst(Process process, Set<Integer> running) {
+    if (isStopped) {
+      return;
+    }
+    for (int count = random.nextInt(MAX_BURST_SIZE); count >= 0; count--) {
+      if (running.size() < MAX_RUNNING_COUNT) {
+        runTransaction(process, running);
+      }
+    }
+    scheduleBurst(process, running);
+  }
+
+  private void runTransaction(Process process, Set<Integer> running) {
+    History.Entry entry = history.beginEntry();
+    int generation = Math.max(0, entry.number - random.nextInt(10)) / TRANSACTIONS_PER_GENERATION;
+    running.add(entry.number);
+    new RandomTransaction(cluster, process, entry, generation)
+        .run()
+        .whenComplete(
+            (_, failure) -> {
+              running.remove(entry.number);
+              if (failure != null) {
+                checkError(DatabaseException.fromThrowable(failure));
+              }
+            });
+  }
+
+  private void checkError(DatabaseException error) {
+    if (!EXPECTED_ERRORS.contains(error.getSqlState())) {
+      // A future would swallow the error.
+      simulation.schedule(
+          Duration.ZERO,
+          () -> {
+            throw error.getCause() instanceof AssertionError violation
+                ? violation
+                : new AssertionError(Invariant.KNOWN_ERRORS + " violated: " + error, error);
+          });
+    }
+  }
+
+  /** Commits only if no lock is left, and so settles every transaction that was in doubt. */
+  private void writeEveryRow() {
+    int generationCount = history.getEntryCount() / TRANSACTIONS_PER_GENERATION + 1;
+    History.Entry entry = history.beginEntry();
+    List<ProcedureCall> calls = new ArrayList<>();
+    for (int fragmentId = 0; fragmentId < cluster.getNodeCount(); fragmentId++) {
+      List<Operation> operations = new ArrayList<>();
+      for (int generation = 0; generation < generationCount; generation++) {
+        for (Row row : Ledger.completeGeneration(fragmentId, generation, List.of())) {
+          operations.add(new Operation.Append(row.id(), entry.number, 0));
+          entry.writtenRows.add(row.id());
+        }
+      }
+      calls.add(Ledger.createCall(fragmentId, operations));
+    }
+    cluster.awaitResult(cluster.getGateway(0).executeAndCommit(calls));
+    entry.setStatus(History.Status.COMMITTED);
+  }
+
+  private Map<RowId, List<Integer>> readFinalWriters() {
+    Transaction transaction = cluster.getGateway(0).beginTransaction();
+    TransactionHandle handle = cluster.awaitResult(transaction.getHandle());
+    Map<RowId, List<Integer>> finalWriters = new LinkedHashMap<>();
+    for (int fragmentId = 0; fragmentId < cluster.getNodeCount(); fragmentId++) {
+      List<Row> rows = scanCopy(fragmentId, handle, fragmentId);
+      List<Row> backupRows =
+          scanCopy((fragmentId + 1) % cluster.getNodeCount(), handle, fragmentId);
+      Invariant.EQUAL_COPIES.check(
+          Set.copyOf(rows).equals(Set.copyOf(backupRows)), "fragmentId=%d", fragmentId);
+      for (Row row : rows) {
+        Invariant.UNIQUE_KEYS.check(finalWriters.put(row.id(), row.writers()) == null, "%s", row);
+      }
+    }
+    return finalWriters;
+  }
+
+  private List<Row> scanCopy(int nodeId, TransactionHandle handle, int fragmentId) {
+    return cluster.awaitResult(
+        cluster.scanRows(nodeId, handle, fragmentId, ScanConstraint.ALL_ROWS));
+  }
+}

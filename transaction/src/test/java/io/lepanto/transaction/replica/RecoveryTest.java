@@ -1,0 +1,151 @@
+package io.lepanto.transaction.replica;
+
+import static io.lepanto.transaction.replica.ScenarioCluster.createAppend;
+import static io.lepanto.transaction.replica.ScenarioCluster.createRead;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lepanto.transaction.Transaction;
+import io.lepanto.transaction.replica.Ledger.RowId;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Scripted failures of gateways and primaries. All durations are simulated. */
+class RecoveryTest {
+  private static final RowId PREPARED = new RowId(0, 0, 0);
+  private static final RowId NEIGHBOR = new RowId(0, 0, 1);
+  private static final RowId DECIDING = new RowId(3, 0, 0);
+  private static final Duration PURCHASE_LIMIT = Duration.ofMillis(200);
+
+  private ScenarioCluster cluster = new ScenarioCluster(1);
+
+  @Test
+  void commitsExactlyOnceWithinLimitWheneverPrimaryFails() {
+    for (int delayMicros = 0; delayMicros < 3_000; delayMicros += 150) {
+      for (int victimNodeId : List.of(0, 3)) {
+        cluster = new ScenarioCluster(delayMicros);
+        cluster.runFor(Duration.ofSeconds(2));
+        CompletableFuture<?> commit =
+            cluster.startCommit(2, createAppend(PREPARED, 1), createAppend(DECIDING, 1));
+        cluster.runFor(Duration.ofNanos(delayMicros * 1_000L));
+        cluster.getNode(victimNodeId).losePower();
+
+        cluster.awaitWithin(PURCHASE_LIMIT, commit);
+        assertThat(cluster.readWriters(2, PREPARED)).containsExactly(1);
+        assertThat(cluster.readWriters(2, DECIDING)).containsExactly(1);
+      }
+    }
+  }
+
+  @Test
+  void waiterAbortsPreparedTransactionOfSilentGateway() {
+    startUndecidedTransaction();
+    cluster.getNode(2).pause();
+
+    cluster.awaitWithin(PURCHASE_LIMIT, cluster.startCommit(1, createAppend(PREPARED, 3)));
+    assertThat(cluster.readWriters(1, PREPARED)).containsExactly(3);
+  }
+
+  @Test
+  void preparedLocksSurviveFailover() {
+    Transaction holder = startUndecidedTransaction();
+    cluster.getNode(0).kill();
+    CompletableFuture<?> later = cluster.startCommit(1, createAppend(PREPARED, 3));
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(later).isNotDone();
+
+    cluster.awaitResult(holder.commit());
+    cluster.awaitResult(later);
+    assertThat(cluster.readWriters(1, PREPARED)).containsExactly(2, 3);
+  }
+
+  @Test
+  void inDoubtWriteBlocksOnlyItsOwnRows() {
+    startUndecidedTransaction();
+    cluster.getNode(3).kill();
+    cluster.getNode(4).kill();
+    cluster.getNode(2).kill();
+    cluster.runFor(Duration.ofMillis(500));
+
+    assertThat(cluster.awaitError("57P03", cluster.startCommit(1, createAppend(PREPARED, 3))))
+        .hasMessageContaining("fragment 3 is unavailable: node 3 is down, node 4 is down");
+    cluster.awaitWithin(PURCHASE_LIMIT, cluster.startCommit(1, createAppend(NEIGHBOR, 4)));
+    assertThat(cluster.readSnapshotWriters(cluster.beginTransaction(1), NEIGHBOR))
+        .containsExactly(4);
+    cluster.awaitError(
+        "57P03", cluster.beginTransaction(1).readSnapshot(List.of(createRead(PREPARED))));
+    cluster.awaitError("57P03", cluster.scanGeneration(cluster.beginTransaction(1), PREPARED, 1));
+
+    cluster.restartNodes(2, 3, 4);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.readWriters(1, PREPARED)).isEmpty();
+  }
+
+  @Test
+  void refusesOnlySharedFragmentOfAdjacentFailures() {
+    cluster.getNode(3).kill();
+    cluster.getNode(4).kill();
+    cluster.runFor(Duration.ofMillis(500));
+
+    CompletableFuture<?> refused = cluster.startCommit(1, createAppend(DECIDING, 1));
+    cluster.runFor(Duration.ofMillis(10));
+    assertThat(refused).isDone();
+    cluster.awaitError("57P03", refused);
+    cluster.awaitError(
+        "57P03", cluster.beginTransaction(1).readSnapshot(List.of(createRead(DECIDING))));
+    for (int fragmentId : List.of(0, 1, 2, 4, 5)) {
+      cluster.awaitResult(cluster.startCommit(1, createAppend(new RowId(fragmentId, 0, 0), 2)));
+    }
+  }
+
+  @Test
+  void seesAcknowledgedWriteWhateverTheClocksSay() {
+    cluster.getNode(3).jumpClock(Duration.ofDays(1));
+    cluster.getNode(1).jumpClock(Duration.ofDays(-1));
+    cluster.awaitResult(cluster.startCommit(3, createAppend(DECIDING, 1)));
+
+    Transaction query = cluster.beginTransaction(1);
+    assertThat(cluster.readSnapshotWriters(query, DECIDING)).containsExactly(1);
+    assertThat(cluster.readSnapshotWriters(query, PREPARED)).isEmpty();
+    cluster.getNode(0).kill();
+    cluster.awaitResult(cluster.startCommit(5, createAppend(PREPARED, 2)));
+    assertThat(cluster.readSnapshotWriters(query, PREPARED)).isEmpty();
+  }
+
+  @Test
+  void exportedSnapshotOutlivesItsGatewayAndThenExpires() {
+    cluster.awaitResult(cluster.startCommit(1, createAppend(PREPARED, 1)));
+    String identifier = cluster.awaitResult(cluster.beginTransaction(4).exportSnapshot());
+    cluster.awaitResult(cluster.startCommit(1, createAppend(PREPARED, 2)));
+    cluster.getNode(4).kill();
+    cluster.runFor(Duration.ofSeconds(25));
+
+    Transaction resumed = cluster.beginTransaction(2);
+    cluster.awaitResult(resumed.importSnapshot(identifier));
+    cluster.runFor(Duration.ofSeconds(60));
+    assertThat(cluster.readSnapshotWriters(resumed, PREPARED)).containsExactly(1);
+
+    resumed.rollback();
+    cluster.runFor(Duration.ofSeconds(40));
+    Transaction late = cluster.beginTransaction(2);
+    cluster.awaitResult(late.importSnapshot(identifier));
+    cluster.awaitError("72000", late.readSnapshot(List.of(createRead(PREPARED))));
+  }
+
+  @Test
+  void refusesMalformedSnapshotIdentifier() {
+    for (String identifier : List.of("", "-", "00000003-0000001B-1", "0A-00000000", "xyz")) {
+      cluster.awaitError("22023", cluster.beginTransaction(1).importSnapshot(identifier));
+    }
+  }
+
+  /** Leaves writer 2, of gateway 2, prepared and waiting at its decider for the result's lock. */
+  private Transaction startUndecidedTransaction() {
+    Transaction holder = cluster.beginTransaction(5);
+    cluster.executeCall(holder, createAppend(DECIDING, 1));
+    cluster.startCommit(2, createAppend(PREPARED, 2), createAppend(DECIDING, 2));
+    cluster.runFor(Duration.ofMillis(50));
+    return holder;
+  }
+}

@@ -1,0 +1,118 @@
+package io.lepanto.transaction.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.simulation.SimulatedNode;
+import io.lepanto.transaction.ProcedureCall;
+import io.lepanto.transaction.ProcedureResult;
+import io.lepanto.transaction.Transaction;
+import io.lepanto.transaction.TransactionHandle;
+import io.lepanto.transaction.TransactionManager;
+import io.lepanto.transaction.replica.Ledger.Operation;
+import io.lepanto.transaction.replica.Ledger.Row;
+import io.lepanto.transaction.replica.Ledger.RowId;
+import io.lepanto.transaction.replica.TransactionCluster.BulkWrite;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A simulated cluster of six nodes, with the steps that scripted tests are made of. */
+final class ScenarioCluster {
+  private final TransactionCluster cluster;
+
+  ScenarioCluster(long seed) {
+    cluster = new TransactionCluster(seed, 6);
+  }
+
+  static ProcedureCall createAppend(RowId id, int writer) {
+    return Ledger.createCall(id.fragmentId(), List.of(new Operation.Append(id, writer, 0)));
+  }
+
+  static ProcedureCall createRead(RowId id) {
+    return Ledger.createCall(id.fragmentId(), List.of(new Operation.ReadRow(id)));
+  }
+
+  TransactionManager getGateway(int nodeId) {
+    return cluster.getGateway(nodeId);
+  }
+
+  SimulatedNode getNode(int nodeId) {
+    return cluster.getSimulation().getNode(nodeId);
+  }
+
+  /** Begins a transaction that is younger than all earlier ones. */
+  Transaction beginTransaction(int nodeId) {
+    runFor(Duration.ofMillis(1));
+    return getGateway(nodeId).beginTransaction();
+  }
+
+  CompletableFuture<List<ProcedureResult>> startCommit(int nodeId, ProcedureCall... calls) {
+    runFor(Duration.ofMillis(1));
+    return getGateway(nodeId).executeAndCommit(List.of(calls));
+  }
+
+  void restartNodes(int... nodeIds) {
+    for (int nodeId : nodeIds) {
+      cluster.startNode(nodeId);
+    }
+    cluster.waitUntilRecovered();
+  }
+
+  void runFor(Duration duration) {
+    cluster.getSimulation().runFor(duration);
+  }
+
+  <T> T awaitResult(CompletableFuture<T> future) {
+    return cluster.awaitResult(future);
+  }
+
+  /** Returns the result of a future that must complete within {@code limit} of simulated time. */
+  <T> T awaitWithin(Duration limit, CompletableFuture<T> future) {
+    return cluster.getSimulation().runUntilComplete(future, limit);
+  }
+
+  /** Returns the error of a future that must fail with {@code sqlStateCode}. */
+  DatabaseException awaitError(String sqlStateCode, CompletableFuture<?> future) {
+    Optional<Throwable> failure =
+        awaitResult(future.handle((_, thrown) -> Optional.ofNullable(thrown)));
+    assertThat(failure).as("error %s", sqlStateCode).isPresent();
+    DatabaseException error = DatabaseException.fromThrowable(failure.orElseThrow());
+    assertThat(error.getSqlState().getCode()).as(error.getMessage()).isEqualTo(sqlStateCode);
+    return error;
+  }
+
+  List<Integer> readWriters(int nodeId, RowId id) {
+    return getWriters(awaitResult(getGateway(nodeId).readLatest(createRead(id))));
+  }
+
+  List<Integer> readSnapshotWriters(Transaction transaction, RowId id) {
+    return getWriters(awaitResult(transaction.readSnapshot(List.of(createRead(id)))).getFirst());
+  }
+
+  void executeCall(Transaction transaction, ProcedureCall call) {
+    assertThat(awaitResult(transaction.execute(List.of(call))).getFirst().isFailed()).isFalse();
+  }
+
+  /** Scans one generation of a fragment on {@code nodeId}, and records the scan. */
+  CompletableFuture<List<Row>> scanGeneration(Transaction transaction, RowId id, int nodeId) {
+    TransactionHandle handle = awaitResult(transaction.getHandle());
+    transaction.recordScan(
+        Ledger.TABLE_ID, Ledger.createConstraint(id.generation()), List.of(id.fragmentId()));
+    return cluster.scanRows(
+        nodeId, handle, id.fragmentId(), Ledger.createConstraint(id.generation()));
+  }
+
+  /** Inserts a row as a staged segment, and returns the key if it is a duplicate. */
+  Optional<List<Object>> stageInsert(Transaction transaction, RowId id, int writer) {
+    TransactionHandle handle = awaitResult(transaction.enlistFragments(List.of(id.fragmentId())));
+    Row row = Row.createMissing(id).appendWriter(writer, 0);
+    return awaitResult(
+        cluster.writeRows(handle, new BulkWrite(id.fragmentId(), List.of(), List.of(row), true)));
+  }
+
+  private static List<Integer> getWriters(ProcedureResult result) {
+    return Ledger.decodeRows(result).getFirst().writers();
+  }
+}
