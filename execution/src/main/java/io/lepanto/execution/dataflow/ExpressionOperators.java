@@ -1,0 +1,132 @@
+package io.lepanto.execution.dataflow;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.dataflow.Distribution.Fixed;
+import io.lepanto.execution.expression.ExpressionEvaluator;
+import io.lepanto.execution.expression.Projection;
+import io.lepanto.execution.expression.RowFilter;
+import io.lepanto.execution.function.StatementContext;
+import io.lepanto.execution.operator.Columns;
+import io.lepanto.execution.operator.ForwardingConsumer;
+import io.lepanto.execution.operator.Limit;
+import io.lepanto.execution.operator.RowSource;
+import io.lepanto.execution.operator.table.TableFunctions;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The plan nodes that only evaluate expressions, and so never communicate. */
+final class ExpressionOperators {
+  private final TaskState task;
+
+  ExpressionOperators(TaskState task) {
+    this.task = task;
+  }
+
+  DistributedRows evaluateValues(PlanNode.Values values) {
+    RowSource source =
+        consumers -> {
+          RowBatch batch = RowBatch.create(Columns.getRepresentations(values.columns()));
+          values.rows().forEach(row -> batch.appendValues(evaluateConstants(row)));
+          RowSource.of(batch).produce(consumers);
+        };
+    return placeOnGateway(values, source);
+  }
+
+  DistributedRows evaluateTableFunction(PlanNode.TableFunction function) {
+    RowSource source =
+        consumers ->
+            TableFunctions.evaluate(
+                    task.getContext(), function, evaluateConstants(function.arguments()))
+                .produce(consumers);
+    return placeOnGateway(function, source);
+  }
+
+  DistributedRows filterRows(Expression condition, DistributedRows input) {
+    StatementContext statement = task.getStatementContext();
+    return input.withSource(
+        input.mapBatches(
+            () -> {
+              RowFilter filter = RowFilter.compile(condition, input.columns());
+              return batch -> filter.filter(batch, statement);
+            }));
+  }
+
+  DistributedRows projectRows(PlanNode.Project node, DistributedRows input) {
+    StatementContext statement = task.getStatementContext();
+    RowSource source =
+        input.mapBatches(
+            () -> {
+              Projection projection = Projection.compile(node.expressions(), input.columns());
+              return batch -> projection.project(batch, statement);
+            });
+    return new DistributedRows(
+        node.columns(), source, input.distribution().project(node.columns(), node.expressions()));
+  }
+
+  DistributedRows expandRows(PlanNode.Expand node, DistributedRows input) {
+    StatementContext statement = task.getStatementContext();
+    RowSource source =
+        input
+            .source()
+            .addOperator(
+                consumer -> {
+                  List<Projection> projections =
+                      node.projections().stream()
+                          .map(expressions -> Projection.compile(expressions, input.columns()))
+                          .toList();
+                  return new ForwardingConsumer(consumer) {
+                    @Override
+                    public void accept(RowBatch batch) {
+                      for (Projection projection : projections) {
+                        downstream.accept(projection.project(batch, statement));
+                      }
+                    }
+                  };
+                });
+    return new DistributedRows(
+        node.columns(),
+        source,
+        input.distribution() instanceof Fixed fixed ? fixed : Fixed.ARBITRARY);
+  }
+
+  long evaluateLimitCount(PlanNode.Limit limit) {
+    return evaluateRowCount(
+        limit.count(), Limit.UNLIMITED, "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE);
+  }
+
+  long evaluateLimitOffset(PlanNode.Limit limit) {
+    return evaluateRowCount(
+        limit.offset(), 0, "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE);
+  }
+
+  private long evaluateRowCount(
+      @Nullable Expression expression, long defaultCount, String clause, SqlState errorState) {
+    Object value =
+        expression == null
+            ? null
+            : ExpressionEvaluator.evaluateConstant(expression, task.getStatementContext());
+    long rowCount = value == null ? defaultCount : (Long) value;
+    if (rowCount < 0) {
+      throw new DatabaseException(errorState, clause + " must not be negative");
+    }
+    return rowCount;
+  }
+
+  private List<@Nullable Object> evaluateConstants(List<Expression> expressions) {
+    List<@Nullable Object> values = new ArrayList<>(expressions.size());
+    for (Expression expression : expressions) {
+      values.add(ExpressionEvaluator.evaluateConstant(expression, task.getStatementContext()));
+    }
+    return values;
+  }
+
+  private DistributedRows placeOnGateway(PlanNode.Leaf node, RowSource source) {
+    return new DistributedRows(
+        node.columns(), task.getRedistributor().keepOnGateway(source), Fixed.GATEWAY);
+  }
+}

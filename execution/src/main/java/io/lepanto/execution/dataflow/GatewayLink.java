@@ -1,0 +1,115 @@
+package io.lepanto.execution.dataflow;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.dataflow.TaskMessages.TaskReport;
+import io.lepanto.execution.operator.RowSource;
+import io.lepanto.transaction.Transaction;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins one attempt of a query to the session thread that waits for it: inputs and recorded scans
+ * go one way, and result rows, task reports and the first failure come back. Thread-safe.
+ */
+final class GatewayLink {
+  private static final int MAX_QUEUED_BATCHES = 4;
+
+  private final Transaction transaction;
+  private final Map<String, RowSource> inputs;
+  private final List<Integer> nodeIds;
+  private final Deque<RowBatch> results = new ArrayDeque<>();
+  private final List<TaskReport> reports = new ArrayList<>();
+  private @Nullable DatabaseException failure;
+
+  GatewayLink(Transaction transaction, Map<String, RowSource> inputs, List<Integer> nodeIds) {
+    this.transaction = transaction;
+    this.inputs = inputs;
+    this.nodeIds = nodeIds;
+  }
+
+  /** Returns the nodes that run a task of this attempt. */
+  List<Integer> getNodeIds() {
+    return nodeIds;
+  }
+
+  Transaction getTransaction() {
+    return transaction;
+  }
+
+  RowSource getInput(String name) {
+    return Objects.requireNonNull(inputs.get(name), name);
+  }
+
+  /** Queues a copy of {@code batch}, and waits while the client is behind. */
+  void putResult(RowBatch batch) {
+    if (batch.getRowCount() == 0) {
+      return;
+    }
+    RowBatch copy = batch.copy();
+    synchronized (this) {
+      while (failure == null && results.size() >= MAX_QUEUED_BATCHES) {
+        awaitChange();
+      }
+      throwIfFailed();
+      results.add(copy);
+      notifyAll();
+    }
+  }
+
+  /** Returns the next result batch, or null once every task has succeeded. It is interruptible. */
+  synchronized @Nullable RowBatch takeResult() {
+    while (failure == null && results.isEmpty() && reports.size() < nodeIds.size()) {
+      awaitChange();
+    }
+    throwIfFailed();
+    notifyAll();
+    return results.poll();
+  }
+
+  synchronized void addReport(TaskReport report) {
+    if (report.error() != null) {
+      fail(new DatabaseException(report.error()));
+    }
+    reports.add(report);
+    notifyAll();
+  }
+
+  synchronized List<TaskReport> getReports() {
+    return List.copyOf(reports);
+  }
+
+  /** Ends the attempt. Only the first cause is kept. */
+  synchronized void fail(DatabaseException cause) {
+    if (failure == null) {
+      failure = cause;
+      notifyAll();
+    }
+  }
+
+  static DatabaseException createCancellation() {
+    return new DatabaseException(
+        SqlState.QUERY_CANCELED, "canceling statement due to user request");
+  }
+
+  private void throwIfFailed() {
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  @SuppressWarnings("WaitNotInLoop") // Each caller loops on its own condition.
+  private void awaitChange() {
+    try {
+      wait();
+    } catch (InterruptedException _) {
+      fail(createCancellation());
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package io.lepanto.execution.dataflow;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.dataflow.TaskMessages.TaskDescriptor;
+import io.lepanto.execution.dataflow.TaskMessages.TaskId;
+import io.lepanto.execution.dataflow.TaskMessages.TaskReport;
+import io.lepanto.execution.memory.MemoryPool;
+import io.lepanto.execution.operator.RowSource;
+import io.lepanto.replication.Placement;
+import io.lepanto.replication.PlacementMap;
+import io.lepanto.rpc.Rpc;
+import io.lepanto.transaction.FragmentAccess;
+import io.lepanto.transaction.Transaction;
+import io.lepanto.transaction.TransactionHandle;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's entry to parallel execution. It starts one task of a query on each node that has work,
+ * and hands the result to the session. If a node fails before any row has been handed over, a query
+ * that only reads runs again, on the same snapshot and the surviving copies.
+ */
+public final class QueryCoordinator {
+  private static final Duration PREPARE_TIMEOUT = Duration.ofSeconds(10);
+  private static final long RERUN_DELAY_MILLIS = 10;
+
+  /** How long reruns may keep failing, which covers a failover on a loaded machine. */
+  private static final Duration RERUN_TIMEOUT = Duration.ofSeconds(3);
+
+  private final NodeEnvironment environment;
+  private final Rpc rpc;
+  private final PlacementMap placementMap;
+  private final TaskManager taskManager;
+
+  private QueryCoordinator(
+      NodeEnvironment environment, Rpc rpc, PlacementMap placementMap, TaskManager taskManager) {
+    this.environment = environment;
+    this.rpc = rpc;
+    this.placementMap = placementMap;
+    this.taskManager = taskManager;
+  }
+
+  /**
+   * Starts this node's part in parallel execution, as a gateway and as a worker.
+   *
+   * @param driverCount the threads of one pipeline, normally the number of cores
+   */
+  public static QueryCoordinator start(
+      NodeEnvironment environment,
+      Rpc rpc,
+      PlacementMap placementMap,
+      FragmentAccess fragments,
+      MemoryPool memoryPool,
+      int driverCount) {
+    TaskManager taskManager =
+        new TaskManager(environment, rpc, placementMap, fragments, memoryPool, driverCount);
+    taskManager.start();
+    return new QueryCoordinator(environment, rpc, placementMap, taskManager);
+  }
+
+  /**
+   * Runs one statement of {@code transaction} to its end. An interrupt cancels it with 57014. After
+   * any failure the caller must roll the transaction back.
+   *
+   * @param inputs the source of each {@code GatewayInput}. It is produced on another thread, which
+   *     may still be blocked in it after a failure, until the caller closes the input.
+   * @param results receives the rows on the calling thread, and owns each batch; it may block
+   */
+  public QueryResult executeQuery(
+      QueryRequest request,
+      Transaction transaction,
+      Map<String, RowSource> inputs,
+      Consumer<RowBatch> results) {
+    TableUsage usage = TableUsage.analyzePlan(request.plan());
+    TransactionHandle handle = acquireHandle(usage, transaction);
+    AtomicBoolean hasDeliveredRows = new AtomicBoolean();
+    @Nullable Long deadlineNanos = null;
+    while (true) {
+      Placement placement = placementMap.getPlacement();
+      WorkAssignment assignment =
+          usage.assignWork(environment.nodeId(), placement, handle, request.options());
+      long queryId = environment.random().nextLong();
+      try {
+        return runAttempt(
+            new TaskDescriptor(queryId, request, handle, assignment),
+            new GatewayLink(transaction, inputs, assignment.nodeIds()),
+            batch -> {
+              hasDeliveredRows.set(true);
+              results.accept(batch);
+            });
+      } catch (DatabaseException failure) {
+        if (!isNodeFailure(failure, usage, placement)) {
+          throw failure;
+        }
+        long nowNanos = environment.clock().getNanos();
+        deadlineNanos = deadlineNanos == null ? nowNanos + RERUN_TIMEOUT.toNanos() : deadlineNanos;
+        boolean canRerun = !usage.writesRows() && inputs.isEmpty() && !hasDeliveredRows.get();
+        if (!canRerun || nowNanos - deadlineNanos > 0) {
+          // The caller rolls back, so nothing is applied, and a new transaction can succeed.
+          throw new DatabaseException(
+              canRerun ? SqlState.CANNOT_CONNECT_NOW : SqlState.SERIALIZATION_FAILURE,
+              failure.getMessage());
+        }
+        await(
+            new CompletableFuture<>()
+                .completeOnTimeout(true, RERUN_DELAY_MILLIS, TimeUnit.MILLISECONDS));
+      }
+    }
+  }
+
+  private @Nullable TransactionHandle acquireHandle(TableUsage usage, Transaction transaction) {
+    if (!usage.writesRows()) {
+      return usage == TableUsage.NONE ? null : await(transaction.getHandle());
+    }
+    Placement placement = placementMap.getPlacement();
+    List<Integer> fragmentIds =
+        IntStream.range(0, placement.getNodeCount())
+            .filter(fragmentId -> !placement.getReaderNodeIds(fragmentId).isEmpty())
+            .boxed()
+            .toList();
+    return await(transaction.enlistFragments(fragmentIds));
+  }
+
+  /** A refusal is final if the placement already showed a fragment without any copy. */
+  private static boolean isNodeFailure(
+      DatabaseException failure, TableUsage usage, Placement placement) {
+    return failure.getSqlState() == SqlState.CONNECTION_FAILURE
+        || (failure.getSqlState() == SqlState.CANNOT_CONNECT_NOW
+            && !usage.writesRows()
+            && IntStream.range(0, placement.getNodeCount())
+                .noneMatch(fragmentId -> placement.getReaderNodeIds(fragmentId).isEmpty()));
+  }
+
+  private QueryResult runAttempt(
+      TaskDescriptor descriptor, GatewayLink link, Consumer<RowBatch> results) {
+    TaskId id = new TaskId(descriptor.queryId());
+    taskManager.addGatewayLink(id.queryId(), link);
+    try {
+      startTasks(descriptor, link);
+      for (RowBatch batch = link.takeResult(); batch != null; batch = link.takeResult()) {
+        results.accept(batch);
+      }
+      List<TaskReport> reports = link.getReports();
+      return new QueryResult(
+          reports.stream().mapToLong(TaskReport::writtenRowCount).sum(),
+          new QueryProfile(descriptor.request().plan(), reports));
+    } catch (RuntimeException | Error failure) {
+      link.fail(GatewayLink.createCancellation());
+      link.getNodeIds().forEach(nodeId -> rpc.sendMessage(nodeId, TaskMessages.ABORT, id));
+      throw failure;
+    } finally {
+      taskManager.removeGatewayLink(id.queryId());
+    }
+  }
+
+  private void startTasks(TaskDescriptor descriptor, GatewayLink link) {
+    TaskId id = taskManager.prepareTask(descriptor);
+    List<Integer> workerIds =
+        link.getNodeIds().stream().filter(nodeId -> nodeId != environment.nodeId()).toList();
+    CompletableFuture<?>[] preparations = new CompletableFuture<?>[workerIds.size()];
+    for (int index = 0; index < preparations.length; index++) {
+      preparations[index] =
+          rpc.sendRequest(workerIds.get(index), TaskMessages.PREPARE, descriptor, PREPARE_TIMEOUT)
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure != null) {
+                      link.fail(DatabaseException.fromThrowable(failure));
+                    }
+                  });
+    }
+    CompletableFuture.allOf(preparations)
+        .thenRun(
+            () -> {
+              workerIds.forEach(nodeId -> rpc.sendMessage(nodeId, TaskMessages.START, id));
+              taskManager.startTask(id.queryId());
+            });
+  }
+
+  private static <T> T await(CompletableFuture<T> future) {
+    try {
+      return future.get();
+    } catch (InterruptedException _) {
+      throw GatewayLink.createCancellation();
+    } catch (ExecutionException failure) {
+      throw DatabaseException.fromThrowable(failure);
+    }
+  }
+}

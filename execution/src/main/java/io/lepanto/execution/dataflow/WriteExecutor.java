@@ -1,0 +1,198 @@
+package io.lepanto.execution.dataflow;
+
+import io.lepanto.common.table.Partitioning;
+import io.lepanto.common.table.TableSchema;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.dataflow.Distribution.Fixed;
+import io.lepanto.execution.exchange.SliceRouter;
+import io.lepanto.execution.function.StatementContext;
+import io.lepanto.execution.operator.BatchConsumer;
+import io.lepanto.execution.operator.RowBuffer;
+import io.lepanto.execution.operator.RowSource;
+import io.lepanto.execution.write.RowValidator;
+import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.Expression.IsNull;
+import io.lepanto.sql.plan.Expression.Not;
+import io.lepanto.sql.plan.Expression.Or;
+import io.lepanto.sql.plan.PlanNode.Write;
+import io.lepanto.transaction.BulkWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Sends the rows of Write nodes to the primaries of their fragments, and writes them there. */
+final class WriteExecutor {
+  /** The writers that one Write node has opened on this node, by fragment. */
+  private record Target(TableDescriptor table, Map<Integer, BulkWriter> writers) {}
+
+  private final TaskState task;
+  private final Redistributor redistributor;
+  private final List<Target> targets = new ArrayList<>();
+  private final LongAdder writtenRowCount = new LongAdder();
+
+  WriteExecutor(TaskState task) {
+    this.task = task;
+    this.redistributor = task.getRedistributor();
+  }
+
+  /** Writes all of {@code input} now, and returns it again if the statement needs it. */
+  DistributedRows writeRows(Write write, DistributedRows input) {
+    boolean isOutputRead =
+        task.getRequest().returnsRows()
+            || !write.table().uniqueIndexes().isEmpty()
+            || write.table().isIndex();
+    Target target = new Target(write.table(), new ConcurrentSkipListMap<>());
+    targets.add(target);
+    DistributedRows rows =
+        input.distribution() == Fixed.REPLICATED
+            ? redistributor.moveToGateway(input, List.of(), false)
+            : input;
+    if (!write.table().isIndex()) {
+      rows = checkAndCountRows(write, rows);
+    }
+    boolean isUpdate = !write.oldKey().isEmpty() && !write.newRow().isEmpty();
+    if (isUpdate || isOutputRead) {
+      RowBuffer replayableRows = redistributor.materialize(rows, rows.source());
+      rows = rows.withSource(replayableRows);
+    }
+    TableSchema schema = write.table().schema();
+    if (!write.oldKey().isEmpty()) {
+      List<Column> distributionKey =
+          schema.distributionColumns().stream()
+              .map(column -> write.oldKey().get(schema.keyColumns().indexOf(column)))
+              .toList();
+      DistributedRows oldRows = dropNullKeys(rows, write.oldKey());
+      sendRows(target, oldRows, write.oldKey(), distributionKey, BulkWriter::deleteKeys);
+    }
+    if (!write.newRow().isEmpty()) {
+      List<Column> distributionKey =
+          schema.distributionColumns().stream().map(write.newRow()::get).toList();
+      DistributedRows newRows = write.table().isIndex() ? dropNullKeys(rows, write.newRow()) : rows;
+      sendRows(target, newRows, write.newRow(), distributionKey, BulkWriter::insertRows);
+    }
+    return isOutputRead ? rows : rows.withSource(RowSource.EMPTY);
+  }
+
+  /** Checks the primary keys, publishes the writes to the transaction, and returns their count. */
+  long finishStatement() {
+    for (Target target : targets) {
+      for (BulkWriter writer : target.writers().values()) {
+        List<Object> duplicateKey = writer.finishStatement();
+        if (duplicateKey != null) {
+          throw RowValidator.createDuplicateKeyError(
+              target.table(), duplicateKey, task.getStatementContext());
+        }
+      }
+    }
+    return writtenRowCount.sum();
+  }
+
+  private DistributedRows checkAndCountRows(Write write, DistributedRows rows) {
+    StatementContext statement = task.getStatementContext();
+    int[] newColumns = rows.findIndexes(write.newRow());
+    return rows.withSource(
+        rows.mapBatches(
+            () -> {
+              RowValidator validator = write.newRow().isEmpty() ? null : new RowValidator(write);
+              return batch -> {
+                if (validator != null) {
+                  validator.validateRows(batch.selectColumns(newColumns), statement);
+                }
+                writtenRowCount.add(batch.getRowCount());
+                return batch;
+              };
+            }));
+  }
+
+  private DistributedRows dropNullKeys(DistributedRows rows, List<Column> key) {
+    List<Expression> nullTests =
+        key.stream().<Expression>map(column -> new IsNull(new ColumnReference(column))).toList();
+    return new ExpressionOperators(task).filterRows(new Not(new Or(nullTests)), rows);
+  }
+
+  /** Applies {@code operation} to {@code columns} of each row, in each fragment that stores it. */
+  private void sendRows(
+      Target target,
+      DistributedRows rows,
+      List<Column> columns,
+      List<Column> distributionKey,
+      BiConsumer<BulkWriter, RowBatch> operation) {
+    int[] columnIndexes = rows.findIndexes(columns);
+    DistributedRows narrowed =
+        new DistributedRows(
+            columns,
+            rows.mapBatches(() -> batch -> batch.selectColumns(columnIndexes)),
+            rows.distribution());
+    Function<RowSource, RowSource> receiver =
+        source -> {
+          source.produce(
+              () ->
+                  distributionKey.isEmpty()
+                      ? createReplicatedSink(target, operation)
+                      : createDistributedSink(target, narrowed, distributionKey, operation));
+          return source;
+        };
+    if (distributionKey.isEmpty()) {
+      task.getAssignment().unavailableFragmentIds().forEach(task::checkAvailable);
+      redistributor.broadcast(narrowed, receiver);
+    } else {
+      redistributor.repartition(narrowed, distributionKey, receiver);
+    }
+  }
+
+  private BatchConsumer createReplicatedSink(
+      Target target, BiConsumer<BulkWriter, RowBatch> operation) {
+    List<Integer> fragmentIds = task.getAssignment().getFragmentIds(task.getNodeId());
+    return new BatchSink(
+        batch ->
+            fragmentIds.forEach(
+                fragmentId -> operation.accept(getWriter(target, fragmentId), batch)));
+  }
+
+  private BatchConsumer createDistributedSink(
+      Target target,
+      DistributedRows rows,
+      List<Column> distributionKey,
+      BiConsumer<BulkWriter, RowBatch> operation) {
+    WorkAssignment assignment = task.getAssignment();
+    int[] sliceFragments =
+        IntStream.range(0, assignment.sliceOwners().length)
+            .map(sliceIndex -> sliceIndex / Partitioning.SLICE_COUNT)
+            .toArray();
+    SliceRouter router = new SliceRouter(sliceFragments, rows.findIndexes(distributionKey));
+    RowBatch fragmentRows = RowBatch.create(rows.getRepresentations());
+    return new BatchSink(
+        batch -> {
+          router.routeRows(batch);
+          for (int fragmentId = 0; fragmentId < assignment.getFragmentCount(); fragmentId++) {
+            int rowCount = router.getRowCount(fragmentId);
+            if (rowCount > 0 && rowCount == batch.getRowCount()) {
+              operation.accept(getWriter(target, fragmentId), batch);
+            } else if (rowCount > 0) {
+              router.copyRows(batch, fragmentId, fragmentRows);
+              operation.accept(getWriter(target, fragmentId), fragmentRows);
+            }
+          }
+        });
+  }
+
+  private synchronized BulkWriter getWriter(Target target, int fragmentId) {
+    task.checkAvailable(fragmentId);
+    return target
+        .writers()
+        .computeIfAbsent(
+            fragmentId,
+            _ ->
+                task.getFragmentAccess()
+                    .openWriter(
+                        task.getTransaction(), fragmentId, target.table().schema().tableId()));
+  }
+}
