@@ -11,6 +11,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>io.lepanto</groupId>
       <artifactId>lepanto-cli</artifactId>
       <scope>test</scope>
