@@ -12,9 +12,6 @@ import java.util.Comparator;
 
 /** A comparison. A filter that compares longs with a scalar runs as one range test. */
 final class ComparisonNode extends Node {
-  private static final int LESS_BIT = 1;
-  private static final int EQUAL_BIT = 2;
-  private static final int GREATER_BIT = 4;
 
   private final Expression.ComparisonOperator operator;
   private final Node left;
@@ -25,38 +22,10 @@ final class ComparisonNode extends Node {
   /** Compares operands of {@code type}, and puts one that is a scalar on the right. */
   ComparisonNode(Expression.ComparisonOperator operator, Node left, Node right, DataType type) {
     boolean swapsOperands = left instanceof ScalarNode;
-    this.operator = swapsOperands ? mirror(operator) : operator;
+    this.operator = swapsOperands ? Comparisons.mirror(operator) : operator;
     this.left = swapsOperands ? right : left;
     this.right = swapsOperands ? left : right;
     this.type = type;
-  }
-
-  /** Returns the operator that gives the same result with the operands exchanged. */
-  static Expression.ComparisonOperator mirror(Expression.ComparisonOperator operator) {
-    return switch (operator) {
-      case LESS -> Expression.ComparisonOperator.GREATER;
-      case LESS_OR_EQUAL -> Expression.ComparisonOperator.GREATER_OR_EQUAL;
-      case GREATER -> Expression.ComparisonOperator.LESS;
-      case GREATER_OR_EQUAL -> Expression.ComparisonOperator.LESS_OR_EQUAL;
-      default -> operator;
-    };
-  }
-
-  /** Returns the orders that satisfy {@code operator}, as a mask for {@link #testOrder}. */
-  static int getOrderMask(Expression.ComparisonOperator operator) {
-    return switch (operator) {
-      case EQUAL, NOT_DISTINCT -> EQUAL_BIT;
-      case NOT_EQUAL, DISTINCT -> LESS_BIT | GREATER_BIT;
-      case LESS -> LESS_BIT;
-      case LESS_OR_EQUAL -> LESS_BIT | EQUAL_BIT;
-      case GREATER -> GREATER_BIT;
-      case GREATER_OR_EQUAL -> GREATER_BIT | EQUAL_BIT;
-    };
-  }
-
-  /** Returns 1 if {@code orderMask} accepts {@code order}, a comparator's result, or else 0. */
-  static int testOrder(int orderMask, int order) {
-    return (orderMask >> (Integer.signum(order) + 1)) & 1;
   }
 
   @Override
@@ -67,7 +36,7 @@ final class ComparisonNode extends Node {
   @Override
   int selectRows(Frame frame, int[] rows, int count, int[] output) {
     ColumnVector values = left.evaluate(frame, rows, count);
-    if (right instanceof ScalarNode scalar && !comparesNulls(operator)) {
+    if (right instanceof ScalarNode scalar && !Comparisons.comparesNulls(operator)) {
       Object bound = scalar.getValue(frame.context());
       if (bound instanceof Long number) {
         return selectLongs(values, ((LongVector) values).getValues(), number, rows, output);
@@ -99,28 +68,22 @@ final class ComparisonNode extends Node {
     };
   }
 
-  /** Returns whether {@code operator} treats NULL as a value. */
-  static boolean comparesNulls(Expression.ComparisonOperator operator) {
-    return operator == Expression.ComparisonOperator.DISTINCT
-        || operator == Expression.ComparisonOperator.NOT_DISTINCT;
-  }
-
   private LongVector compare(ColumnVector leftValues, ColumnVector rightValues) {
     result.reset(leftValues.getSize());
-    int orderMask = getOrderMask(operator);
+    int orderMask = Comparisons.getOrderMask(operator);
     if (leftValues instanceof LongVector longs) {
       compareLongs(longs.getValues(), ((LongVector) rightValues).getValues(), orderMask);
     } else {
       compareObjects(leftValues, rightValues, orderMask);
     }
-    if (!comparesNulls(operator)) {
+    if (!Comparisons.comparesNulls(operator)) {
       addNulls(leftValues, result);
       addNulls(rightValues, result);
     } else if (leftValues.mayHaveNulls() || rightValues.mayHaveNulls()) {
       for (int index = 0; index < result.getSize(); index++) {
         if (leftValues.isNull(index) || rightValues.isNull(index)) {
           int order = Boolean.compare(leftValues.isNull(index), rightValues.isNull(index));
-          result.getValues()[index] = testOrder(orderMask, order);
+          result.getValues()[index] = Comparisons.testOrder(orderMask, order);
         }
       }
     }
@@ -148,7 +111,7 @@ final class ComparisonNode extends Node {
             comparator == null
                 ? leftValues.compareValues(index, rightValues, index)
                 : comparator.compare(leftValues.getValue(index), rightValues.getValue(index));
-        output[index] = testOrder(orderMask, order);
+        output[index] = Comparisons.testOrder(orderMask, order);
       }
     }
   }

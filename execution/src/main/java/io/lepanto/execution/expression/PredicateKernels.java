@@ -37,7 +37,7 @@ final class PredicateKernels {
   /** Returns the kernel that compares its first argument with each element of its second. */
   static Kernel createArrayAny(Expression.ArrayAny any) {
     Comparator<Object> comparator = ValueOrder.getComparator(any.operand().type());
-    int orderMask = ComparisonNode.getOrderMask(any.operator());
+    int orderMask = Comparisons.getOrderMask(any.operator());
     return (arguments, result, _) -> {
       for (int row = 0; row < result.getSize(); row++) {
         Long outcome = null;
@@ -54,7 +54,7 @@ final class PredicateKernels {
   /** Returns the kernel that tests whether its first argument equals one of the others. */
   static Kernel createInList(DataType type) {
     Comparator<Object> comparator = ValueOrder.getComparator(type);
-    int orderMask = ComparisonNode.getOrderMask(Expression.ComparisonOperator.EQUAL);
+    int orderMask = Comparisons.getOrderMask(Expression.ComparisonOperator.EQUAL);
     return (arguments, result, _) -> {
       RowBatch batch = new RowBatch(arguments, result.getSize());
       for (int row = 0; row < result.getSize(); row++) {
@@ -76,7 +76,7 @@ final class PredicateKernels {
     for (Object element : elements) {
       if (value == null || element == null) {
         outcome = null;
-      } else if (ComparisonNode.testOrder(orderMask, comparator.compare(value, element)) == 1) {
+      } else if (Comparisons.testOrder(orderMask, comparator.compare(value, element)) == 1) {
         return 1L;
       }
     }

@@ -2,6 +2,7 @@ package io.lepanto.execution.expression;
 
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.function.Casts;
 import io.lepanto.execution.function.StatementContext;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
@@ -25,9 +26,10 @@ public interface RowEvaluator {
 
   /** Compiles {@code expression} for rows whose columns are {@code layout}. */
   static RowEvaluator compile(Expression expression, List<Column> layout) {
-    if (expression instanceof Expression.Constant constant) {
+    Expression operation = Casts.removeIdentityCasts(expression);
+    if (operation instanceof Expression.Constant constant) {
       return (_, _) -> constant.value();
-    } else if (expression instanceof Expression.Parameter parameter) {
+    } else if (operation instanceof Expression.Parameter parameter) {
       return (_, context) -> context.parameters().get(parameter.index());
     }
     ExpressionCompiler compiler = new ExpressionCompiler(layout);

@@ -78,7 +78,7 @@ public final class ScanConstraints {
       case Expression.Comparison(var operator, var left, var right) ->
           findColumn(left) >= 0
               ? compileComparison(left, operator, right, expected)
-              : compileComparison(right, ComparisonNode.mirror(operator), left, expected);
+              : compileComparison(right, Comparisons.mirror(operator), left, expected);
       case Expression.InList inList when expected -> compileInList(inList);
       case Expression.ArrayAny any
           when expected && any.operator() == Expression.ComparisonOperator.EQUAL ->
@@ -168,12 +168,9 @@ public final class ScanConstraints {
 
   /** Returns the index of the column that {@code expression} yields unchanged, or -1. */
   private int findColumn(Expression expression) {
-    return switch (expression) {
-      case Expression.ColumnReference reference when ValueOrder.isNatural(reference.type()) ->
-          columns.stream().map(Column::id).toList().indexOf(reference.column().id());
-      case Expression.Cast cast when Casts.isIdentity(cast.operand().type(), cast.type()) ->
-          findColumn(cast.operand());
-      default -> -1;
-    };
+    return Casts.removeIdentityCasts(expression) instanceof Expression.ColumnReference reference
+            && ValueOrder.isNatural(reference.type())
+        ? columns.indexOf(reference.column())
+        : -1;
   }
 }

@@ -27,12 +27,12 @@ record ValueSet(List<ValueRange> ranges, boolean hasNull) {
   /** Returns the values for which {@code value operator bound} is {@code expected}. */
   static ValueSet createComparison(
       Expression.ComparisonOperator operator, @Nullable Object bound, boolean expected) {
-    int orderMask = ComparisonNode.getOrderMask(operator);
+    int orderMask = Comparisons.getOrderMask(operator);
     orderMask = expected ? orderMask : ~orderMask;
-    boolean allowsLess = ComparisonNode.testOrder(orderMask, -1) == 1;
-    boolean allowsEqual = ComparisonNode.testOrder(orderMask, 0) == 1;
-    boolean allowsGreater = ComparisonNode.testOrder(orderMask, 1) == 1;
-    boolean comparesNulls = ComparisonNode.comparesNulls(operator);
+    boolean allowsLess = Comparisons.testOrder(orderMask, -1) == 1;
+    boolean allowsEqual = Comparisons.testOrder(orderMask, 0) == 1;
+    boolean allowsGreater = Comparisons.testOrder(orderMask, 1) == 1;
+    boolean comparesNulls = Comparisons.comparesNulls(operator);
     if (bound == null) {
       return !comparesNulls ? EMPTY : allowsEqual ? NULL : NOT_NULL;
     }

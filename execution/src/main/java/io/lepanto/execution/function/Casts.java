@@ -16,6 +16,7 @@ import io.lepanto.common.type.Values;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.DecimalVector;
 import io.lepanto.common.vector.LongVector;
+import io.lepanto.sql.plan.Expression;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
@@ -47,6 +48,14 @@ public final class Casts {
             && TypeOids.getLength(source) <= TypeOids.getLength(target))
         || (source.kind() == TypeKind.BOOLEAN && isInteger(target))
         || (source.kind() == TypeKind.REAL && target.kind() == TypeKind.DOUBLE);
+  }
+
+  /** Returns {@code expression} without the outer casts that keep every scalar as it is. */
+  public static Expression removeIdentityCasts(Expression expression) {
+    return expression instanceof Expression.Cast cast
+            && isIdentity(cast.operand().type(), cast.type())
+        ? removeIdentityCasts(cast.operand())
+        : expression;
   }
 
   /** Returns how the kernel of a conversion treats NULL, which always stays NULL. */

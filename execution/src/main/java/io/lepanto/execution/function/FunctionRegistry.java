@@ -26,6 +26,11 @@ public final class FunctionRegistry {
     return function;
   }
 
+  /** Returns whether a function may read {@link StatementContext#settings}. */
+  public static boolean readsSettings(FunctionSignature signature) {
+    return SystemFunctions.SETTING_READERS.contains(signature.name());
+  }
+
   private static Map<FunctionSignature, ScalarFunction> defineFunctions() {
     Definitions definitions = new Definitions();
     IntegerArithmetic.define(definitions);

@@ -10,6 +10,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,6 +18,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Functions of any type, and functions that read the statement's context or a random source. */
 final class SystemFunctions {
+  /** The names of the functions that {@link #defineSettings} defines over the settings. */
+  static final Set<String> SETTING_READERS =
+      Set.of(
+          "current_setting",
+          "current_user",
+          "session_user",
+          "current_role",
+          "user",
+          "version",
+          "pg_export_snapshot",
+          "pg_backend_pid");
+
   private static final String DEFAULT_NAME = "lepanto";
 
   private SystemFunctions() {}
@@ -62,6 +75,14 @@ final class SystemFunctions {
         "current_user session_user current_role user() text stable",
         call -> call.getContext().settings().getOrDefault("session_authorization", DEFAULT_NAME));
     functions.define("current_database current_catalog() text", _ -> DEFAULT_NAME);
+    functions.define(
+        "pg_export_snapshot() text volatile",
+        call -> call.getContext().settings().get("lepanto.exported_snapshot"));
+    functions.define(
+        "pg_backend_pid() int4 stable",
+        call ->
+            Integer.parseInt(
+                call.getContext().settings().getOrDefault("lepanto.backend_pid", "0")));
     functions.define("current_schema() text", _ -> "public");
     functions.define(
         "current_schemas(bool) text[]",

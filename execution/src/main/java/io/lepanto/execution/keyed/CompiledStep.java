@@ -1,0 +1,87 @@
+package io.lepanto.execution.keyed;
+
+import io.lepanto.common.type.Values;
+import io.lepanto.execution.expression.LimitBounds;
+import io.lepanto.execution.expression.RowEvaluator;
+import io.lepanto.execution.function.StatementContext;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.SortKey;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The executable form of a {@link Program.Step}. It belongs to the event loop. */
+@FunctionalInterface
+interface CompiledStep {
+  /** Returns the step's output. It may modify and return {@code rows} and each of them. */
+  List<List<@Nullable Object>> apply(List<List<@Nullable Object>> rows, FragmentRun run);
+
+  static CompiledStep compile(Program.Step step, List<Column> layout) {
+    return switch (step) {
+      case Program.Compute compute -> {
+        RowEvaluator evaluator = RowEvaluator.compile(compute.expression(), layout);
+        yield compileAssignment(layout.indexOf(compute.column()), evaluator);
+      }
+      case Program.ComputeByOrdinal compute -> {
+        List<RowEvaluator> evaluators =
+            compute.expressions().stream().map(cell -> RowEvaluator.compile(cell, layout)).toList();
+        yield compileAssignment(
+            layout.indexOf(compute.column()),
+            (List<@Nullable Object> row, StatementContext context) ->
+                evaluators.get(Rows.getOrdinal(row)).evaluate(row, context));
+      }
+      case Program.Filter filter -> {
+        RowEvaluator condition = RowEvaluator.compile(filter.condition(), layout);
+        yield (List<List<@Nullable Object>> rows, FragmentRun run) -> {
+          rows.removeIf(row -> !condition.isTrue(row, run.getContext()));
+          return rows;
+        };
+      }
+      case Program.Lookup lookup -> new LookupStep(lookup, layout);
+      case Program.Write write -> new WriteStep(write.write(), layout);
+      case Program.Sort sort -> compileSort(sort, layout);
+      case Program.Limit limit ->
+          (List<List<@Nullable Object>> rows, FragmentRun run) -> {
+            LimitBounds bounds = LimitBounds.evaluate(limit.limit(), run.getContext());
+            int start = (int) Math.min(bounds.offset(), rows.size());
+            return rows.subList(start, start + (int) Math.min(bounds.count(), rows.size() - start));
+          };
+    };
+  }
+
+  private static CompiledStep compileAssignment(int columnIndex, RowEvaluator evaluator) {
+    return (List<List<@Nullable Object>> rows, FragmentRun run) -> {
+      for (List<@Nullable Object> row : rows) {
+        row.set(columnIndex, evaluator.evaluate(row, run.getContext()));
+      }
+      return rows;
+    };
+  }
+
+  private static CompiledStep compileSort(Program.Sort sort, List<Column> layout) {
+    int[] indexes = Rows.findIndexes(layout, sort.keys().stream().map(SortKey::column).toList());
+    Comparator<List<@Nullable Object>> rowOrder =
+        (left, right) -> {
+          int order = 0;
+          for (int key = 0; key < indexes.length && order == 0; key++) {
+            order =
+                compareValues(
+                    sort.keys().get(key), left.get(indexes[key]), right.get(indexes[key]));
+          }
+          return order;
+        };
+    return (List<List<@Nullable Object>> rows, FragmentRun _) -> {
+      rows.sort(rowOrder);
+      return rows;
+    };
+  }
+
+  private static int compareValues(SortKey key, @Nullable Object left, @Nullable Object right) {
+    if (left == null || right == null) {
+      return key.nullsFirst()
+          ? Boolean.compare(left != null, right != null)
+          : Boolean.compare(left == null, right == null);
+    }
+    return key.isDescending() ? Values.compare(right, left) : Values.compare(left, right);
+  }
+}

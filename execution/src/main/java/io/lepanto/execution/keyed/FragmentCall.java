@@ -1,0 +1,96 @@
+package io.lepanto.execution.keyed;
+
+import io.lepanto.common.codec.BinaryReader;
+import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.transaction.ProcedureCall;
+import io.lepanto.transaction.ProcedureResult;
+import io.lepanto.transaction.Transaction;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The statements of a batch that run at one fragment, and the fragment's response to them. */
+final class FragmentCall {
+  private record Part(
+      int statementIndex, RoutedStatement statement, List<List<@Nullable Object>> rows) {}
+
+  private static final int ESTIMATED_ROW_BYTES = 96;
+
+  private final int fragmentId;
+  private final List<Part> parts = new ArrayList<>();
+  private boolean changesRows;
+  private BinaryReader response = new BinaryReader(new byte[0]);
+  private Messages.Status status = Messages.Status.UNKNOWN_PROGRAM;
+  private int resultCount;
+
+  FragmentCall(int fragmentId) {
+    this.fragmentId = fragmentId;
+  }
+
+  int getFragmentId() {
+    return fragmentId;
+  }
+
+  /** Returns whether one of its statements updates or deletes rows. */
+  boolean changesRows() {
+    return changesRows;
+  }
+
+  Messages.Status getStatus() {
+    return status;
+  }
+
+  void addStatement(
+      int statementIndex, RoutedStatement statement, List<List<@Nullable Object>> rows) {
+    parts.add(new Part(statementIndex, statement, rows));
+    changesRows |= statement.getStatement().getTraits().changesRows();
+  }
+
+  ProcedureCall encodeRequest(Messages.Mode mode, boolean attachesPrograms) {
+    BinaryWriter writer = new BinaryWriter(ESTIMATED_ROW_BYTES * (parts.size() + 1));
+    writer.writeByte(mode.ordinal());
+    writer.writeVarInt(parts.size());
+    Set<KeyedStatement> attached = attachesPrograms ? new HashSet<>() : null;
+    for (Part part : parts) {
+      KeyedStatement statement = part.statement().getStatement();
+      statement.writeProgram(writer, attached != null && attached.add(statement));
+    }
+    for (Part part : parts) {
+      Invocation invocation = part.statement().invocation();
+      invocation.statement().writeArguments(writer, invocation.context(), part.rows());
+    }
+    return new ProcedureCall(fragmentId, writer.toByteArray());
+  }
+
+  void setResponse(ProcedureResult result) {
+    response = new BinaryReader(result.response());
+    status = Messages.STATUSES.get(response.readByte());
+    resultCount = response.readInt();
+  }
+
+  /** Returns the batch's index of the statement at which an incomplete call stopped. */
+  int getStoppedIndex() {
+    return parts.get(resultCount).statementIndex();
+  }
+
+  /** Adds the results to {@code results}, by statement index, and returns the error, if any. */
+  @Nullable DatabaseException readResults(List<ResultBuilder> results) {
+    for (int index = 0; index < resultCount; index++) {
+      results.get(parts.get(index).statementIndex()).readPart(response);
+    }
+    return status == Messages.Status.FAILED
+        ? new DatabaseException(Messages.ERROR_CODEC.read(response))
+        : null;
+  }
+
+  /** Registers the snapshot reads that follow the results for validation at commit. */
+  void recordReads(Transaction transaction) {
+    while (response.getRemainingBytes() > 0) {
+      Messages.Read read = Messages.READ_CODEC.read(response);
+      transaction.recordScan(read.tableId(), read.constraint(), List.of(fragmentId));
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package io.lepanto.execution.keyed;
+
+import io.lepanto.common.table.ColumnConstraint;
+import io.lepanto.common.table.RowKeys;
+import io.lepanto.common.table.ScanConstraint;
+import io.lepanto.common.table.TableSchema;
+import io.lepanto.common.table.ValueRange;
+import io.lepanto.common.type.ByteString;
+import io.lepanto.execution.catalog.CatalogTable;
+import io.lepanto.execution.catalog.RelationVersion;
+import io.lepanto.execution.function.StatementContext;
+import io.lepanto.storage.KeyRange;
+import io.lepanto.transaction.LockMode;
+import io.lepanto.transaction.ProcedureContext;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a procedure: its access to the fragment, and its current statement's state. */
+final class FragmentRun {
+  /** Ends a statement that reads more than {@link Program#MAX_ROW_COUNT} rows by ranges. */
+  static final class RowLimitException extends RuntimeException {
+    RowLimitException() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final ProcedureContext fragment;
+  private final boolean recordsReads;
+  private final Set<Messages.Read> reads = new LinkedHashSet<>();
+  private StatementContext context = StatementContext.DEFAULT;
+  private int remainingRowCount;
+
+  FragmentRun(ProcedureContext fragment, boolean recordsReads) {
+    this.fragment = fragment;
+    this.recordsReads = recordsReads;
+  }
+
+  ProcedureContext getFragment() {
+    return fragment;
+  }
+
+  StatementContext getContext() {
+    return context;
+  }
+
+  Set<Messages.Read> getReads() {
+    return reads;
+  }
+
+  void startStatement(StatementContext newContext) {
+    context = newContext;
+    remainingRowCount = Program.MAX_ROW_COUNT;
+  }
+
+  /** Fails with {@link SqlState#STALE_PLAN} if {@code relation} has changed. */
+  void checkVersion(RelationVersion relation) {
+    List<@Nullable Object> row =
+        fragment.getRow(CatalogTable.SCHEMA.tableId(), relation.key(), LockMode.SHARED);
+    relation.checkVersion(row == null ? null : row.get(CatalogTable.VERSION_COLUMN));
+    if (recordsReads) {
+      recordRead(CatalogTable.SCHEMA, List.of(ByteString.encodeUtf8(relation.name())), null);
+    }
+  }
+
+  /**
+   * Returns the rows whose leading key columns are {@code prefix}. If that is not the whole key,
+   * the next key column must also lie in {@code range}.
+   */
+  List<List<@Nullable Object>> readRows(
+      Program.Lookup lookup, List<Object> prefix, @Nullable ValueRange range) {
+    TableSchema schema = lookup.schema();
+    if (recordsReads) {
+      recordRead(schema, prefix, range);
+    }
+    if (range == null) {
+      List<@Nullable Object> row =
+          fragment.getRow(schema.tableId(), RowKeys.encodeKey(schema, prefix), lookup.lockMode());
+      return row == null ? List.of() : List.of(row);
+    }
+    ByteString low =
+        encodeBound(schema, prefix, range.low(), range.low() != null && !range.includesLow());
+    ByteString high =
+        encodeBound(schema, prefix, range.high(), range.high() == null || range.includesHigh());
+    if (low.compareTo(high) >= 0) {
+      return List.of();
+    }
+    List<List<@Nullable Object>> rows =
+        fragment.getRows(
+            schema.tableId(), new KeyRange(low, high), lookup.lockMode(), remainingRowCount + 1);
+    remainingRowCount -= rows.size();
+    if (remainingRowCount < 0) {
+      throw new RowLimitException();
+    }
+    return rows;
+  }
+
+  /** Returns the position before, or after, all keys that start with the prefix and the value. */
+  private static ByteString encodeBound(
+      TableSchema schema, List<Object> prefix, @Nullable Object value, boolean isAfter) {
+    List<Object> values = new ArrayList<>(prefix);
+    if (value != null) {
+      values.add(value);
+    }
+    ByteString key = RowKeys.encodeKey(schema, values);
+    return isAfter ? KeyRange.computeSuccessor(key) : key;
+  }
+
+  private void recordRead(TableSchema schema, List<Object> prefix, @Nullable ValueRange lastRange) {
+    List<ColumnConstraint> columns = new ArrayList<>();
+    Stream.concat(prefix.stream().map(ValueRange::createPoint), Stream.ofNullable(lastRange))
+        .forEachOrdered(
+            range ->
+                columns.add(
+                    new ColumnConstraint(
+                        schema.keyColumns().get(columns.size()), List.of(range), false)));
+    reads.add(new Messages.Read(schema.tableId(), new ScanConstraint(columns)));
+  }
+}

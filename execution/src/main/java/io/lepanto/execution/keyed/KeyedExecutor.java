@@ -1,0 +1,137 @@
+package io.lepanto.execution.keyed;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.transaction.Transaction;
+import io.lepanto.transaction.TransactionManager;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Runs batches of keyed statements from a gateway. Any thread may call it, it never blocks, and its
+ * futures report failures in the outcome and never complete exceptionally.
+ */
+public final class KeyedExecutor {
+  private final TransactionManager transactions;
+  private final int localFragmentId;
+
+  /** Reads replicated tables from {@code localFragmentId}, unless a batch needs another anyway. */
+  public KeyedExecutor(TransactionManager transactions, int localFragmentId) {
+    this.transactions = transactions;
+    this.localFragmentId = localFragmentId;
+  }
+
+  /**
+   * Runs {@code invocations} as one transaction, with one call for each fragment. If the outcome is
+   * declined, nothing was applied, and the caller runs the batch in an open transaction instead.
+   */
+  public CompletableFuture<KeyedOutcome> executeAndCommit(List<Invocation> invocations) {
+    List<RoutedStatement> statements = new ArrayList<>(invocations.size());
+    boolean isReadOnly = true;
+    long totalCost = 0;
+    for (Invocation invocation : invocations) {
+      RoutedStatement statement;
+      try {
+        statement = RoutedStatement.route(invocation);
+      } catch (DatabaseException failure) {
+        // An earlier statement has a result, or an error of its own that comes first.
+        return CompletableFuture.completedFuture(
+            statements.isEmpty() ? KeyedOutcome.createFailure(failure) : KeyedOutcome.DECLINED);
+      }
+      if (statement == null || totalCost + statement.cost() > RoutedStatement.MAX_COST) {
+        return CompletableFuture.completedFuture(KeyedOutcome.DECLINED);
+      }
+      statements.add(statement);
+      totalCost += statement.cost();
+      isReadOnly &= invocation.statement().isReadOnly();
+    }
+    CallBatch batch = new CallBatch(statements, Messages.Mode.AUTOCOMMIT, localFragmentId);
+    if (isReadOnly && batch.getFragmentCount() != 1) {
+      // Only a snapshot reads several fragments consistently without locks.
+      return CompletableFuture.completedFuture(KeyedOutcome.DECLINED);
+    }
+    CallBatch.Sender sender =
+        isReadOnly
+            ? calls -> transactions.readLatest(calls.getFirst()).thenApply(List::of)
+            : transactions::executeAndCommit;
+    return batch.runCalls(sender).exceptionally(KeyedOutcome::createFailure);
+  }
+
+  /**
+   * Runs {@code invocations} in {@code transaction}. If the outcome is declined, the transaction
+   * holds the effects of the statements that have results, and the caller runs the next one as
+   * dataflow. After an error the caller rolls back.
+   */
+  public CompletableFuture<KeyedOutcome> execute(
+      Transaction transaction, List<Invocation> invocations) {
+    if (invocations.isEmpty()) {
+      return CompletableFuture.completedFuture(new KeyedOutcome(List.of(), null, false));
+    }
+    List<RoutedStatement> statements;
+    try {
+      statements = routeLeadingStatements(invocations);
+    } catch (DatabaseException failure) {
+      return CompletableFuture.completedFuture(KeyedOutcome.createFailure(failure));
+    }
+    if (statements.isEmpty()) {
+      return CompletableFuture.completedFuture(KeyedOutcome.DECLINED);
+    }
+    List<Invocation> remaining = invocations.subList(statements.size(), invocations.size());
+    return runInTransaction(transaction, statements)
+        .exceptionally(KeyedOutcome::createFailure)
+        .thenCompose(
+            outcome ->
+                outcome.isComplete() && !remaining.isEmpty()
+                    ? execute(transaction, remaining).thenApply(outcome::append)
+                    : CompletableFuture.completedFuture(outcome));
+  }
+
+  private CompletableFuture<KeyedOutcome> runInTransaction(
+      Transaction transaction, List<RoutedStatement> statements) {
+    if (!statements.getFirst().getStatement().isReadOnly()) {
+      return new CallBatch(statements, Messages.Mode.LOCKED, localFragmentId)
+          .runCalls(transaction::execute);
+    }
+    CallBatch batch = new CallBatch(statements, Messages.Mode.SNAPSHOT, localFragmentId);
+    return batch
+        .runCalls(transaction::readSnapshot)
+        .thenApply(
+            outcome -> {
+              batch.recordReads(transaction);
+              return outcome;
+            });
+  }
+
+  /**
+   * Routes the statements that can travel with the first: none if it is declined. They all read the
+   * snapshot or all take locks, and no write follows a statement that a fragment may decline.
+   */
+  private static List<RoutedStatement> routeLeadingStatements(List<Invocation> invocations) {
+    List<RoutedStatement> statements = new ArrayList<>();
+    boolean isReadOnly = invocations.getFirst().statement().isReadOnly();
+    long totalCost = 0;
+    for (Invocation invocation : invocations) {
+      KeyedStatement.Traits traits = invocation.statement().getTraits();
+      RoutedStatement statement = null;
+      try {
+        statement = traits.isReadOnly() == isReadOnly ? RoutedStatement.route(invocation) : null;
+      } catch (DatabaseException failure) {
+        if (statements.isEmpty()) {
+          throw failure;
+        }
+      }
+      boolean mayStopAfterWrites = traits.readsRanges() && !isReadOnly;
+      if (statement == null
+          || totalCost + statement.cost() > RoutedStatement.MAX_COST
+          || (mayStopAfterWrites && statement.rowsByFragment().size() > 1)) {
+        break;
+      }
+      statements.add(statement);
+      totalCost += statement.cost();
+      if (mayStopAfterWrites) {
+        break;
+      }
+    }
+    return statements;
+  }
+}
