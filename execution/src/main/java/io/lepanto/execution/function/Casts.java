@@ -138,7 +138,7 @@ public final class Casts {
         ((LongVector) source).getValues(), 0, decimals.getUnscaledValues(), 0, source.getSize());
   }
 
-  private static BigDecimal convertToDecimal(double value, MathContext digits) {
+  static BigDecimal convertToDecimal(double value, MathContext digits) {
     if (!Double.isFinite(value)) {
       throw DatabaseException.createUnsupported("numeric value " + value);
     }

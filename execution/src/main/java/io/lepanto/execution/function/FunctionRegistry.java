@@ -37,9 +37,16 @@ public final class FunctionRegistry {
     BitFunctions.define(definitions);
     DecimalArithmetic.define(definitions);
     FloatArithmetic.define(definitions);
+    MathFunctions.define(definitions);
+    DecimalMath.define(definitions);
     StringFunctions.define(definitions);
+    BinaryFunctions.define(definitions);
+    FormatFunctions.define(definitions);
+    RegexFunctions.define(definitions);
     PatternFunctions.define(definitions);
     DateTimeArithmetic.define(definitions);
+    DateTimeFields.define(definitions);
+    DateTimeFunctions.define(definitions);
     ArrayFunctions.define(definitions);
     SystemFunctions.define(definitions);
     return definitions.getFunctions();

@@ -5,9 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
+import java.util.List;
 import java.util.function.Predicate;
 
-/** LIKE, SIMILAR TO and regular expressions. */
+/** The operators of LIKE, SIMILAR TO and regular expressions. */
 final class PatternFunctions {
   private PatternFunctions() {}
 
@@ -17,6 +18,13 @@ final class PatternFunctions {
         "~~",
         call -> call.applyToBytes(0, call.getParsed(1, LikePattern::new)::matches));
     defineOperator(functions, "~~*", PatternFunctions::matchesIgnoringCase);
+    defineOperator(functions, "~", call -> RegexFunctions.matches(call, ""));
+    defineOperator(functions, "~*", call -> RegexFunctions.matches(call, "i"));
+    for (String arguments : List.of("(text) text", "(text, text) text")) {
+      functions.define(
+          "similar_to_escape" + arguments,
+          call -> RegularExpression.convertSimilarPattern(call.getText(0), call.getText(1, "\\")));
+    }
     functions.define(
         "like_escape(text, text) text", call -> replaceEscape(call.getText(0), call.getText(1)));
   }

@@ -1,11 +1,9 @@
 package io.lepanto.execution.keyed;
 
-import io.lepanto.common.type.Values;
 import io.lepanto.execution.expression.LimitBounds;
 import io.lepanto.execution.expression.RowEvaluator;
 import io.lepanto.execution.function.StatementContext;
 import io.lepanto.sql.plan.Column;
-import io.lepanto.sql.plan.SortKey;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,13 +31,14 @@ interface CompiledStep {
       case Program.Filter filter -> {
         RowEvaluator condition = RowEvaluator.compile(filter.condition(), layout);
         yield (List<List<@Nullable Object>> rows, FragmentRun run) -> {
-          rows.removeIf(row -> !condition.isTrue(row, run.getContext()));
+          rows.removeIf((List<@Nullable Object> row) -> !condition.isTrue(row, run.getContext()));
           return rows;
         };
       }
       case Program.Lookup lookup -> new LookupStep(lookup, layout);
       case Program.Write write -> new WriteStep(write.write(), layout);
-      case Program.Sort sort -> compileSort(sort, layout);
+      case Program.Sort sort -> compileSort(Rows.createOrder(layout, sort.keys()));
+      case Program.Aggregate aggregate -> new AggregateStep(aggregate, layout);
       case Program.Limit limit ->
           (List<List<@Nullable Object>> rows, FragmentRun run) -> {
             LimitBounds bounds = LimitBounds.evaluate(limit.limit(), run.getContext());
@@ -58,30 +57,10 @@ interface CompiledStep {
     };
   }
 
-  private static CompiledStep compileSort(Program.Sort sort, List<Column> layout) {
-    int[] indexes = Rows.findIndexes(layout, sort.keys().stream().map(SortKey::column).toList());
-    Comparator<List<@Nullable Object>> rowOrder =
-        (left, right) -> {
-          int order = 0;
-          for (int key = 0; key < indexes.length && order == 0; key++) {
-            order =
-                compareValues(
-                    sort.keys().get(key), left.get(indexes[key]), right.get(indexes[key]));
-          }
-          return order;
-        };
+  private static CompiledStep compileSort(Comparator<List<@Nullable Object>> order) {
     return (List<List<@Nullable Object>> rows, FragmentRun _) -> {
-      rows.sort(rowOrder);
+      rows.sort(order);
       return rows;
     };
-  }
-
-  private static int compareValues(SortKey key, @Nullable Object left, @Nullable Object right) {
-    if (left == null || right == null) {
-      return key.nullsFirst()
-          ? Boolean.compare(left != null, right != null)
-          : Boolean.compare(left == null, right == null);
-    }
-    return key.isDescending() ? Values.compare(right, left) : Values.compare(left, right);
   }
 }

@@ -123,6 +123,7 @@ final class KeyedPlanner {
       case PlanNode.Scan scan -> addScan(scan);
       case PlanNode.Join join -> addJoin(join);
       case PlanNode.Write write -> addWrite(write);
+      case PlanNode.Aggregate aggregate -> addAggregate(aggregate);
       case PlanNode.Project project -> {
         for (int index = 0; index < project.columns().size(); index++) {
           addColumn(project.columns().get(index), project.expressions().get(index));
@@ -351,6 +352,13 @@ final class KeyedPlanner {
         && addStep(
             new Program.Lookup(type, schema, scan.tableColumns(), access, mark, lockMode),
             access.listExpressions());
+  }
+
+  private boolean addAggregate(PlanNode.Aggregate aggregate) {
+    useColumns(aggregate.input().getOutputs());
+    layout.addAll(aggregate.getOutputs());
+    return addStep(
+        new Program.Aggregate(aggregate.groupColumns(), aggregate.aggregates()), List.of());
   }
 
   private boolean addWrite(PlanNode.Write write) {

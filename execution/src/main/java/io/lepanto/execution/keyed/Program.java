@@ -3,6 +3,7 @@ package io.lepanto.execution.keyed;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.DataType;
 import io.lepanto.execution.catalog.RelationVersion;
+import io.lepanto.sql.plan.AggregateCall;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.JoinType;
@@ -89,6 +90,9 @@ record Program(
 
   /** Applies a write, whose own input is a placeholder. */
   record Write(PlanNode.Write write) implements Step {}
+
+  /** Makes one row of each group, and exactly one row if there are no {@code groupColumns}. */
+  record Aggregate(List<Column> groupColumns, List<AggregateCall> calls) implements AllRowsStep {}
 
   /** Orders the rows. */
   record Sort(List<SortKey> keys) implements AllRowsStep {}

@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.lepanto.common.table.RowKeys;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
+import io.lepanto.common.type.Values;
 import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.SortKey;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,27 @@ final class Rows {
       values[index] = row.get(indexes[index]);
     }
     return Arrays.<@Nullable Object>asList(values);
+  }
+
+  /** Returns the order of rows by {@code keys}. */
+  static Comparator<List<@Nullable Object>> createOrder(List<Column> layout, List<SortKey> keys) {
+    int[] indexes = findIndexes(layout, keys.stream().map(SortKey::column).toList());
+    return (left, right) -> {
+      int order = 0;
+      for (int key = 0; key < indexes.length && order == 0; key++) {
+        order = compareValues(keys.get(key), left.get(indexes[key]), right.get(indexes[key]));
+      }
+      return order;
+    };
+  }
+
+  private static int compareValues(SortKey key, @Nullable Object left, @Nullable Object right) {
+    if (left == null || right == null) {
+      return key.nullsFirst()
+          ? Boolean.compare(left != null, right != null)
+          : Boolean.compare(left == null, right == null);
+    }
+    return key.isDescending() ? Values.compare(right, left) : Values.compare(left, right);
   }
 
   /** Returns the key, or key prefix, that {@code values} form, or null if one of them is NULL. */
