@@ -17,6 +17,10 @@ public final class MemoryReservation implements AutoCloseable {
     this.account = account;
   }
 
+  public synchronized long getReservedBytes() {
+    return reservedBytes;
+  }
+
   /** Reserves memory for data that can spill; returns false if the caller must spill instead. */
   public synchronized boolean tryReserve(long byteCount) {
     if (byteCount > getGrantableBytes()) {

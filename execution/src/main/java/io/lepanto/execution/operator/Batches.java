@@ -5,6 +5,7 @@ import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Helpers for batches and for the index arrays that select their rows. */
 public final class Batches {
@@ -25,6 +26,15 @@ public final class Batches {
   /** Returns {@code array} if it has {@code count} elements, and otherwise a new, larger array. */
   public static long[] ensureLength(long[] array, int count) {
     return array.length >= count ? array : new long[Math.max(count, 2 * array.length)];
+  }
+
+  /** Returns a batch that shares the vectors of {@code batch} and then has {@code columns}. */
+  public static RowBatch appendColumns(RowBatch batch, List<ColumnVector> columns) {
+    Stream<ColumnVector> leadingColumns =
+        IntStream.range(0, batch.getColumnCount()).mapToObj(batch::getColumn);
+    return new RowBatch(
+        Stream.concat(leadingColumns, columns.stream()).toArray(ColumnVector[]::new),
+        batch.getRowCount());
   }
 
   /** Returns an empty batch that holds {@code capacity} rows without growing. */

@@ -1,0 +1,174 @@
+package io.lepanto.execution.operator.window;
+
+import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.BytesVector;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.memory.MemoryReservation;
+import io.lepanto.execution.operator.Batches;
+import io.lepanto.execution.operator.OperatorContext;
+import io.lepanto.execution.operator.aggregate.AggregationSpecification;
+import io.lepanto.execution.operator.aggregate.FilteredAccumulator;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.WindowCall;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Evaluates an aggregate over any frames with a segment tree of its states. A frame merges a
+ * logarithmic number of nodes, from left to right, and consecutive equal frames share one result.
+ */
+final class FrameAggregator {
+  private static final int FAN_OUT = 4;
+  private static final int BATCH_SIZE = RowBatch.TARGET_ROW_COUNT;
+
+  private final OperatorContext context;
+  private final MemoryReservation reservation;
+  private final FilteredAccumulator accumulator;
+
+  /** The states of all levels, starting with one for each row. */
+  private final RowBatch nodes;
+
+  /** For each level, the index of its first node. */
+  private final int[] levelStarts = new int[Integer.SIZE];
+
+  private final RowBatch scratch;
+  private final int[] pendingNodes;
+  private final int[] pendingGroups;
+  private int pendingCount;
+
+  private FrameAggregator(
+      OperatorContext context,
+      MemoryReservation reservation,
+      FilteredAccumulator accumulator,
+      int rowCount) {
+    this.context = context;
+    this.reservation = reservation;
+    this.accumulator = accumulator;
+    nodes = RowBatch.create(accumulator.getStateRepresentations());
+    scratch = RowBatch.create(accumulator.getStateRepresentations());
+    pendingNodes = new int[Math.min(BATCH_SIZE, rowCount * FAN_OUT)];
+    pendingGroups = new int[pendingNodes.length];
+  }
+
+  /** Returns the result of {@code call} for each row of {@code block}. */
+  static ColumnVector aggregateFrames(
+      OperatorContext context, MemoryReservation reservation, WindowBlock block, WindowCall call) {
+    RowBatch rows = block.getRows();
+    AggregationSpecification.Call aggregate =
+        new AggregationSpecification.Call(
+            call.function(),
+            call.arguments().stream().map(Column::type).toList(),
+            call.arguments().stream().mapToInt(block::findColumnIndex).toArray(),
+            call.filter() == null
+                ? AggregationSpecification.NO_FILTER
+                : block.findColumnIndex(call.filter()),
+            false,
+            List.of());
+    FilteredAccumulator accumulator = new FilteredAccumulator(rows.getRepresentations(), aggregate);
+    FrameAggregator aggregator =
+        new FrameAggregator(context, reservation, accumulator, rows.getRowCount());
+    WindowBlock.Frames frames = block.computeFrames(call.frame());
+    aggregator.buildTree(
+        rows,
+        IntStream.range(0, rows.getRowCount())
+            .map(row -> frames.ends()[row] - frames.starts()[row])
+            .max()
+            .orElse(0));
+    return aggregator.computeResults(frames, aggregate.getResultRepresentation());
+  }
+
+  private void buildTree(RowBatch rows, int maxFrameSize) {
+    int nodeCount = rows.getRowCount();
+    accumulator.growTo(nodeCount);
+    accumulator.addRows(Batches.getIdentity(nodeCount), rows, false);
+    appendLevel(nodeCount);
+    for (int level = 1, span = FAN_OUT; span <= maxFrameSize; level++, span *= FAN_OUT) {
+      nodeCount /= FAN_OUT;
+      accumulator.growTo(nodeCount);
+      for (int child = 0; child < nodeCount * FAN_OUT; child++) {
+        mergeNode(child / FAN_OUT, levelStarts[level - 1] + child);
+      }
+      flushMerges();
+      levelStarts[level] = nodes.getRowCount();
+      appendLevel(nodeCount);
+    }
+  }
+
+  private void appendLevel(int nodeCount) {
+    RowBatch states = RowBatch.create(accumulator.getStateRepresentations());
+    accumulator.writeStates(0, nodeCount, states);
+    nodes.appendRange(states, 0, nodeCount);
+    accumulator.clear();
+  }
+
+  private ColumnVector computeResults(WindowBlock.Frames frames, Representation representation) {
+    int[] starts = frames.starts();
+    int[] ends = frames.ends();
+    ColumnVector distinctResults = ColumnVector.create(representation);
+    int[] resultIndexes = new int[starts.length];
+    int groupCount = 0;
+    for (int row = 0; row < starts.length; row++) {
+      if (row == 0 || starts[row] != starts[row - 1] || ends[row] != ends[row - 1]) {
+        if (groupCount == BATCH_SIZE) {
+          appendResults(groupCount, distinctResults);
+          groupCount = 0;
+        }
+        accumulator.growTo(++groupCount);
+        mergeRange(groupCount - 1, 0, starts[row], ends[row]);
+      }
+      resultIndexes[row] = distinctResults.getSize() + groupCount - 1;
+    }
+    appendResults(groupCount, distinctResults);
+    ColumnVector results = ColumnVector.create(representation);
+    results.gather(distinctResults, resultIndexes, resultIndexes.length);
+    return results;
+  }
+
+  private void appendResults(int groupCount, ColumnVector target) {
+    flushMerges();
+    ColumnVector results = ColumnVector.create(target.getRepresentation());
+    accumulator.writeResults(0, groupCount, results);
+    accumulator.clear();
+    if (results instanceof BytesVector) {
+      // Concatenating aggregates can need memory that is quadratic in the size of a partition.
+      Window.reserveBytes(reservation, results.getSizeInBytes());
+    }
+    target.appendRange(results, 0, groupCount);
+  }
+
+  /** Merges the nodes {@code [start, end)} of a level, using their parents where possible. */
+  private void mergeRange(int group, int level, int start, int end) {
+    int parentStart = Math.ceilDiv(start, FAN_OUT);
+    int parentEnd = end / FAN_OUT;
+    if (parentStart < parentEnd) {
+      for (int node = start; node < parentStart * FAN_OUT; node++) {
+        mergeNode(group, levelStarts[level] + node);
+      }
+      mergeRange(group, level + 1, parentStart, parentEnd);
+      start = parentEnd * FAN_OUT;
+    }
+    for (int node = start; node < end; node++) {
+      mergeNode(group, levelStarts[level] + node);
+    }
+  }
+
+  private void mergeNode(int group, int node) {
+    pendingGroups[pendingCount] = group;
+    pendingNodes[pendingCount] = node;
+    if (++pendingCount == pendingNodes.length) {
+      flushMerges();
+    }
+  }
+
+  private void flushMerges() {
+    context.checkpoint();
+    scratch.gather(nodes, pendingNodes, pendingCount);
+    if (scratch.getColumn(0) instanceof BytesVector states) {
+      Window.checkAvailableBytes(
+          reservation, accumulator.getRetainedBytes() + 2 * states.getSizeInBytes());
+    }
+    accumulator.mergeStates(pendingGroups, scratch);
+    pendingCount = 0;
+  }
+}
