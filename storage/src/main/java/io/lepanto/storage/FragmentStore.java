@@ -84,6 +84,9 @@ public interface FragmentStore {
   /** Returns false while unflushed data exceeds its limit. Writes then wait for a checkpoint. */
   boolean canAcceptWrites();
 
+  /** Returns false earlier than {@link #canAcceptWrites}, so that bulk writes yield first. */
+  boolean canAcceptBulkWrites();
+
   /**
    * Captures the current state and makes it durable in the background. At most one checkpoint may
    * be in progress. After a failure, such as a full disk, the caller may try again.

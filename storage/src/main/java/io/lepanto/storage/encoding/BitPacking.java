@@ -64,8 +64,14 @@ final class BitPacking {
     }
     long mask = -1L >>> -width;
     int position = offset + HEADER_BYTES;
-    for (int index = 0; index < count; index++) {
-      output[start + index] = base + (loadBits(data, position, index * width) & mask);
+    // Every eighth value has the same shift, and lies width bytes further.
+    for (int lane = 0; lane < Byte.SIZE; lane++) {
+      int source = position + (lane * width >>> 3);
+      int shift = lane * width & 7;
+      for (int index = start + lane; index < start + count; index += Byte.SIZE) {
+        output[index] = base + (LittleEndian.getLong(data, source) >>> shift & mask);
+        source += width;
+      }
     }
   }
 

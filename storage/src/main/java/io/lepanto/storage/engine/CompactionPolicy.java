@@ -1,6 +1,7 @@
 package io.lepanto.storage.engine;
 
 import io.lepanto.storage.file.DataFile;
+import io.lepanto.storage.segment.Segment;
 import io.lepanto.storage.table.SegmentRun;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -54,8 +55,10 @@ final class CompactionPolicy {
         }
       }
     }
+    Set<DataFile> sparseFiles = findSparseValueFiles(runs);
     for (SegmentRun run : runs) {
-      if (run.getDeleteVector().countDeletedRows(horizon) >= DEAD_SHARE * run.getVersionCount()) {
+      if (run.getDeleteVector().countDeletedRows(horizon) >= DEAD_SHARE * run.getVersionCount()
+          || isWorthCopyingValues(run.getSegment(), sparseFiles)) {
         return List.of(run);
       }
     }
@@ -72,6 +75,16 @@ final class CompactionPolicy {
     }
     usedBytes.entrySet().removeIf(entry -> entry.getValue() >= entry.getKey().getSize() / 2);
     return usedBytes.keySet();
+  }
+
+  /** Returns whether the sparse files that a segment keeps alive outweigh its own file. */
+  private static boolean isWorthCopyingValues(Segment segment, Set<DataFile> sparseFiles) {
+    long sparseBytes =
+        segment.getValueFiles().stream()
+            .filter(file -> sparseFiles.contains(file) && !file.equals(segment.getFile()))
+            .mapToLong(DataFile::getSize)
+            .sum();
+    return sparseBytes > segment.getFile().getSize();
   }
 
   private static int computeTier(SegmentRun run) {

@@ -173,12 +173,17 @@ final class LocalFragmentStore implements FragmentStore {
     return !checkpointer.isRunning()
         && (contents.getMemtableBytes() >= memtableLimitBytes
             || contents.getReclaimableBytes() >= RECLAIM_FACTOR * memtableLimitBytes
-            || !canAcceptWrites());
+            || !canAcceptBulkWrites());
   }
 
   @Override
   public boolean canAcceptWrites() {
     return getUnflushedBytes() < BACK_PRESSURE_FACTOR * memtableLimitBytes;
+  }
+
+  @Override
+  public boolean canAcceptBulkWrites() {
+    return getUnflushedBytes() < (BACK_PRESSURE_FACTOR - 1) * memtableLimitBytes;
   }
 
   @Override
@@ -195,7 +200,10 @@ final class LocalFragmentStore implements FragmentStore {
     files.runTask(
         () -> Manifest.readFile(files.getDirectory()),
         _ -> verifyNextFile(remaining, 0, verified),
-        verified::completeExceptionally);
+        failure -> {
+          files.getDirectory().damageListener().accept(failure);
+          verified.completeExceptionally(failure);
+        });
     verified.whenComplete((_, _) -> files.releaseLease(lease));
     return verified;
   }

@@ -1,0 +1,405 @@
+package io.lepanto.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.Disk;
+import io.lepanto.common.io.IoPriority;
+import io.lepanto.common.table.Partitioning;
+import io.lepanto.common.table.RowKeys;
+import io.lepanto.common.table.ScanConstraint;
+import io.lepanto.common.table.TableSchema;
+import io.lepanto.common.type.ByteString;
+import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.LongVector;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The contract of {@link FragmentStore} beyond what {@link StoreModelTest} covers. */
+final class FragmentStoreTest {
+  private static final long TABLE_ID = 7;
+  private static final long LATEST = FragmentStore.LATEST;
+  private static final TableSchema SCHEMA =
+      StoreFixture.createSchema(
+          TABLE_ID, 1, Representation.LONG, Representation.LONG, Representation.BYTES);
+
+  private final StoreFixture fixture = new StoreFixture();
+
+  @BeforeEach
+  void createTable() {
+    fixture.createTable(SCHEMA, 1);
+  }
+
+  /** Returns rows {@code (id, value, bytes)} for the even ids in {@code [firstId, endId)}. */
+  private static List<List<Object>> createRows(long firstId, long endId, long value, int width) {
+    Random random = new Random(firstId);
+    List<List<Object>> rows = new ArrayList<>();
+    for (long id = firstId; id < endId; id += 2) {
+      byte[] bytes = new byte[width];
+      random.nextBytes(bytes);
+      rows.add(List.of(id, value, ByteString.wrap(bytes)));
+    }
+    return rows;
+  }
+
+  private static ByteString encodeKey(long id) {
+    return RowKeys.encodeKey(SCHEMA, List.of(id));
+  }
+
+  private void deleteRows(List<List<Object>> rows, long timestamp) {
+    WriteSet writes = new WriteSet();
+    rows.forEach(row -> writes.deleteRow(TABLE_ID, StoreFixture.encodeKey(SCHEMA, row)));
+    fixture.commit(writes, timestamp);
+  }
+
+  private long countDiskBytes() {
+    Disk disk = fixture.node.getDisk();
+    return fixture.node.getDisk().listFiles().stream()
+        .mapToLong(path -> disk.readFile(path, IoPriority.QUERY).length)
+        .sum();
+  }
+
+  @Test
+  void reportsColdBlockAndThenAnswersFromMemory() {
+    List<List<Object>> rows = createRows(0, 2000, 5, 1000);
+    fixture.putRows(SCHEMA, rows, 2);
+    fixture.checkpoint();
+    fixture.restart();
+    ReadResult first = fixture.store.readRow(TABLE_ID, encodeKey(10), LATEST, null);
+    fixture.await(((ReadResult.Cold) first).loaded());
+    assertThat(fixture.store.readRow(TABLE_ID, encodeKey(10), LATEST, null))
+        .isEqualTo(new ReadResult.Rows(List.of(new StoredRow(encodeKey(10), rows.get(5), 2)), 2));
+  }
+
+  @Test
+  void checksRecentAndAbsentKeysWithoutDisk() {
+    fixture.putRows(SCHEMA, createRows(0, 2000, 5, 1000), 2);
+    fixture.checkpoint();
+    for (long id = 0; id < 2000; id++) {
+      ReadResult.Rows result =
+          (ReadResult.Rows) fixture.store.readKey(TABLE_ID, encodeKey(id), LATEST, null);
+      assertThat(result.rows()).hasSize(id % 2 == 0 ? 1 : 0);
+    }
+    fixture.restart();
+    assertThat(fixture.store.readKey(TABLE_ID, encodeKey(5000), LATEST, null))
+        .isEqualTo(new ReadResult.Rows(List.of(), 0));
+  }
+
+  @Test
+  void appliesUpdateOfColdRowWithoutReadingIt() {
+    fixture.loadRows(SCHEMA, createRows(0, 100, 5, 0), 2);
+    fixture.checkpoint();
+    fixture.restart();
+    fixture.putRows(SCHEMA, createRows(0, 50, 6, 0), 3);
+    deleteRows(createRows(50, 100, 5, 0), 4);
+    assertThat(fixture.engine.getCachedBytes()).isZero();
+    assertThat(fixture.scanRows(TABLE_ID, 4))
+        .containsExactlyInAnyOrderElementsOf(createRows(0, 50, 6, 0));
+    assertThat(
+            fixture.awaitRows(() -> fixture.store.readKey(TABLE_ID, encodeKey(60), LATEST, null)))
+        .isEqualTo(new ReadResult.Rows(List.of(), 4));
+  }
+
+  @Test
+  void ordersUnrelatedCommitsByTimestampNotArrival() {
+    fixture.putRows(SCHEMA, createRows(0, 10, 1, 0), 9);
+    fixture.putRows(SCHEMA, createRows(10, 20, 2, 0), 5);
+    fixture.checkpoint();
+    assertThat(fixture.scanRows(TABLE_ID, 5))
+        .containsExactlyInAnyOrderElementsOf(createRows(10, 20, 2, 0));
+  }
+
+  @Test
+  void keepsPinnedVersionsAndDroppedTablesUntilUnpinned() {
+    fixture.putRows(SCHEMA, createRows(0, 1000, 1, 100), 2);
+    fixture.store.pinSnapshot(2);
+    fixture.putRows(SCHEMA, createRows(0, 1000, 2, 100), 3);
+    WriteSet drop = new WriteSet();
+    drop.dropTable(TABLE_ID);
+    fixture.commit(drop, 4);
+    fixture.store.advanceHorizon(4);
+    fixture.checkpoint();
+    assertThat(fixture.scanRows(TABLE_ID, 2))
+        .containsExactlyInAnyOrderElementsOf(createRows(0, 1000, 1, 100));
+    StoreFixture.assertFails(SqlState.UNDEFINED_TABLE, () -> fixture.scanRows(TABLE_ID, 4));
+    try (ReadView view = fixture.store.createView(LATEST, null)) {
+      assertThat(view.hasChangesAfter(TABLE_ID, StoreFixture.createConstraint(1, 9L, 9L), 3))
+          .isTrue();
+    }
+    fixture.store.unpinSnapshot(2);
+    fixture.checkpoint();
+    assertThat(fixture.node.getDisk().listFiles()).containsExactly("store/MANIFEST");
+    fixture.restart();
+    StoreFixture.assertFails(SqlState.SNAPSHOT_TOO_OLD, () -> fixture.store.createView(3, null));
+    StoreFixture.assertFails(SqlState.SNAPSHOT_TOO_OLD, () -> fixture.store.pinSnapshot(3));
+    StoreFixture.assertFails(
+        SqlState.SNAPSHOT_TOO_OLD, () -> fixture.store.readKey(TABLE_ID, encodeKey(0), 3, null));
+  }
+
+  @Test
+  void resumesStagedSegmentsAfterRestart() {
+    List<List<Object>> rows = createRows(0, 1000, 1, 1000);
+    List<Long> complete = fixture.stageRows(SCHEMA, createRows(1000, 1010, 1, 0), List.of());
+    List<StagedChunk> chunks =
+        StagedChunk.splitSegment(StoreFixture.buildSegments(SCHEMA, rows, List.of()).getFirst());
+    chunks.subList(0, 2).forEach(chunk -> fixture.store.appendStagedChunk(99, chunk));
+    CompletableFuture<StoreCheckpoint> checkpoint =
+        fixture.store.createCheckpoint(42, new byte[] {1, 2});
+    fixture.store.appendStagedChunk(99, chunks.get(2));
+    fixture.await(checkpoint);
+    fixture.restart();
+    assertThat(fixture.store.getRecoveredIndex()).isEqualTo(42);
+    assertThat(fixture.store.getRecoveredAttachment()).containsExactly(1, 2);
+    assertThat(fixture.scanRows(TABLE_ID, LATEST)).isEmpty();
+    chunks.subList(2, chunks.size()).forEach(chunk -> fixture.store.appendStagedChunk(99, chunk));
+    WriteSet writes = new WriteSet();
+    writes.addStagedSegments(TABLE_ID, List.of(99L, complete.getFirst()));
+    fixture.commit(writes, 2);
+    fixture.checkpoint();
+    assertThat(fixture.scanRows(TABLE_ID, 2)).hasSize(505).containsAll(rows);
+    assertThat(fixture.await(fixture.store.verifyChecksums())).isGreaterThan(500_000);
+  }
+
+  @Test
+  void deletesDiscardedSegments() {
+    fixture
+        .stageRows(SCHEMA, createRows(0, 10, 1, 0), createRows(0, 10, 1, 0))
+        .forEach(fixture.store::discardStagedSegment);
+    fixture.checkpoint();
+    assertThat(fixture.node.getDisk().listFiles()).containsExactly("store/MANIFEST");
+  }
+
+  private DuplicateKey findDuplicate(
+      WriteSet writes, List<List<Object>> inserted, List<List<Object>> deleted) {
+    List<Long> stagedIds = fixture.stageRows(SCHEMA, inserted, deleted);
+    writes.addStagedSegments(TABLE_ID, stagedIds);
+    try (ReadView view = fixture.store.createView(LATEST, writes)) {
+      return view.findDuplicateKey(stagedIds);
+    }
+  }
+
+  @Test
+  void findsDuplicatesInEverySource() {
+    fixture.loadRows(SCHEMA, createRows(0, 100, 1, 0), 2);
+    fixture.putRows(SCHEMA, createRows(100, 200, 1, 0), 3);
+    deleteRows(createRows(10, 12, 1, 0), 4);
+    for (long id : new long[] {20, 120}) {
+      List<List<Object>> row = createRows(id, id + 1, 2, 0);
+      assertThat(findDuplicate(new WriteSet(), row, List.of()))
+          .isEqualTo(new DuplicateKey(TABLE_ID, List.of(id)));
+      assertThat(findDuplicate(new WriteSet(), row, row)).isNull();
+    }
+    List<Object> absent = createRows(10, 11, 2, 0).getFirst();
+    DuplicateKey expected = new DuplicateKey(TABLE_ID, List.of(10L));
+    assertThat(findDuplicate(new WriteSet(), List.of(absent, absent), List.of()))
+        .isEqualTo(expected);
+    WriteSet staged = new WriteSet();
+    assertThat(findDuplicate(staged, List.of(absent), List.of())).isNull();
+    assertThat(findDuplicate(staged, List.of(absent), List.of())).isEqualTo(expected);
+    WriteSet buffered = new WriteSet();
+    buffered.insertRow(TABLE_ID, encodeKey(10), absent);
+    assertThat(findDuplicate(buffered, List.of(absent), List.of())).isEqualTo(expected);
+  }
+
+  @Test
+  void answersConflictChecksOfStagedSegments() {
+    fixture.loadRows(SCHEMA, createRows(0, 100, 1, 0), 2);
+    List<Long> stagedIds =
+        fixture.stageRows(SCHEMA, createRows(100, 200, 2, 0), createRows(0, 10, 0, 0));
+    long oddId = fixture.stageRows(SCHEMA, createRows(101, 200, 2, 0), List.of()).getFirst();
+    long overlappingId =
+        fixture.stageRows(SCHEMA, createRows(198, 300, 2, 0), List.of()).getFirst();
+    try (ReadView view = fixture.store.createView(LATEST, null)) {
+      StagedSegment deletion = view.findStagedSegment(stagedIds.getFirst());
+      StagedSegment insertion = view.findStagedSegment(stagedIds.getLast());
+      assertThat(insertion.containsKey(KeyRange.createForPrefix(encodeKey(150)))).isTrue();
+      assertThat(insertion.containsKey(KeyRange.createForPrefix(encodeKey(151)))).isFalse();
+      assertThat(insertion.mayContainKey(KeyRange.createForPrefix(encodeKey(500)))).isFalse();
+      assertThat(insertion.sharesKey(view.findStagedSegment(oddId))).isFalse();
+      assertThat(insertion.sharesKey(view.findStagedSegment(overlappingId))).isTrue();
+      assertThat(insertion.affectsRow(StoreFixture.createConstraint(1, 2L, 2L))).isTrue();
+      assertThat(insertion.affectsRow(StoreFixture.createConstraint(1, 1L, 1L))).isFalse();
+      assertThat(deletion.affectsRow(StoreFixture.createConstraint(1, 1L, 1L))).isTrue();
+      assertThat(deletion.affectsRow(StoreFixture.createConstraint(0, 10L, 500L))).isFalse();
+    }
+  }
+
+  @Test
+  void reportsOnlyChangesThatSatisfyConstraint() {
+    fixture.loadRows(SCHEMA, createRows(0, 100, 10, 0), 2);
+    fixture.putRows(SCHEMA, createRows(100, 200, 20, 0), 3);
+    fixture.putRows(SCHEMA, createRows(0, 1, 30, 0), 4);
+    for (int round = 0; round < 2; round++) {
+      try (ReadView view = fixture.store.createView(LATEST, null)) {
+        List<Boolean> isChanged =
+            LongStream.of(10, 15, 20, 30)
+                .mapToObj(
+                    value ->
+                        view.hasChangesAfter(
+                            TABLE_ID, StoreFixture.createConstraint(1, value, value), 3))
+                .toList();
+        assertThat(isChanged).containsExactly(true, false, false, true);
+      }
+      fixture.checkpoint();
+    }
+  }
+
+  @Test
+  void prunesBySliceGroupAndPageAndSkipsWideValues() {
+    List<List<Object>> rows = new ArrayList<>(createRows(0, 600_000, 1, 0));
+    rows.addAll(createRows(600_000, 602_000, 2, 2000));
+    fixture.loadRows(SCHEMA, rows, 2);
+    try (ReadView view = fixture.store.createView(2, null)) {
+      ScanConstraint constraint = StoreFixture.createConstraint(1, 2L, 2L);
+      assertThat(
+              view.planScan(
+                  TABLE_ID, Partitioning.ALL_SLICES, StoreFixture.createConstraint(0, 8L, 8L)))
+          .hasSize(1);
+      ScanCursor cursor = view.createCursor();
+      int rowCount = 0;
+      for (Morsel morsel : view.planScan(TABLE_ID, Partitioning.ALL_SLICES, constraint)) {
+        cursor.openMorsel(morsel);
+        for (int count = cursor.nextBatch(); count > 0; count = cursor.nextBatch()) {
+          cursor.readColumn(0, new LongVector());
+          rowCount += count;
+        }
+      }
+      assertThat(rowCount).isBetween(1000, 1000 + Partitioning.SLICE_COUNT * 1024);
+      assertThat(cursor.getBytesRead()).isBetween(1L, 100_000L);
+      assertThat(fixture.store.getMetrics().scannedBytes()).isEqualTo(cursor.getBytesRead());
+    }
+  }
+
+  @Test
+  void compactsWithoutRewritingWideValuesUntilMostAreDead() {
+    List<List<Object>> rows = createRows(0, 1600, 1, 2000);
+    Set<String> valueFiles = new HashSet<>();
+    for (int part = 0; part < 4; part++) {
+      fixture.putRows(SCHEMA, rows.subList(part * 200, part * 200 + 200), 2 + part);
+      if (part == 3) {
+        valueFiles.addAll(fixture.node.getDisk().listFiles());
+      }
+      fixture.checkpoint();
+    }
+    fixture.checkpoint();
+    assertThat(fixture.store.getMetrics().segmentCount()).isEqualTo(1);
+    assertThat(fixture.node.getDisk().listFiles()).containsAll(valueFiles);
+    assertThat(countDiskBytes()).isBetween(1_600_000L, 1_750_000L);
+    deleteRows(rows.subList(20, 800), 6);
+    fixture.store.advanceHorizon(6);
+    fixture.checkpoint();
+    fixture.checkpoint();
+    assertThat(countDiskBytes()).isBetween(40_000L, 60_000L);
+    fixture.restart();
+    assertThat(fixture.scanRows(TABLE_ID, 6))
+        .containsExactlyInAnyOrderElementsOf(rows.subList(0, 20));
+  }
+
+  @Test
+  void boundsMemoryWithDataLargerThanCache() {
+    StoreFixture small = new StoreFixture(1, 256 << 10);
+    small.createTable(SCHEMA, 1);
+    int batchCount = 0;
+    for (int round = 0; round < 3; round++) {
+      assertThat(small.store.needsCheckpoint()).isFalse();
+      for (; small.store.canAcceptWrites(); batchCount++) {
+        small.putRows(
+            SCHEMA, createRows(batchCount * 200L, batchCount * 200L + 200, 1, 200), 2 + batchCount);
+      }
+      assertThat(small.store.needsCheckpoint()).isTrue();
+      small.checkpoint();
+      small.checkpoint();
+      assertThat(small.store.getMetrics().unflushedBytes()).isZero();
+    }
+    assertThat(small.scanRows(TABLE_ID, LATEST)).hasSize(batchCount * 100);
+    assertThat(small.engine.getCachedBytes()).isBetween(1L, 256L << 10);
+  }
+
+  @Test
+  void estimatesStatisticsAcrossSegmentsAndMemtable() {
+    fixture.loadRows(SCHEMA, createRows(0, 40_000, 1, 0), 2);
+    fixture.putRows(SCHEMA, createRows(40_000, 60_000, 5, 0), 3);
+    fixture.checkpoint();
+    fixture.putRows(SCHEMA, createRows(0, 2000, 5, 0), 4);
+    try (ReadView view = fixture.store.createView(LATEST, null)) {
+      TableStatistics statistics = view.computeStatistics(TABLE_ID);
+      assertThat(statistics.rowCount()).isEqualTo(30_000);
+      assertThat(statistics.columns().get(0).estimateDistinctCount()).isBetween(27_000L, 33_000L);
+      ColumnStatistics values = statistics.merge(statistics).columns().get(1);
+      assertThat(List.of(values.minimum(), values.maximum(), values.estimateDistinctCount()))
+          .containsExactly(1L, 5L, 2L);
+    }
+  }
+
+  @Test
+  void opensCopyOfPinnedCheckpoint() {
+    List<List<Object>> rows = createRows(0, 100, 1, 500);
+    fixture.putRows(SCHEMA, rows, 2);
+    StoreCheckpoint checkpoint = fixture.await(fixture.store.createCheckpoint(5, new byte[0]));
+    deleteRows(rows, 3);
+    fixture.store.advanceHorizon(3);
+    fixture.checkpoint();
+    fixture.checkpoint();
+    Disk disk = fixture.node.getDisk();
+    disk.createDirectories("copy");
+    for (String name : checkpoint.immutableFileNames()) {
+      disk.replaceFile(
+          "copy/" + name, disk.readFile("store/" + name, IoPriority.QUERY), IoPriority.QUERY);
+    }
+    checkpoint
+        .inlineFiles()
+        .forEach((name, content) -> disk.replaceFile("copy/" + name, content, IoPriority.QUERY));
+    checkpoint.releaseAction().run();
+    fixture.await(fixture.store.close());
+    assertThat(disk.listDirectory("store")).containsExactly("MANIFEST");
+    fixture.engine.verifyStore("copy");
+    fixture.store = fixture.engine.openStore("copy", fixture.reportedDamage::add);
+    assertThat(fixture.scanRows(TABLE_ID, LATEST)).containsExactlyInAnyOrderElementsOf(rows);
+  }
+
+  @Test
+  void retriesCheckpointAfterFullDisk() {
+    fixture.node.getDisk().setCapacityBytes(10_000);
+    fixture.putRows(SCHEMA, createRows(0, 100, 1, 500), 2);
+    fixture.loadRows(SCHEMA, createRows(100, 200, 1, 500), 3);
+    StoreFixture.assertFails(SqlState.DISK_FULL, fixture::checkpoint);
+    assertThat(fixture.scanRows(TABLE_ID, LATEST)).hasSize(100);
+    fixture.node.getDisk().setCapacityBytes(1 << 20);
+    fixture.checkpoint();
+    fixture.restart();
+    assertThat(fixture.scanRows(TABLE_ID, LATEST)).hasSize(100);
+  }
+
+  @Test
+  void scansRepeatablyWhileWriterAppendsAndUpdates() {
+    fixture.loadRows(SCHEMA, createRows(0, 2000, 2, 0), 2);
+    List<Future<?>> scans = new ArrayList<>();
+    try (ExecutorService readers = Executors.newFixedThreadPool(3)) {
+      for (long timestamp = 3; timestamp < 100; timestamp++) {
+        long expectedValue = timestamp;
+        long endId = 2000 + 20 * timestamp;
+        fixture.putRows(SCHEMA, createRows(0, endId, expectedValue, 0), timestamp);
+        ReadView view = fixture.store.createView(timestamp, null);
+        Runnable scan =
+            () ->
+                assertThat(
+                        StoreFixture.scanRows(
+                            view, TABLE_ID, Partitioning.ALL_SLICES, ScanConstraint.ALL_ROWS))
+                    .hasSize((int) endId / 2)
+                    .allMatch(row -> row.get(1).equals(expectedValue));
+        scans.add(readers.submit(scan));
+      }
+    }
+    assertThat(scans).allSatisfy(Future::get);
+  }
+}
