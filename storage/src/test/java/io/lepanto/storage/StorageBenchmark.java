@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  */
 public final class StorageBenchmark {
   private static final int SEGMENT_ROW_COUNT = 500_000;
-  private static final int ROUND_COUNT = 5;
+  private static final int ROUND_COUNT = 15;
   private static final List<String> COLUMN_NAMES =
       List.of(
           "sorted runs", "4-bit", "constant", "49-bit", "3 values", "15-bit", "24-bit, 40% NULL");

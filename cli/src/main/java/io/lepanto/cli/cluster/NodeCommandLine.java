@@ -44,6 +44,8 @@ public final class NodeCommandLine {
     command.add("-XX:+ExitOnOutOfMemoryError");
     // Writes to the memory-mapped statistics file can stall a safepoint while the disk is busy.
     command.add("-XX:+PerfDisableSharedMem");
+    // Scans decode two to three times as fast with the Vector API, and work without it.
+    command.add("--add-modules=jdk.incubator.vector");
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow");
     Pattern.compile("\\s+")

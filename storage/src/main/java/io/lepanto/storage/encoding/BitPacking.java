@@ -64,12 +64,16 @@ final class BitPacking {
     }
     long mask = -1L >>> -width;
     int position = offset + HEADER_BYTES;
+    int unpackedCount =
+        SimdSupport.IS_ENABLED
+            ? SimdKernels.unpackValues(data, position, width, base, count, output, start)
+            : 0;
     // Every eighth value has the same shift, and lies width bytes further.
-    for (int lane = 0; lane < Byte.SIZE; lane++) {
-      int source = position + (lane * width >>> 3);
-      int shift = lane * width & 7;
+    for (int lane = unpackedCount; lane < Math.min(count, unpackedCount + Byte.SIZE); lane++) {
+      int source = position + ((lane * width) >>> 3);
+      int shift = (lane * width) & 7;
       for (int index = start + lane; index < start + count; index += Byte.SIZE) {
-        output[index] = base + (LittleEndian.getLong(data, source) >>> shift & mask);
+        output[index] = base + ((LittleEndian.getLong(data, source) >>> shift) & mask);
         source += width;
       }
     }

@@ -68,6 +68,10 @@ public final class ColumnDecoder {
       byte[] block, int offset, int @Nullable [] indexes, int from, int to, boolean[] nulls) {
     int index = from;
     if (indexes == null) {
+      index +=
+          SimdSupport.IS_ENABLED
+              ? SimdKernels.expandBitmap(block, offset, to - from, nulls, from)
+              : 0;
       for (; index + Byte.SIZE <= to; index += Byte.SIZE) {
         int flags = (block[offset + ((index - from) >>> 3)] & 0xff) * Byte.SIZE;
         System.arraycopy(BYTE_FLAGS, flags, nulls, index, Byte.SIZE);

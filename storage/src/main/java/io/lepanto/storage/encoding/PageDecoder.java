@@ -55,14 +55,14 @@ final class PageDecoder {
   }
 
   private void decodeRuns(byte[] data, int offset, int count, long[] output, int start) {
-    int runCount = 0;
-    for (int first = 0; first < count; first += Long.SIZE) {
-      runCount += Long.bitCount(getRunWord(data, offset, first));
-    }
     long[] values = runValues;
-    decodePrefix(data, getLastElement(data, offset), runCount, values, 0);
-    int runIndex = -1;
-    for (int first = 0; first < count; first += Long.SIZE) {
+    decodePrefix(data, getLastElement(data, offset), countRuns(data, offset, count), values, 0);
+    int expandedCount =
+        SimdSupport.IS_ENABLED
+            ? SimdKernels.expandRuns(data, offset + SKIP_END, values, count, output, start)
+            : 0;
+    int runIndex = countRuns(data, offset, expandedCount) - 1;
+    for (int first = expandedCount; first < count; first += Long.SIZE) {
       long word = getRunWord(data, offset, first);
       int end = start + Math.min(count, first + Long.SIZE);
       for (int index = start + first; index < end; index++) {
@@ -88,6 +88,15 @@ final class PageDecoder {
     System.arraycopy(gatheredRuns, 0, output, from, to - from);
   }
 
+  /** Returns the number of runs that start in the bitmap words of the first {@code count} rows. */
+  private static int countRuns(byte[] data, int offset, int count) {
+    int runCount = 0;
+    for (int first = 0; first < count; first += Long.SIZE) {
+      runCount += Long.bitCount(getRunWord(data, offset, first));
+    }
+    return runCount;
+  }
+
   private static long getRunWord(byte[] data, int offset, int firstRow) {
     return LittleEndian.getLong(data, offset + SKIP_END + (firstRow >>> 3));
   }
@@ -96,7 +105,11 @@ final class PageDecoder {
     long[] values = entries;
     int entryCount = LittleEndian.getInt(data, offset + SKIP_END);
     BitPacking.unpackValues(data, offset + SKIP_END + Integer.BYTES, entryCount, values, 0);
-    for (int index = from; index < to; index++) {
+    int replacedCount =
+        SimdSupport.IS_ENABLED
+            ? SimdKernels.replaceCodes(values, entryCount, output, from, to - from)
+            : 0;
+    for (int index = from + replacedCount; index < to; index++) {
       output[index] = values[(int) output[index] & (values.length - 1)];
     }
   }
