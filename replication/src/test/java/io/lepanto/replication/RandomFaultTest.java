@@ -2,6 +2,7 @@ package io.lepanto.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lepanto.simulation.FaultInjector;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -50,7 +51,7 @@ class RandomFaultTest {
   private static long runSeed(long seed) {
     SimulatedCluster cluster =
         new SimulatedCluster(seed, NODE_COUNTS[Math.floorMod(seed, NODE_COUNTS.length)]);
-    FaultInjector injector = new FaultInjector(cluster);
+    FaultInjector injector = new FaultInjector(cluster.getSimulation(), cluster);
     for (int round = 0; round < ROUND_COUNT; round++) {
       injector.runRound();
     }

@@ -4,6 +4,7 @@ import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.replication.History.Invariant;
 import io.lepanto.rpc.NetworkRpc;
+import io.lepanto.simulation.FaultInjector;
 import io.lepanto.simulation.SimulatedNode;
 import io.lepanto.simulation.Simulation;
 import java.time.Duration;
@@ -18,7 +19,7 @@ import java.util.stream.IntStream;
  * every copy that believes itself primary. Sizes are tiny, so that checkpoints, log truncation and
  * rebuilds happen within seconds.
  */
-final class SimulatedCluster {
+final class SimulatedCluster implements FaultInjector.Cluster {
   static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
 
   private static final ReplicationOptions OPTIONS =
@@ -67,7 +68,8 @@ final class SimulatedCluster {
     return histories.size();
   }
 
-  void startNode(int nodeId) {
+  @Override
+  public void startNode(int nodeId) {
     if (!getNode(nodeId).isRunning()) {
       getNode(nodeId).start(this::runProcess);
     }
@@ -78,7 +80,8 @@ final class SimulatedCluster {
   }
 
   /** Records that a disk has just lost data, which excuses appends in flight from TWO_DISKS. */
-  void recordDiskFault() {
+  @Override
+  public void recordDiskFault() {
     lastDiskFaultNanos = simulation.getNanos();
   }
 
@@ -103,7 +106,8 @@ final class SimulatedCluster {
   }
 
   /** Waits until every fragment serves from its home nodes, and checks DURABILITY. */
-  void waitUntilRecovered() {
+  @Override
+  public void waitUntilRecovered() {
     long deadlineNanos = simulation.getNanos() + RECOVERY_TIMEOUT.toNanos();
     List<Integer> expectedCounts;
     do {

@@ -45,9 +45,13 @@ public final class NetworkRpc implements Rpc {
   private final Map<Integer, Registration> registrations = new ConcurrentHashMap<>();
   private final List<ConnectionListener> connectionListeners = new CopyOnWriteArrayList<>();
 
+  /** By source and traffic class, each of which has one delivering thread. */
+  private final long[][] lastRequestIds;
+
   public NetworkRpc(NodeEnvironment environment) {
     this.environment = environment;
     pendingRequests = new PendingRequests(environment);
+    lastRequestIds = new long[environment.nodeCount()][TrafficClass.values().length];
   }
 
   /** Starts the network. Handlers registered later may miss messages. */
@@ -182,6 +186,13 @@ public final class NetworkRpc implements Rpc {
       if (kind == Kind.RESPONSE || kind == Kind.FAILURE) {
         pendingRequests.completeRequest(requestId, kind == Kind.FAILURE, body);
         return;
+      }
+      if (kind == Kind.REQUEST) {
+        long[] requestIds = lastRequestIds[sourceNodeId];
+        if (requestIds[trafficClass.ordinal()] == requestId) {
+          return;
+        }
+        requestIds[trafficClass.ordinal()] = requestId;
       }
       Registration registration = registrations.get(typeId);
       if (registration != null) {

@@ -49,8 +49,9 @@ public interface Rpc {
   <M> void sendMessage(int destinationNodeId, MessageType<M> type, M message);
 
   /**
-   * Sends a request. The future fails with 08006 if the connection fails or {@code timeout} passes;
-   * the handler may or may not have run. Cancelling the future discards the response.
+   * Sends a request, which is handled at most once. The future fails with 08006 if the connection
+   * fails or {@code timeout} passes; the handler may or may not have run. Cancelling the future
+   * discards the response.
    */
   <Q, R> CompletableFuture<R> sendRequest(
       int destinationNodeId, RequestType<Q, R> type, Q request, Duration timeout);

@@ -37,6 +37,20 @@ class NetworkRpcTest {
   }
 
   @Test
+  void handlesDuplicatedRequestOnce() {
+    List<Value> requests = new ArrayList<>();
+    registerHandler(
+        (_, value) -> {
+          requests.add(value);
+          return CompletableFuture.completedFuture(value);
+        });
+    simulation.getNetwork().setDuplicationProbability(1);
+    sendRequest();
+    simulation.runFor(TIMEOUT);
+    assertThat(requests).hasSize(1);
+  }
+
+  @Test
   void returnsHandlerFailureWithSqlState() {
     registerHandler(
         (_, _) -> {

@@ -30,12 +30,14 @@ final class Acceptor {
     return recoveryBallot != RegisterProtocol.NO_BALLOT;
   }
 
+  /** The ballot is above every promise that was forgotten, so promising it restores them. */
   void markRecovered(long ballot) {
     recoveryBallot = ballot;
     AcceptorState state = store.getState(group);
     store.setState(
         group,
-        new AcceptorState(state.promisedBallot(), state.acceptedBallot(), state.value(), true),
+        new AcceptorState(
+            Math.max(ballot, state.promisedBallot()), state.acceptedBallot(), state.value(), true),
         () -> {});
   }
 

@@ -1,10 +1,6 @@
-package io.lepanto.replication;
+package io.lepanto.simulation;
 
 import io.lepanto.common.io.TrafficClass;
-import io.lepanto.simulation.SimulatedDisk;
-import io.lepanto.simulation.SimulatedNetwork;
-import io.lepanto.simulation.SimulatedNode;
-import io.lepanto.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,9 +12,21 @@ import org.slf4j.LoggerFactory;
  * Runs rounds of random, overlapping faults. Any number of nodes may crash, pause or be cut off,
  * but only one disk loses data in a round, which is the limit of the guarantees.
  */
-final class FaultInjector {
+public final class FaultInjector {
   private static final Logger LOGGER = LoggerFactory.getLogger(FaultInjector.class);
   private static final int MAX_FAULTS_PER_ROUND = 16;
+
+  /** The system under test. */
+  public interface Cluster {
+    /** Starts the process of a node that is not running. */
+    void startNode(int nodeId);
+
+    /** Learns that a disk has just lost data. */
+    void recordDiskFault();
+
+    /** Runs the simulation until every copy is repaired, and fails if that takes too long. */
+    void waitUntilRecovered();
+  }
 
   private enum Fault {
     KILL,
@@ -43,20 +51,22 @@ final class FaultInjector {
     }
   }
 
-  private final SimulatedCluster cluster;
+  private final Cluster cluster;
+  private final int nodeCount;
   private final Simulation simulation;
   private final SimulatedNetwork network;
   private final RandomGenerator random;
 
-  FaultInjector(SimulatedCluster cluster) {
+  public FaultInjector(Simulation simulation, Cluster cluster) {
     this.cluster = cluster;
-    simulation = cluster.getSimulation();
+    this.simulation = simulation;
+    nodeCount = simulation.getNodes().size();
     network = simulation.getNetwork();
     random = simulation.getRandom();
   }
 
   /** Injects faults of a random subset of the kinds, repairs everything and awaits recovery. */
-  void runRound() {
+  public void runRound() {
     List<Fault> faults = new ArrayList<>(List.of(Fault.KILL));
     for (Fault fault : Fault.values()) {
       if (random.nextInt(fault.losesData() ? 2 : 3) == 0) {
@@ -67,20 +77,20 @@ final class FaultInjector {
     List<SimulatedDisk.Image> images =
         new ArrayList<>(
             simulation.getNodes().stream().map(n -> n.getDisk().createImage()).toList());
-    int firstNodeId = random.nextInt(cluster.getNodeCount());
-    int nodeRange = random.nextInt(2, cluster.getNodeCount() + 1);
+    int firstNodeId = random.nextInt(nodeCount);
+    int nodeRange = random.nextInt(2, nodeCount + 1);
     for (int count = random.nextInt(MAX_FAULTS_PER_ROUND); count >= 0; count--) {
       Fault fault = faults.get(random.nextInt(faults.size()));
-      int nodeId = (firstNodeId + random.nextInt(nodeRange)) % cluster.getNodeCount();
+      int nodeId = (firstNodeId + random.nextInt(nodeRange)) % nodeCount;
       LOGGER.info("Injecting {}: nodeId={}, nanos={}", fault, nodeId, simulation.getNanos());
-      injectFault(fault, cluster.getNode(nodeId), images.get(nodeId));
+      injectFault(fault, simulation.getNode(nodeId), images.get(nodeId));
       if (fault.losesData()) {
         cluster.recordDiskFault();
         faults.removeIf(Fault::losesData);
       }
       simulation.runFor(drawDuration().dividedBy(3));
       if (random.nextInt(4) == 0) {
-        images.set(nodeId, cluster.getNode(nodeId).getDisk().createImage());
+        images.set(nodeId, simulation.getNode(nodeId).getDisk().createImage());
       }
     }
     repairCluster();
@@ -91,15 +101,15 @@ final class FaultInjector {
     simulation.getNodes().forEach(node -> node.getDisk().losePowerAfter(0));
     // Outlasts every scheduled repair, and gives the scrub time to find damage.
     simulation.runFor(Duration.ofSeconds(4));
-    cluster.startStoppedNodes();
+    simulation.getNodes().forEach(this::startIfStopped);
     cluster.waitUntilRecovered();
   }
 
   private void injectFault(Fault fault, SimulatedNode node, SimulatedDisk.Image oldImage) {
     SimulatedDisk disk = node.getDisk();
     int nodeId = node.getNodeId();
-    int otherNodeId = random.nextInt(cluster.getNodeCount());
-    Runnable restart = () -> cluster.startNode(nodeId);
+    int otherNodeId = random.nextInt(nodeCount);
+    Runnable restart = () -> startIfStopped(node);
     switch (fault) {
       case KILL -> injectTemporarily(node::kill, restart);
       case POWER_LOSS -> injectTemporarily(node::losePower, restart);
@@ -141,8 +151,14 @@ final class FaultInjector {
     }
   }
 
+  private void startIfStopped(SimulatedNode node) {
+    if (!node.isRunning()) {
+      cluster.startNode(node.getNodeId());
+    }
+  }
+
   private void replaceDisk(SimulatedNode node, Runnable replacement) {
-    injectTemporarily(node::losePower, () -> cluster.startNode(node.getNodeId()));
+    injectTemporarily(node::losePower, () -> startIfStopped(node));
     replacement.run();
   }
 

@@ -1,0 +1,239 @@
+/*
+ * Failover of one fragment (docs/replication.md): fencing, verification, log recovery and reads,
+ * on three nodes, with restarts, lost unsynced writes and one old or empty disk.
+ *
+ * Abstractions. The register is one atomic choice per epoch (register.pml). A log is the epochs of
+ * its entries. A temporary backup holds a whole log, since a missing prefix can only prevent a
+ * recovery. Any node may suspect any other at any time, and learns configurations late.
+ *
+ * Each -DWITHOUT_... removes one safeguard; models/check shows that each is needed.
+ */
+#define NODES 3
+#define MAX_EPOCH 3
+#define MAX_LENGTH 3
+#define MAX_RESTARTS 2
+
+typedef Configuration {
+  byte primary, backup, primaryIncarnation, backupIncarnation, start
+}
+
+typedef Node {
+  byte log[MAX_LENGTH], length, durable;
+  byte incarnation, epoch, fenced, verified;
+  bit isPrimary;
+  byte marker, acknowledged;
+  Configuration proposal;
+  byte proposedEpoch
+}
+
+Node node[NODES];
+Configuration chosen[MAX_EPOCH + 1];
+byte lastEpoch, restartCount;
+bit hasLostDisk;
+byte committed[MAX_LENGTH], committedLength;
+byte n, m, i;
+
+#define SELF node[n]
+#define PEER node[m]
+#define CURRENT chosen[SELF.epoch]
+/* Positions compare as numbers. Every log starts after the marker of epoch 1. */
+#define POSITION(x, index) (index == 0 -> 8 : 8 * node[x].log[index - 1] + index)
+#define LAST(x) POSITION(x, node[x].length)
+#define IS_PRIMARY_OF(x, e) (chosen[e].primary == x && chosen[e].primaryIncarnation == node[x].incarnation)
+#ifdef WITHOUT_INCARNATION
+#define IS_BACKUP_OF(x, e) (chosen[e].backup == x)
+#else
+#define IS_BACKUP_OF(x, e) (chosen[e].backup == x && chosen[e].backupIncarnation == node[x].incarnation)
+#endif
+#define ACCEPTS(x, e) (node[x].epoch == e && node[x].fenced < e && LAST(x) / 8 <= e)
+#define HAS_BACKUP (IS_BACKUP_OF(m, SELF.epoch) && ACCEPTS(m, SELF.epoch))
+#ifdef WITHOUT_PRIMARY_FENCE
+#define IS_ACTIVE SELF.isPrimary
+#else
+#define IS_ACTIVE (SELF.isPrimary && SELF.fenced < SELF.epoch)
+#endif
+#define COMMITTABLE (SELF.durable < SELF.acknowledged -> SELF.durable : SELF.acknowledged)
+#ifdef WITHOUT_MARKER
+#define COVERS_MARKER true
+#else
+#define COVERS_MARKER (COMMITTABLE >= SELF.marker)
+#endif
+#ifdef WITHOUT_READ_CONFIRMATION
+#define IS_CONFIRMED true
+#else
+#define IS_CONFIRMED HAS_BACKUP
+#endif
+
+inline truncateLog(x, newLength) {
+  do
+  :: node[x].length > newLength -> node[x].length--; node[x].log[node[x].length] = 0
+  :: else -> break
+  od;
+  node[x].durable = (node[x].durable < node[x].length -> node[x].durable : node[x].length)
+}
+
+/* Drops the tail of the target that the source lacks, and leaves i at the common length. */
+inline alignLog(source, target) {
+  i = 0;
+  do
+  :: i < node[source].length && node[source].log[i] == node[target].log[i] -> i++
+  :: else -> break
+  od;
+  truncateLog(target, i)
+}
+
+inline appendEntry(x, entryEpoch) {
+  node[x].log[node[x].length] = entryEpoch;
+  node[x].length++
+}
+
+inline stepDown(x) {
+  node[x].isPrimary = 0; node[x].marker = 0; node[x].acknowledged = 0
+}
+
+inline checkCommittedEntries() {
+  for (i : 0 .. MAX_LENGTH - 1) {
+    assert(i >= committedLength || committed[i] == SELF.log[i])
+  }
+  i = 0
+}
+
+inline restartNode() {
+  restartCount++;
+  truncateLog(n, SELF.durable);
+  stepDown(n);
+  SELF.incarnation++; SELF.fenced = 0;
+#ifndef WITHOUT_LOG_COMPARISON
+  SELF.verified = 0
+#endif
+}
+
+inline learnNextEpoch() {
+  SELF.epoch++;
+  stepDown(n);
+  if
+  :: SELF.verified == SELF.epoch - 1 &&
+     (IS_PRIMARY_OF(n, SELF.epoch) || IS_BACKUP_OF(n, SELF.epoch)) ->
+     SELF.verified = SELF.epoch
+  :: else
+  fi;
+  if
+  :: IS_PRIMARY_OF(n, SELF.epoch) && SELF.verified == SELF.epoch && SELF.length < MAX_LENGTH ->
+     if
+     :: SELF.epoch == lastEpoch -> checkCommittedEntries()
+     :: else
+     fi;
+     appendEntry(n, SELF.epoch); SELF.marker = SELF.length; SELF.isPrimary = 1
+  :: else
+  fi
+}
+
+/* The reports of this node and of m, which must include the backup, prove completeness. */
+#define REPORTED(x) (x == n || x == m)
+#define BEST (LAST(m) > LAST(n) -> LAST(m) : LAST(n))
+#ifdef WITHOUT_START_POSITION
+#define REACHES_START true
+#else
+#define REACHES_START (BEST >= CURRENT.start)
+#endif
+#define PROVES_COMPLETENESS (PEER.verified == SELF.epoch || (REPORTED(CURRENT.backup) \
+  && (IS_BACKUP_OF(CURRENT.backup, SELF.epoch) || REPORTED(CURRENT.primary)) && REACHES_START))
+
+active proctype Fragment() {
+  d_step {
+    lastEpoch = 1;
+    chosen[1].backup = 1; chosen[1].start = 8;
+    for (i : 0 .. NODES - 1) { node[i].epoch = 1 }
+    node[0].verified = 1; node[1].verified = 1; node[0].isPrimary = 1; i = 0
+  }
+end:
+  do
+  :: atomic {
+    if :: n = 0 :: n = 1 :: n = 2 fi;
+    if :: m = (n + 1) % NODES :: m = (n + 2) % NODES fi;
+    if
+    :: d_step { SELF.durable < SELF.length -> SELF.durable = SELF.length }
+    :: d_step { SELF.epoch < lastEpoch -> learnNextEpoch() }
+    :: d_step { SELF.isPrimary && SELF.length < MAX_LENGTH -> appendEntry(n, SELF.epoch) }
+    /* Ships one entry to the backup, or to a learner. */
+    :: d_step {
+      SELF.isPrimary && ACCEPTS(m, SELF.epoch) && LAST(m) != LAST(n) ->
+      alignLog(n, m);
+      if
+      :: i < SELF.length -> appendEntry(m, SELF.log[i])
+      :: else
+      fi
+    }
+    /* The backup acknowledges a prefix of the primary's log. */
+    :: d_step {
+      SELF.isPrimary && HAS_BACKUP && PEER.durable > SELF.acknowledged &&
+        PEER.log[PEER.durable - 1] == SELF.log[PEER.durable - 1] ->
+      SELF.acknowledged = PEER.durable;
+      PEER.verified = (PEER.durable >= SELF.marker -> SELF.epoch : PEER.verified)
+    }
+    /* Commits, and asserts that no committed entry is ever replaced. */
+    :: d_step {
+      IS_ACTIVE && COMMITTABLE > committedLength && COVERS_MARKER ->
+      checkCommittedEntries();
+      committedLength = COMMITTABLE;
+      for (i : 0 .. committedLength - 1) { committed[i] = SELF.log[i] }
+      i = 0
+    }
+    /* Reads, and asserts that nothing committed is missing. */
+    :: d_step { IS_ACTIVE && IS_CONFIRMED -> checkCommittedEntries() }
+    /* A verified replica proposes itself with backup m: a takeover, or a change of backup. */
+    :: d_step {
+      SELF.verified == SELF.epoch && SELF.epoch < MAX_EPOCH && SELF.proposedEpoch <= SELF.epoch ->
+#ifdef WITHOUT_BACKUP_FENCE
+      SELF.fenced = (SELF.isPrimary -> SELF.epoch : SELF.fenced);
+#else
+      SELF.fenced = SELF.epoch;
+#endif
+      SELF.proposedEpoch = SELF.epoch + 1;
+      SELF.proposal.backup = m; SELF.proposal.backupIncarnation = PEER.incarnation;
+      SELF.proposal.primaryIncarnation = SELF.incarnation; SELF.proposal.start = POSITION(n, SELF.durable)
+    }
+    /* The register chooses a proposal, even after its proposer has restarted. */
+    :: d_step {
+      SELF.proposedEpoch == lastEpoch + 1 ->
+      lastEpoch++;
+      chosen[lastEpoch].primary = n; chosen[lastEpoch].primaryIncarnation = SELF.proposal.primaryIncarnation;
+      chosen[lastEpoch].backup = SELF.proposal.backup;
+      chosen[lastEpoch].backupIncarnation = SELF.proposal.backupIncarnation;
+      chosen[lastEpoch].start = SELF.proposal.start;
+      for (i : 0 .. NODES - 1) {
+        node[i].proposal.backup = 0; node[i].proposal.backupIncarnation = 0;
+        node[i].proposal.primaryIncarnation = 0; node[i].proposal.start = 0; node[i].proposedEpoch = 0
+      }
+      i = 0
+    }
+    /* An unverified replica probes m, which fences, and adopts the later log. */
+    :: d_step {
+      SELF.verified < SELF.epoch && PEER.epoch == SELF.epoch && PROVES_COMPLETENESS ->
+      stepDown(m);
+      PEER.fenced = SELF.epoch; SELF.fenced = SELF.epoch;
+      if
+      :: LAST(m) > LAST(n) ->
+         alignLog(m, n);
+         do
+         :: SELF.length < PEER.length -> appendEntry(n, PEER.log[SELF.length])
+         :: else -> break
+         od
+      :: else
+      fi;
+      SELF.durable = SELF.length; SELF.verified = SELF.epoch
+    }
+    :: d_step { restartCount < MAX_RESTARTS -> restartNode() }
+    /* Restarts on an old disk: m is reused to choose between an empty log and one entry less. */
+    :: d_step {
+      restartCount < MAX_RESTARTS && !hasLostDisk && SELF.durable > 0 ->
+      hasLostDisk = 1;
+      SELF.durable = (m == (n + 1) % NODES -> 0 : SELF.durable - 1);
+      restartNode()
+    }
+    :: true
+    fi;
+    n = 0; m = 0; i = 0
+  }
+  od
+}
