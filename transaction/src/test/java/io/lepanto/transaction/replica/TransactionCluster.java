@@ -12,6 +12,7 @@ import io.lepanto.replication.ReplicaStatus;
 import io.lepanto.replication.ReplicationOptions;
 import io.lepanto.replication.ReplicationService;
 import io.lepanto.rpc.NetworkRpc;
+import io.lepanto.simulation.FaultInjector;
 import io.lepanto.simulation.SimulatedNode;
 import io.lepanto.simulation.Simulation;
 import io.lepanto.storage.Morsel;
@@ -45,7 +46,7 @@ import java.util.stream.IntStream;
  * The production transaction, replication and storage code on simulated nodes. Sizes are tiny, so
  * that checkpoints, cache misses and rebuilds happen within seconds.
  */
-final class TransactionCluster {
+final class TransactionCluster implements FaultInjector.Cluster {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private static final Duration REMOTE_CALL_TIMEOUT = Duration.ofSeconds(20);
@@ -107,14 +108,21 @@ final class TransactionCluster {
     processes.values().forEach(listener);
   }
 
-  void startNode(int nodeId) {
+  @Override
+  public void recordDiskFault() {
+    // No invariant of transactions is relaxed after the loss of one disk.
+  }
+
+  @Override
+  public void startNode(int nodeId) {
     if (!simulation.getNode(nodeId).isRunning()) {
       simulation.getNode(nodeId).start(this::runProcess);
     }
   }
 
   /** Waits until both home copies of every fragment are in sync, and have stayed so briefly. */
-  void waitUntilRecovered() {
+  @Override
+  public void waitUntilRecovered() {
     long deadlineNanos = simulation.getNanos() + TIMEOUT.toNanos();
     for (int stableCount = 0; stableCount < 3; stableCount = isInSync() ? stableCount + 1 : 0) {
       Invariant.LIVENESS.check(simulation.getNanos() < deadlineNanos, "replicas are out of sync");

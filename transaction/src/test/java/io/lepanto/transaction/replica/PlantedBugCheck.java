@@ -1,0 +1,150 @@
+package io.lepanto.transaction.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lepanto.simulation.PlantedBug;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Shows that the {@link RandomFaultSimulation} catches the removal of each safeguard. It takes
+ * minutes, so it runs only with {@code -Dtest=PlantedBugCheck}.
+ */
+class PlantedBugCheck {
+  private static final int MAX_SEED_COUNT = 4_096;
+  private static final String CONFIRMATION = "term.log().confirmEpoch()";
+  private static final String NO_CONFIRMATION = "CompletableFuture.allOf()";
+
+  @ParameterizedTest
+  @MethodSource("listBugs")
+  void simulationCatchesBug(PlantedBug bug, @TempDir Path outputDirectory) throws Exception {
+    Optional<String> failure =
+        bug.findFailure(RandomFaultSimulation.class, MAX_SEED_COUNT, outputDirectory);
+
+    System.out.println(bug + ": " + failure.flatMap(text -> text.lines().findFirst()).orElse(""));
+    assertThat(failure).as(bug.description()).isPresent();
+  }
+
+  static List<PlantedBug> listBugs() {
+    return List.of(
+        createBug(
+            "the gateway takes a lost answer for an abort",
+            "gateway.CommitCoordinator",
+            "!TransactionErrors.isOutcomeUnknown(error)",
+            "error != null"),
+        createBug(
+            "a commit ignores the prepare timestamps",
+            "gateway.CommitCoordinator",
+            "node.clock().observeTimestamp(prepareTimestamp);",
+            ""),
+        createBug(
+            "a commit record overrides an abort",
+            "replica.FragmentState",
+            "outcomes.findOutcome(commit.commitId()) != null",
+            "false"),
+        createBug(
+            "a participant does not advance to the commit timestamp",
+            "replica.FragmentState",
+            "clock = Math.max(clock, end.commitTimestamp());",
+            ""),
+        createBug(
+            "a checkpoint omits outcomes",
+            "replica.FragmentState",
+            "outcomes.write(writer);",
+            "new OutcomeTable().write(writer);"),
+        createBug(
+            "a decision is forgotten at the watermark",
+            "replica.OutcomeTable",
+            "decision == null ? Outcome.ABORTED",
+            "true ? Outcome.ABORTED"),
+        createBug(
+            "a new primary drops prepared locks",
+            "replica.ParticipantTable",
+            "grantLock(participant, lock.span(), lock.mode())",
+            "lock.span()"),
+        createBug(
+            "a lock ignores staged keys",
+            "replica.ParticipantTable",
+            "footprint.mayWriteKey(span)",
+            "false"),
+        createBug(
+            "a key lock ignores range locks",
+            "replica.LockTable",
+            "collectOwners(requester, span, rangeLocks, rivals);",
+            ""),
+        createBug(
+            "a locked read ignores the snapshot",
+            "replica.LockingContext",
+            "snapshotTimestamp != Messages.NO_TIMESTAMP",
+            "false"),
+        createBug(
+            "scans are not validated",
+            "replica.Validator",
+            "conflicts.add(checkScans(participant, scans));",
+            ""),
+        createBug(
+            "a writer ignores sealed scans", "replica.Validator", "scanners.add(owner);", ""),
+        createBug(
+            "a sealed scan ignores earlier writers", "replica.Validator", "rivals.add(other);", ""),
+        createBug(
+            "staged inserts are not checked again",
+            "replica.Validator",
+            "view.findDuplicateKey(stagedIds) != null",
+            "false"),
+        createBug(
+            "two loads are not compared",
+            "replica.Footprint",
+            "otherSegments.stream().anyMatch(own::sharesKey)",
+            "false"),
+        createBug(
+            "a read of the latest rows ignores prepared writes",
+            "replica.ReadService",
+            "writer != null",
+            "false"),
+        createBug(
+            "a deposed primary answers reads",
+            "replica.ReadService",
+            CONFIRMATION,
+            NO_CONFIRMATION),
+        createBug(
+            "a deposed primary answers procedures",
+            "replica.CommitService",
+            CONFIRMATION + ",",
+            NO_CONFIRMATION + ","),
+        createBug(
+            "a deposed primary reports its timestamp",
+            "replica.BarrierService",
+            CONFIRMATION + ".thenApply(_ -> report)",
+            "CompletableFuture.completedFuture(report)"),
+        createBug(
+            "a barrier is not logged",
+            "replica.BarrierService",
+            "state.getClock() >= timestamp",
+            "true"),
+        createBug(
+            "a barrier ignores prepared writes",
+            "replica.BarrierService",
+            "prepared.timestamp() <= timestamp",
+            "false"),
+        createBug(
+            "a backup serves before the barrier",
+            "replica.SnapshotReader",
+            "state.getLastIndex() >= index",
+            "true"),
+        createBug(
+            "a snapshot reads rows that are in doubt",
+            "replica.SnapshotReader",
+            "return new InDoubtWrites(entries);",
+            "return new InDoubtWrites(List.of());"));
+  }
+
+  private static PlantedBug createBug(
+      String description, String className, String original, String replacement) {
+    return new PlantedBug(
+        description, "io.lepanto.transaction." + className, original, replacement);
+  }
+}

@@ -1,0 +1,25 @@
+package io.lepanto.transaction.replica;
+
+import io.lepanto.simulation.FaultInjector;
+import java.time.Duration;
+import java.util.function.LongConsumer;
+
+/** One seed's run of a {@link RandomWorkload} through a round of random faults. */
+public final class RandomFaultSimulation implements LongConsumer {
+  private static final int[] NODE_COUNTS = {2, 3, 3, 4, 5, 5, 6};
+
+  @Override
+  public void accept(long seed) {
+    runSeed(seed);
+  }
+
+  /** Returns the number of simulated tasks, which identifies the run. */
+  static long runSeed(long seed) {
+    TransactionCluster cluster =
+        new TransactionCluster(seed, NODE_COUNTS[Math.floorMod(seed, NODE_COUNTS.length)]);
+    RandomWorkload workload = new RandomWorkload(cluster, Duration.ofMillis(100));
+    new FaultInjector(cluster.getSimulation(), cluster).runRound();
+    workload.stopAndCheck();
+    return cluster.getSimulation().getTaskCount();
+  }
+}

@@ -1,0 +1,28 @@
+package io.lepanto.transaction.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lepanto.simulation.PlantedBug;
+import io.lepanto.simulation.SeedRunner;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+/** Checks every {@link Invariant} under random faults, for the seeds of a {@link SeedRunner}. */
+class RandomFaultTest {
+  @Test
+  void keepsInvariantsAndRecovers() {
+    assertThat(SeedRunner.findFailures(128, new RandomFaultSimulation())).isEmpty();
+  }
+
+  @Test
+  void repeatsRunExactlyFromSeed() {
+    assertThat(RandomFaultSimulation.runSeed(4)).isEqualTo(RandomFaultSimulation.runSeed(4));
+  }
+
+  @Test
+  void plantedBugsStillMatchTheSources() throws IOException {
+    for (PlantedBug bug : PlantedBugCheck.listBugs()) {
+      assertThat(bug.mutateSource()).contains(bug.replacement());
+    }
+  }
+}
