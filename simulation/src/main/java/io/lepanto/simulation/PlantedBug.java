@@ -75,7 +75,14 @@ public record PlantedBug(
     Files.writeString(source, mutateSource());
     int exitCode =
         ToolProvider.getSystemJavaCompiler()
-            .run(null, null, null, "-proc:none", "-d", outputDirectory.toString(), source.toString());
+            .run(
+                null,
+                null,
+                null,
+                "-proc:none",
+                "-d",
+                outputDirectory.toString(),
+                source.toString());
     if (exitCode != 0) {
       throw new IllegalStateException("planted bug does not compile: " + description);
     }

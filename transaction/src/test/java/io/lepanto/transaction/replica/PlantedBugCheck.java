@@ -86,8 +86,7 @@ class PlantedBugCheck {
             "replica.Validator",
             "conflicts.add(checkScans(participant, scans));",
             ""),
-        createBug(
-            "a writer ignores sealed scans", "replica.Validator", "scanners.add(owner);", ""),
+        createBug("a writer ignores sealed scans", "replica.Validator", "scanners.add(owner);", ""),
         createBug(
             "a sealed scan ignores earlier writers", "replica.Validator", "rivals.add(other);", ""),
         createBug(
