@@ -19,6 +19,10 @@
       <artifactId>lepanto-transaction</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.lepanto</groupId>
       <artifactId>lepanto-simulation</artifactId>
       <scope>test</scope>

@@ -1,56 +1,206 @@
 package io.lepanto.server;
 
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.lepanto.common.io.LocalDisk;
+import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.execution.catalog.CatalogProcedures;
+import io.lepanto.execution.catalog.CatalogTable;
+import io.lepanto.execution.dataflow.LocalStatisticsProvider;
+import io.lepanto.execution.dataflow.QueryCoordinator;
+import io.lepanto.execution.keyed.KeyedExecutor;
+import io.lepanto.execution.keyed.KeyedProcedures;
+import io.lepanto.execution.memory.MemoryPool;
+import io.lepanto.execution.session.SessionManager;
+import io.lepanto.replication.ReplicationOptions;
+import io.lepanto.replication.ReplicationService;
+import io.lepanto.rpc.NetworkRpc;
+import io.lepanto.rpc.netty.NettyNetwork;
+import io.lepanto.rpc.netty.NettyRuntime;
+import io.lepanto.server.pgwire.PgWireServer;
+import io.lepanto.server.pgwire.ScramAuthenticator;
+import io.lepanto.storage.StorageConfiguration;
+import io.lepanto.storage.engine.StorageEngine;
+import io.lepanto.transaction.TransactionService;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One running node: owns its data directory and ports. Several nodes may share a JVM. */
+/**
+ * One running node: creates every component, connects them, and closes them in reverse order.
+ * Several nodes may share a JVM. Closing needs no flush, since all acknowledged data is durable.
+ */
 public final class Node implements AutoCloseable {
-  private final NodeConfiguration configuration;
-  private final DataDirectoryLock lock;
-  private final StatusServer statusServer;
-  private final CountDownLatch closed = new CountDownLatch(1);
+  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+  private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final long SESSION_SHUTDOWN_SECONDS = 2;
 
-  private Node(NodeConfiguration configuration) throws IOException {
+  private final NodeConfiguration configuration;
+  private final NodeEnvironment environment;
+  private final ReplicationService replication;
+  private final SessionManager sessionManager;
+  private final Deque<AutoCloseable> resources;
+  private final CompletableFuture<Void> closure = new CompletableFuture<>();
+
+  private Node(
+      NodeConfiguration configuration,
+      Consumer<Throwable> fatalErrorHandler,
+      Deque<AutoCloseable> resources)
+      throws IOException {
     this.configuration = configuration;
-    lock =
+    this.resources = resources;
+    int nodeId = configuration.nodeId();
+    ResourceLimits limits = configuration.limits();
+    MemoryBudget memory = MemoryBudget.divideMemory(limits.getMemoryBytes());
+    Credentials credentials = Credentials.readCredentials(configuration);
+    resources.push(
         DataDirectoryLock.acquireLock(
             configuration.dataDirectory(),
-            configuration.nodeId(),
+            nodeId,
             configuration.getNodeCount(),
-            "");
-    statusServer =
+            credentials.deriveClusterId()));
+
+    NettyRuntime runtime = new NettyRuntime(nodeId, fatalErrorHandler);
+    resources.push(runtime);
+    NettyNetwork network =
+        new NettyNetwork(
+            runtime,
+            nodeId,
+            configuration.rpcAddresses(),
+            credentials.clusterSecret(),
+            limits.getNetworkBytesPerSecond());
+    environment =
+        runtime.createEnvironment(
+            network, new LocalDisk(configuration.dataDirectory(), limits.getDiskBytesPerSecond()));
+    NetworkRpc rpc = new NetworkRpc(environment);
+    TransactionService transactions =
+        new TransactionService(
+            environment,
+            rpc,
+            new StorageEngine(
+                environment, StorageConfiguration.createForMemory(memory.storageBytes())),
+            List.of(CatalogTable.SCHEMA),
+            new CatalogProcedures(new KeyedProcedures()));
+    replication =
+        new ReplicationService(
+            environment, rpc, ReplicationOptions.DEFAULTS, transactions.getStateMachineFactory());
+    // The logs can be closed only after the threads that write them have stopped.
+    resources.pop();
+    resources.push(replication::close);
+    resources.push(runtime);
+    transactions.start(replication.getPlacementMap());
+    sessionManager = createSessionManager(rpc, transactions, memory);
+    rpc.start();
+    replication.start();
+
+    resources.push(
         new StatusServer(
-            new InetSocketAddress(configuration.listenAddress(), configuration.httpPort()),
+            getListenAddress(configuration.httpPort()),
             this::getStatus,
-            new PrometheusRegistry());
+            NodeMetrics.createRegistry(sessionManager, replication)));
+    resources.push(this::stopSessions);
+    resources.push(
+        new PgWireServer(
+            runtime,
+            getListenAddress(configuration.clientPort()),
+            new ScramAuthenticator(
+                SessionManager.USER_NAME, credentials.password(), credentials.clusterSecret()),
+            sessionManager,
+            memory.messageBufferBytes()));
+    environment.eventLoop().execute(this::serveWhenReady);
   }
 
-  /** Opens the ports and returns. {@link #getStatus} tells when the node serves. */
-  public static Node startNode(NodeConfiguration configuration) throws IOException {
-    return new Node(configuration);
+  /**
+   * Opens the node's ports and returns. {@link #getStatus} tells when it serves.
+   *
+   * @param fatalErrorHandler receives an error, such as a failed sync, after which the node must
+   *     stop at once
+   */
+  public static Node startNode(
+      NodeConfiguration configuration, Consumer<Throwable> fatalErrorHandler) throws IOException {
+    Deque<AutoCloseable> resources = new ArrayDeque<>();
+    try {
+      return new Node(configuration, fatalErrorHandler, resources);
+    } catch (IOException | RuntimeException e) {
+      closeResources(resources);
+      throw e;
+    }
   }
 
   public NodeStatus getStatus() {
-    return new NodeStatus(configuration.nodeId(), configuration.getNodeCount(), true, 0, List.of());
-  }
-
-  void awaitClose() throws InterruptedException {
-    closed.await();
+    return new NodeStatus(
+        configuration.nodeId(),
+        configuration.getNodeCount(),
+        sessionManager.isServing(),
+        sessionManager.getSessionCount(),
+        replication.getReplicaStatuses().stream().map(NodeStatus::describeReplica).toList());
   }
 
   @Override
-  public void close() {
-    statusServer.close();
-    try {
-      lock.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    } finally {
-      closed.countDown();
+  public synchronized void close() {
+    closeResources(resources);
+    closure.complete(null);
+  }
+
+  void awaitClose() {
+    closure.join();
+  }
+
+  private SessionManager createSessionManager(
+      NetworkRpc rpc, TransactionService transactions, MemoryBudget memory) {
+    QueryCoordinator coordinator =
+        QueryCoordinator.start(
+            environment,
+            rpc,
+            replication.getPlacementMap(),
+            transactions.getFragmentAccess(),
+            new MemoryPool(memory.queryBytes()),
+            Runtime.getRuntime().availableProcessors());
+    return new SessionManager(
+        environment,
+        rpc,
+        transactions.getTransactionManager(),
+        new KeyedExecutor(transactions.getTransactionManager(), environment.nodeId()),
+        coordinator,
+        new LocalStatisticsProvider(transactions.getFragmentAccess(), environment.nodeCount()),
+        new SessionManager.Limits(
+            configuration.limits().maxConnections(), memory.planCacheBytes()));
+  }
+
+  private void serveWhenReady() {
+    if (replication.isReady()) {
+      sessionManager.startServing();
+      LOGGER.info(
+          "Node {} serves clients on {}",
+          configuration.nodeId(),
+          getListenAddress(configuration.clientPort()));
+    } else {
+      environment.eventLoop().schedule(READINESS_POLL_INTERVAL, this::serveWhenReady);
+    }
+  }
+
+  private void stopSessions() throws Exception {
+    CompletableFuture.runAsync(sessionManager::stopServing, environment.eventLoop())
+        .get(SESSION_SHUTDOWN_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private InetSocketAddress getListenAddress(int port) {
+    return new InetSocketAddress(configuration.listenAddress(), port);
+  }
+
+  private static void closeResources(Deque<AutoCloseable> resources) {
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception e) {
+        LOGGER.warn("A component failed to close", e);
+      }
     }
   }
 }

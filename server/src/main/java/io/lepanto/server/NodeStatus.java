@@ -3,7 +3,9 @@ package io.lepanto.server;
 import com.google.gson.FieldNamingPolicy;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
+import io.lepanto.replication.ReplicaStatus;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * The body of {@code GET /status}, in JSON with snake-case keys.
@@ -30,6 +32,20 @@ public record NodeStatus(
 
   public static NodeStatus parseJson(String json) {
     return GSON.fromJson(json, NodeStatus.class);
+  }
+
+  static Replica describeReplica(ReplicaStatus status) {
+    String detail =
+        status.totalBytes() > 0
+            ? "copied %d of %d MB"
+                .formatted(status.copiedBytes() / 1_000_000, status.totalBytes() / 1_000_000)
+            : "";
+    return new Replica(
+        status.fragmentId(),
+        status.role().name().toLowerCase(Locale.ROOT),
+        status.epoch(),
+        status.isInSync(),
+        detail);
   }
 
   public String formatJson() {

@@ -10,5 +10,7 @@ public enum ErrorField {
   CONTEXT,
   TABLE,
   COLUMN,
-  CONSTRAINT
+  CONSTRAINT,
+  /** The name of a PostgreSQL routine, for the errors that drivers recognize by it. */
+  ROUTINE
 }

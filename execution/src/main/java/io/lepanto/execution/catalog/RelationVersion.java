@@ -3,6 +3,12 @@ package io.lepanto.execution.catalog;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.ByteString;
+import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.catalog.SystemTable;
+import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.catalog.ViewDescriptor;
+import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +30,32 @@ public record RelationVersion(String name, ByteString key, long version) {
    */
   public void checkVersion(@Nullable Object storedVersion) {
     if (!(storedVersion instanceof Long actualVersion && actualVersion == version)) {
-      throw new DatabaseException(
-          SqlState.STALE_PLAN,
-          "could not serialize access due to a concurrent change of relation \"%s\""
-              .formatted(name));
+      throw createStaleError(name);
     }
+  }
+
+  /** Returns the versions of the tables and views among {@code relations}. */
+  public static List<RelationVersion> listVersions(Collection<Relation> relations) {
+    return relations.stream()
+        .filter(relation -> !(relation instanceof SystemTable))
+        .map(relation -> new RelationVersion(relation.name(), getVersion(relation)))
+        .distinct()
+        .toList();
+  }
+
+  static long getVersion(Relation relation) {
+    return switch (relation) {
+      case TableDescriptor table -> table.version();
+      case ViewDescriptor view -> view.version();
+      case SystemTable table ->
+          throw new IllegalArgumentException("system table has no version: " + table.name());
+    };
+  }
+
+  static DatabaseException createStaleError(String relationName) {
+    return new DatabaseException(
+        SqlState.STALE_PLAN,
+        "could not serialize access due to a concurrent change of relation \"%s\""
+            .formatted(relationName));
   }
 }

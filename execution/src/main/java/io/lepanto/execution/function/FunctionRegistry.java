@@ -49,6 +49,7 @@ public final class FunctionRegistry {
     DateTimeFunctions.define(definitions);
     ArrayFunctions.define(definitions);
     SystemFunctions.define(definitions);
+    CatalogFunctions.define(definitions);
     return definitions.getFunctions();
   }
 }

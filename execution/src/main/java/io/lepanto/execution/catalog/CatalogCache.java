@@ -1,0 +1,123 @@
+package io.lepanto.execution.catalog;
+
+import io.lepanto.common.codec.RecordCodec;
+import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.io.TrafficClass;
+import io.lepanto.execution.catalog.CatalogRequest.Row;
+import io.lepanto.execution.catalog.CatalogRequest.Rows;
+import io.lepanto.rpc.RequestType;
+import io.lepanto.rpc.Rpc;
+import io.lepanto.sql.catalog.Relation;
+import io.lepanto.transaction.ProcedureCall;
+import io.lepanto.transaction.TransactionManager;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's copy of the catalog. Thread-safe.
+ *
+ * <p>The gateway of a DDL transaction invalidates every reachable node's cache before it
+ * acknowledges the commit. That only makes stale plans rare. Correctness rests on the {@link
+ * RelationVersion} checks, and on {@link #refreshCatalog} wherever a statement has no such check.
+ */
+public final class CatalogCache {
+  /** The request and the response of an invalidation. */
+  public record Invalidation() {}
+
+  private static final RequestType<Invalidation, Invalidation> INVALIDATE =
+      new RequestType<>(
+          "catalog.invalidate", Invalidation.class, Invalidation.class, TrafficClass.COMMIT);
+  private static final Duration INVALIDATION_TIMEOUT = Duration.ofSeconds(1);
+
+  /** A read of the catalog that began after the invalidation {@code generation}. */
+  private record Load(long generation, CompletableFuture<CatalogSnapshot> catalog) {}
+
+  private final NodeEnvironment environment;
+  private final Rpc rpc;
+  private final TransactionManager transactions;
+  private final AtomicLong generation = new AtomicLong();
+  private volatile @Nullable Load lastLoad;
+  private volatile CatalogSnapshot lastCatalog = CatalogSnapshot.EMPTY;
+
+  public CatalogCache(NodeEnvironment environment, Rpc rpc, TransactionManager transactions) {
+    this.environment = environment;
+    this.rpc = rpc;
+    this.transactions = transactions;
+    rpc.registerRequestHandler(
+        INVALIDATE,
+        (_, request) -> {
+          invalidateCatalog();
+          return CompletableFuture.completedFuture(request);
+        });
+  }
+
+  /**
+   * Returns the cached catalog, loading it first if it was invalidated. The future is shared, must
+   * not be cancelled, and completes on the event loop.
+   */
+  public CompletableFuture<CatalogSnapshot> getCatalog() {
+    Load load = lastLoad;
+    return load != null && isUsable(load) ? load.catalog() : startLoad();
+  }
+
+  /** Returns a catalog that includes every DDL transaction acknowledged before this call. */
+  public CompletableFuture<CatalogSnapshot> refreshCatalog() {
+    invalidateCatalog();
+    return getCatalog();
+  }
+
+  public void invalidateCatalog() {
+    generation.incrementAndGet();
+  }
+
+  /** Invalidates all nodes' caches. The future never fails; unreachable nodes are skipped. */
+  public CompletableFuture<Void> invalidateCluster() {
+    invalidateCatalog();
+    return CompletableFuture.allOf(
+            IntStream.range(0, environment.nodeCount())
+                .mapToObj(
+                    nodeId ->
+                        rpc.sendRequest(
+                            nodeId, INVALIDATE, new Invalidation(), INVALIDATION_TIMEOUT))
+                .toArray(CompletableFuture[]::new))
+        .exceptionally(_ -> null);
+  }
+
+  private boolean isUsable(Load load) {
+    return load.generation() == generation.get() && !load.catalog().isCompletedExceptionally();
+  }
+
+  private synchronized CompletableFuture<CatalogSnapshot> startLoad() {
+    Load load = lastLoad;
+    if (load == null || !isUsable(load)) {
+      long currentGeneration = generation.get();
+      byte[] request = CatalogProcedures.encodeRequest(new CatalogRequest.ReadRows());
+      load =
+          new Load(
+              currentGeneration,
+              transactions
+                  .readLatest(new ProcedureCall(environment.nodeId(), request))
+                  .thenApply(result -> decodeCatalog(result.response())));
+      lastLoad = load;
+    }
+    return load.catalog();
+  }
+
+  private CatalogSnapshot decodeCatalog(byte[] response) {
+    Map<String, Relation> relations = new LinkedHashMap<>();
+    for (Row row : RecordCodec.of(Rows.class).decode(response).rows()) {
+      Relation unchanged = lastCatalog.findVersion(row.name(), row.version());
+      relations.put(
+          row.name(),
+          unchanged == null ? RelationCodec.decodeRelation(row.definition()) : unchanged);
+    }
+    CatalogSnapshot catalog = new CatalogSnapshot(relations);
+    lastCatalog = catalog;
+    return catalog;
+  }
+}

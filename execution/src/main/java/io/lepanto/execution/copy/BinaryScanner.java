@@ -1,0 +1,111 @@
+package io.lepanto.execution.copy;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * Scans the binary format. All integers are big-endian.
+ *
+ * <pre>
+ * data = SIGNATURE flags:i32 extensionLength:i32 extension row* [-1:i16]
+ * row  = fieldCount:i16 (length:i32 bytes)*       a length of -1 is NULL
+ * </pre>
+ */
+final class BinaryScanner extends RecordScanner {
+  static final byte[] SIGNATURE = "PGCOPY\n\377\r\n\0".getBytes(StandardCharsets.ISO_8859_1);
+  static final int TRAILER = -1;
+
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+  /** The bytes of the current record that have been scanned, from {@code input.position}. */
+  private int scannedBytes;
+
+  BinaryScanner(InputBuffer input, int columnCount) {
+    super(input, columnCount);
+  }
+
+  @Override
+  boolean scanRecord() {
+    if (lineNumber == 0) {
+      skipHeader();
+    }
+    lineNumber++;
+    if (!input.requestBytes(1)) {
+      return false;
+    }
+    int offset = scanBytes(Short.BYTES);
+    int fieldCount = input.bytes[offset] << Byte.SIZE | (input.bytes[offset + 1] & 0xFF);
+    if (fieldCount == TRAILER) {
+      if (input.requestBytes(Short.BYTES + 1)) {
+        throw createFormatError("received copy data after EOF marker");
+      }
+      return false;
+    }
+    if (fieldCount != starts.length) {
+      throw createFormatError(
+          "row field count is %d, expected %d".formatted(fieldCount, starts.length));
+    }
+    scanFields();
+    return true;
+  }
+
+  private void scanFields() {
+    for (int fieldIndex = 0; fieldIndex < starts.length; fieldIndex++) {
+      int length = scanInt();
+      if (length < NULL_LENGTH) {
+        throw createFormatError("invalid field size " + length);
+      }
+      lengths[fieldIndex] = length;
+      starts[fieldIndex] = scannedBytes;
+      scanBytes(Math.max(length, 0));
+    }
+    // The record's position is final only now, because waiting for data may move it.
+    for (int fieldIndex = 0; fieldIndex < starts.length; fieldIndex++) {
+      starts[fieldIndex] += input.position;
+    }
+    consumeScannedBytes();
+  }
+
+  private void skipHeader() {
+    int length = SIGNATURE.length;
+    if (!input.requestBytes(length)
+        || !Arrays.equals(
+            input.bytes, input.position, input.position + length, SIGNATURE, 0, length)) {
+      throw createFormatError("COPY file signature not recognized");
+    }
+    scanBytes(length);
+    if (scanInt() >>> Short.SIZE != 0) {
+      throw createFormatError("unrecognized critical flags in COPY file header");
+    }
+    int extensionLength = scanInt();
+    if (extensionLength < 0) {
+      throw createFormatError("invalid COPY file header (wrong length)");
+    }
+    scanBytes(extensionLength);
+    consumeScannedBytes();
+  }
+
+  private int scanInt() {
+    int offset = scanBytes(Integer.BYTES);
+    return (int) INT.get(input.bytes, offset);
+  }
+
+  /** Returns the offset of the next {@code byteCount} bytes, valid until the next call. */
+  private int scanBytes(int byteCount) {
+    int endOffset = (int) Math.min((long) scannedBytes + byteCount, Integer.MAX_VALUE);
+    if (!input.requestBytes(endOffset)) {
+      throw createFormatError("unexpected EOF in COPY data");
+    }
+    scannedBytes = endOffset;
+    return input.position + endOffset - byteCount;
+  }
+
+  private void consumeScannedBytes() {
+    input.position += scannedBytes;
+    scannedBytes = 0;
+  }
+}

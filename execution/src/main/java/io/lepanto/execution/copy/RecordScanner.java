@@ -1,0 +1,33 @@
+package io.lepanto.execution.copy;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+
+/**
+ * Splits COPY data into records and fields without allocating. After {@link #scanRecord}, field
+ * {@code i} is {@code input.bytes[starts[i], starts[i] + lengths[i])}, with quotes and escapes
+ * removed, or NULL if {@code lengths[i]} is {@link #NULL_LENGTH}.
+ */
+abstract sealed class RecordScanner permits BinaryScanner, LineScanner {
+  static final int NULL_LENGTH = -1;
+
+  final InputBuffer input;
+  final int[] starts;
+  final int[] lengths;
+
+  /** The one-based number of the line, or binary row, that is being scanned. */
+  long lineNumber;
+
+  RecordScanner(InputBuffer input, int columnCount) {
+    this.input = input;
+    starts = new int[columnCount];
+    lengths = new int[columnCount];
+  }
+
+  /** Scans the next record, which has one field for each column, or returns false at the end. */
+  abstract boolean scanRecord();
+
+  static DatabaseException createFormatError(String message) {
+    return new DatabaseException(SqlState.BAD_COPY_FILE_FORMAT, message);
+  }
+}

@@ -1,0 +1,21 @@
+package io.lepanto.execution.session;
+
+import java.util.List;
+
+/** The transport of one {@link Session}. Called on the event loop, and never blocks. */
+public interface ClientConnection {
+  /** Encodes and sends {@code responses}. The list is not retained. */
+  void sendResponses(List<Response> responses);
+
+  /**
+   * Returns false while too many sent bytes await the client. The connection calls {@link
+   * Session#onWritable} when that ends.
+   */
+  boolean isWritable();
+
+  /** Stops or resumes reading. Requests that were already read still arrive. */
+  void setReadEnabled(boolean isEnabled);
+
+  /** Closes the connection, after sending what its socket accepts without waiting. */
+  void close();
+}

@@ -1,0 +1,8 @@
+package io.lepanto.execution.session;
+
+/**
+ * A statement that a session has prepared. All sessions share the statement and its plan.
+ *
+ * @param shape what the client was told at Parse; a later plan must match it
+ */
+record PreparedStatement(ParsedStatement statement, StatementShape shape) {}

@@ -1,0 +1,158 @@
+package io.lepanto.execution.session;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.io.TrafficClass;
+import io.lepanto.execution.catalog.CatalogCache;
+import io.lepanto.execution.catalog.CatalogWriter;
+import io.lepanto.execution.dataflow.QueryCoordinator;
+import io.lepanto.execution.keyed.KeyedExecutor;
+import io.lepanto.rpc.RequestType;
+import io.lepanto.rpc.Rpc;
+import io.lepanto.sql.optimizer.StatisticsProvider;
+import io.lepanto.transaction.TransactionManager;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The sessions of a node, and what they share. Methods must be called on the event loop, except for
+ * the getters. It refuses sessions until {@link #startServing}.
+ */
+public final class SessionManager {
+  public static final String USER_NAME = "lepanto";
+  static final String DATABASE_NAME = "lepanto";
+
+  private static final RequestType<CancelKey, CancelKey> CANCEL =
+      new RequestType<>("session.cancel", CancelKey.class, CancelKey.class, TrafficClass.COMMIT);
+  private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(2);
+  private static final int SESSION_INDEX_MASK = (1 << CancelKey.SESSION_INDEX_BITS) - 1;
+
+  /** What the sessions of one node may use. */
+  public record Limits(int maxSessionCount, long planCacheBytes) {}
+
+  private final SessionServices services;
+  private final Rpc rpc;
+  private final int maxSessionCount;
+  private final Map<Integer, Session> sessionsByProcessId = new ConcurrentHashMap<>();
+  private final SecureRandom random = new SecureRandom();
+  private int lastSessionIndex;
+  private volatile boolean isServing;
+
+  /** Registers the request handlers of sessions and of the catalog with {@code rpc}. */
+  public SessionManager(
+      NodeEnvironment environment,
+      Rpc rpc,
+      TransactionManager transactions,
+      KeyedExecutor keyedExecutor,
+      QueryCoordinator coordinator,
+      StatisticsProvider statistics,
+      Limits limits) {
+    this.rpc = rpc;
+    maxSessionCount = Math.min(limits.maxSessionCount(), SESSION_INDEX_MASK);
+    SessionMetrics metrics = new SessionMetrics();
+    CatalogCache catalogCache = new CatalogCache(environment, rpc, transactions);
+    services =
+        new SessionServices(
+            environment,
+            transactions,
+            catalogCache,
+            new CatalogWriter(transactions, environment.nodeId(), environment.nodeCount()),
+            new StatementCompiler(
+                environment, catalogCache, statistics, metrics, limits.planCacheBytes()),
+            keyedExecutor,
+            coordinator,
+            metrics);
+    rpc.registerRequestHandler(
+        CANCEL,
+        (_, key) -> {
+          cancelLocalStatement(key);
+          return CompletableFuture.completedFuture(key);
+        });
+  }
+
+  public void startServing() {
+    isServing = true;
+  }
+
+  /** Refuses new sessions, and ends the open ones with 57P01. */
+  public void stopServing() {
+    isServing = false;
+    DatabaseException reason =
+        new DatabaseException(
+            SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
+    List.copyOf(sessionsByProcessId.values()).forEach(session -> session.terminateSession(reason));
+  }
+
+  public boolean isServing() {
+    return isServing;
+  }
+
+  public int getSessionCount() {
+    return sessionsByProcessId.size();
+  }
+
+  public SessionMetrics getMetrics() {
+    return services.metrics();
+  }
+
+  /**
+   * Opens a session for an authenticated client, and sends it its settings and ReadyForQuery.
+   *
+   * @throws DatabaseException if the node refuses the session
+   */
+  public Session openSession(Map<String, String> startupParameters, ClientConnection connection) {
+    if (!isServing) {
+      throw new DatabaseException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "node %d is starting up or shutting down".formatted(services.environment().nodeId()));
+    }
+    if (getSessionCount() >= maxSessionCount) {
+      throw new DatabaseException(
+          SqlState.TOO_MANY_CONNECTIONS,
+          "sorry, too many clients already: max_connections is " + maxSessionCount);
+    }
+    Settings settings = StartupParameters.readSettings(startupParameters);
+    int processId = allocateProcessId();
+    Session session =
+        new Session(
+            services,
+            new CancelKey(processId, random.nextInt()),
+            settings,
+            connection,
+            () -> sessionsByProcessId.remove(processId));
+    sessionsByProcessId.put(processId, session);
+    services.metrics().countEvent(SessionMetrics.Event.SESSIONS_OPENED);
+    session.announceSession();
+    return session;
+  }
+
+  /**
+   * Cancels the running statement of the session with {@code key}, on whichever node that is. The
+   * future completes once that node has the request, and says nothing about its effect.
+   */
+  public CompletableFuture<?> cancelStatement(CancelKey key) {
+    return key.getNodeId() < services.environment().nodeCount()
+        ? rpc.sendRequest(key.getNodeId(), CANCEL, key, CANCEL_TIMEOUT)
+        : Session.DONE;
+  }
+
+  private void cancelLocalStatement(CancelKey key) {
+    Session session = sessionsByProcessId.get(key.processId());
+    if (session != null && session.getCancelKey().equals(key)) {
+      session.cancelStatement(Worker.createCancellation());
+    }
+  }
+
+  private int allocateProcessId() {
+    int nodeBits = services.environment().nodeId() << CancelKey.SESSION_INDEX_BITS;
+    do {
+      lastSessionIndex = lastSessionIndex % SESSION_INDEX_MASK + 1;
+    } while (sessionsByProcessId.containsKey(nodeBits | lastSessionIndex));
+    return nodeBits | lastSessionIndex;
+  }
+}

@@ -1,0 +1,154 @@
+package io.lepanto.execution.session;
+
+import io.lepanto.common.io.EventLoop;
+import io.lepanto.common.type.DateTimes;
+import io.lepanto.execution.function.StatementContext;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the parts of one session share, and the transitions between its transactions. There is
+ * always a current transaction, which costs nothing until a statement uses it. Confined to the
+ * event loop.
+ */
+final class SessionState {
+  final SessionServices services;
+  final CancelKey cancelKey;
+
+  /** The settings of the StartupMessage, to which RESET returns. */
+  final Settings startupSettings;
+
+  /** Steps that precede {@link #requests}: the rest of a simple query, or a retry. */
+  final Deque<Step> steps = new ArrayDeque<>(2);
+
+  final RequestQueue requests;
+  final PreparedStatements statements = new PreparedStatements();
+  final Portals portals = new Portals();
+  final ResponseQueue responses;
+  final ReplayLog replayLog;
+
+  private final SessionTimer clientTimer;
+  private SessionTransaction transaction;
+  private @Nullable CopyInput copyInput;
+  private @Nullable CompletableFuture<?> cancellableTask;
+
+  SessionState(
+      SessionServices services,
+      CancelKey cancelKey,
+      Settings startupSettings,
+      ClientConnection connection,
+      Runnable onClientTimeout) {
+    this.services = services;
+    this.cancelKey = cancelKey;
+    this.startupSettings = startupSettings;
+    requests = new RequestQueue(connection);
+    responses = new ResponseQueue(connection, statements);
+    replayLog = new ReplayLog(responses);
+    clientTimer = new SessionTimer(services.environment().eventLoop(), onClientTimeout);
+    transaction = new SessionTransaction(services.transactions(), startupSettings);
+  }
+
+  EventLoop getEventLoop() {
+    return services.environment().eventLoop();
+  }
+
+  SessionTransaction getTransaction() {
+    return transaction;
+  }
+
+  Settings getSettings() {
+    return transaction.getSettings();
+  }
+
+  void sendResponses() {
+    responses.sendResponses(getSettings());
+  }
+
+  /** Limits how long the session waits for its client while it holds locks or buffers. */
+  void startClientTimer() {
+    clientTimer.startTimer(getSettings().getIdleTimeout());
+  }
+
+  void stopClientTimer() {
+    clientTimer.stopTimer();
+  }
+
+  /** Returns what the expressions of the portal's statement can observe, except for settings. */
+  StatementContext createContext(Portal portal) {
+    long timestamp = DateTimes.convertUnixMicros(services.environment().clock().getEpochMicros());
+    return new StatementContext(
+        portal.parameters(),
+        transaction.fixStartTimestamp(timestamp),
+        timestamp,
+        getSettings().getValue(Setting.TIMEZONE),
+        services.environment().nodeCount(),
+        Map.of());
+  }
+
+  CopyInput openCopyInput() {
+    copyInput = new CopyInput(this);
+    return copyInput;
+  }
+
+  void serveCopyInput() {
+    if (copyInput != null) {
+      copyInput.serveRead();
+    }
+  }
+
+  /** Makes {@link #stopWork} cancel {@code task}, which must have no effect on data. */
+  <T> CompletableFuture<T> registerCancellable(CompletableFuture<T> task) {
+    cancellableTask = task;
+    return task;
+  }
+
+  /** Aborts the transaction and whatever runs in it, which ends the session's current wait soon. */
+  void stopWork() {
+    CopyInput input = copyInput;
+    CompletableFuture<?> task = cancellableTask;
+    copyInput = null;
+    cancellableTask = null;
+    transaction.rollback();
+    if (input != null) {
+      input.close();
+    }
+    portals.closePortals();
+    if (task != null) {
+      task.completeExceptionally(Worker.createCancellation());
+    }
+  }
+
+  /** Commits. After a failure, the caller ends or retries the transaction. */
+  CompletableFuture<Void> commitTransaction() {
+    portals.closePortals();
+    if (!transaction.isOpen()) {
+      endTransaction(true);
+      return Session.DONE;
+    }
+    CompletableFuture<Void> commit = transaction.commit();
+    if (transaction.hasCatalogChanges()) {
+      commit = commit.thenCompose(_ -> services.catalogCache().invalidateCluster());
+    }
+    return commit.thenRun(() -> endTransaction(true));
+  }
+
+  void rollbackTransaction() {
+    stopWork();
+    endTransaction(false);
+  }
+
+  void restartTransaction() {
+    stopWork();
+    transaction = transaction.createRetry();
+  }
+
+  private void endTransaction(boolean isCommitted) {
+    copyInput = null;
+    cancellableTask = null;
+    replayLog.reset();
+    transaction = transaction.createSuccessor(isCommitted);
+  }
+}

@@ -1,0 +1,93 @@
+package io.lepanto.execution.session;
+
+import io.lepanto.common.type.DateTimes;
+import io.lepanto.execution.dataflow.QueryOptions;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A value for every {@link Setting}. Immutable, so a rollback only restores a reference. */
+final class Settings {
+  static final Settings DEFAULT = new Settings(new EnumMap<>(Setting.class));
+
+  private final EnumMap<Setting, String> changedValues;
+  private final ZoneId timeZone;
+  private final Duration statementTimeout;
+  private final Duration idleTimeout;
+
+  private Settings(EnumMap<Setting, String> changedValues) {
+    this.changedValues = changedValues;
+    timeZone = DateTimes.parseTimeZone(getValue(Setting.TIMEZONE));
+    statementTimeout = parseDuration(Setting.STATEMENT_TIMEOUT);
+    idleTimeout = parseDuration(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT);
+  }
+
+  /** Returns a copy in which {@code setting} has {@code value}, which it validates. */
+  Settings withValue(Setting setting, String value) {
+    String normalizedValue = setting.normalizeValue(value);
+    if (normalizedValue.equals(getValue(setting))) {
+      return this;
+    }
+    EnumMap<Setting, String> values = new EnumMap<>(changedValues);
+    values.put(setting, normalizedValue);
+    return new Settings(values);
+  }
+
+  String getValue(Setting setting) {
+    return changedValues.getOrDefault(setting, setting.getDefaultValue());
+  }
+
+  boolean isOn(Setting setting) {
+    return getValue(setting).equals("on");
+  }
+
+  ZoneId getTimeZone() {
+    return timeZone;
+  }
+
+  /** Returns zero for no timeout. */
+  Duration getStatementTimeout() {
+    return statementTimeout;
+  }
+
+  /** Returns how long an open transaction may wait for its client, or zero for no timeout. */
+  Duration getIdleTimeout() {
+    return idleTimeout;
+  }
+
+  boolean showsSeverity(Response.Severity severity) {
+    return switch (getValue(Setting.CLIENT_MIN_MESSAGES)) {
+      case "error" -> severity.compareTo(Response.Severity.ERROR) >= 0;
+      case "warning" -> severity.compareTo(Response.Severity.WARNING) >= 0;
+      default -> true;
+    };
+  }
+
+  QueryOptions createQueryOptions(boolean collectsStatistics) {
+    Setting memoryLimit = Setting.QUERY_MEMORY_LIMIT;
+    return new QueryOptions(
+        QueryOptions.JoinDistribution.valueOf(
+            getValue(Setting.JOIN_DISTRIBUTION).toUpperCase(Locale.ROOT)),
+        isOn(Setting.RUNTIME_FILTERS),
+        isOn(Setting.LOAD_SPREADING),
+        SettingValues.MEMORY.parseValue(memoryLimit.getKey(), getValue(memoryLimit)) << 10,
+        collectsStatistics);
+  }
+
+  /** Returns a new, modifiable map of all values by {@link Setting#getKey}, in order of key. */
+  Map<String, String> collectValues() {
+    Map<String, String> values = new TreeMap<>();
+    for (Setting setting : Setting.values()) {
+      values.put(setting.getKey(), getValue(setting));
+    }
+    return values;
+  }
+
+  private Duration parseDuration(Setting setting) {
+    return Duration.ofMillis(
+        SettingValues.DURATION.parseValue(setting.getKey(), getValue(setting)));
+  }
+}

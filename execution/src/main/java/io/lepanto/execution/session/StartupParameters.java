@@ -1,0 +1,55 @@
+package io.lepanto.execution.session;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Interprets the parameters of a StartupMessage. */
+final class StartupParameters {
+  /** One word of {@code options}, in which a backslash escapes a space: -c a=b or --a=b. */
+  private static final Pattern OPTION =
+      Pattern.compile("\\G\\s*(?:-c\\s*|--)([^=\\s]+)=((?:\\\\.|[^\\s\\\\])*+)\\s*");
+
+  private StartupParameters() {}
+
+  /** Returns the session's initial settings, or throws if the node must refuse the connection. */
+  static Settings readSettings(Map<String, String> parameters) {
+    Settings settings = applyOptions(Settings.DEFAULT, parameters.getOrDefault("options", ""));
+    for (Map.Entry<String, String> parameter : parameters.entrySet()) {
+      String value = parameter.getValue();
+      switch (parameter.getKey()) {
+        case "user", "options" -> {}
+        case "database" -> checkDatabase(value);
+        case "replication" -> throw DatabaseException.createUnsupported("a replication connection");
+        default -> settings = settings.withValue(Setting.getByName(parameter.getKey()), value);
+      }
+    }
+    return settings;
+  }
+
+  private static void checkDatabase(String name) {
+    if (!name.isEmpty() && !name.equals(SessionManager.DATABASE_NAME)) {
+      throw new DatabaseException(
+          SqlState.INVALID_CATALOG_NAME, "database \"%s\" does not exist".formatted(name));
+    }
+  }
+
+  private static Settings applyOptions(Settings initialSettings, String options) {
+    Settings settings = initialSettings;
+    Matcher matcher = OPTION.matcher(options);
+    int parsedLength = 0;
+    while (matcher.find()) {
+      Setting setting = Setting.getByName(matcher.group(1).replace('-', '_'));
+      settings = settings.withValue(setting, matcher.group(2).replaceAll("\\\\(.)", "$1"));
+      parsedLength = matcher.end();
+    }
+    String remainder = options.substring(parsedLength).strip();
+    if (!remainder.isEmpty()) {
+      throw new DatabaseException(
+          SqlState.SYNTAX_ERROR, "invalid command-line argument for server process: " + remainder);
+    }
+    return settings;
+  }
+}

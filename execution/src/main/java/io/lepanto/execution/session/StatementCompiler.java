@@ -1,0 +1,241 @@
+package io.lepanto.execution.session;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.TypeOids;
+import io.lepanto.execution.catalog.CatalogCache;
+import io.lepanto.execution.catalog.CatalogSnapshot;
+import io.lepanto.execution.catalog.RelationVersion;
+import io.lepanto.execution.expression.ExpressionEvaluator;
+import io.lepanto.execution.function.FunctionRegistry;
+import io.lepanto.execution.function.StatementContext;
+import io.lepanto.execution.keyed.KeyedStatement;
+import io.lepanto.execution.operator.OperatorFunctions;
+import io.lepanto.sql.analyzer.AnalyzedStatement;
+import io.lepanto.sql.analyzer.Analyzer;
+import io.lepanto.sql.ast.Statement;
+import io.lepanto.sql.function.FunctionSignature;
+import io.lepanto.sql.optimizer.Optimizer;
+import io.lepanto.sql.optimizer.StatisticsProvider;
+import io.lepanto.sql.parser.Parser;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Plan;
+import io.lepanto.transaction.protocol.Futures;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns SQL text into plans for all sessions of a node. Texts are cached with their plans, so
+ * thousands of connections that prepare the same statement share one.
+ */
+final class StatementCompiler {
+  /** A longer text is parsed on a worker, so that it does not delay the event loop. */
+  private static final int MAX_INLINE_TEXT_LENGTH = 2048;
+
+  private static final int MAX_CACHED_TEXT_LENGTH = 64 << 10;
+
+  /** Rough sizes of a syntax tree with its plan, by which the cache is bounded. */
+  private static final int ENTRY_BYTES = 4096;
+
+  private static final int BYTES_PER_CHARACTER = 64;
+
+  /** A join order is chosen again after this time, since the tables may have grown. */
+  private static final long JOIN_PLAN_LIFETIME_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final List<FunctionSignature> SIGNATURES =
+      Stream.concat(
+              FunctionRegistry.getSignatures().stream(), OperatorFunctions.getSignatures().stream())
+          .toList();
+
+  private record CacheKey(String text, List<DataType> declaredTypes) {}
+
+  private final NodeEnvironment environment;
+  private final CatalogCache catalogCache;
+  private final SessionMetrics metrics;
+  private final Analyzer analyzer = new Analyzer(SIGNATURES);
+  private final Optimizer optimizer;
+  private final Cache<CacheKey, List<ParsedStatement>> cache;
+
+  StatementCompiler(
+      NodeEnvironment environment,
+      CatalogCache catalogCache,
+      StatisticsProvider statistics,
+      SessionMetrics metrics,
+      long cacheBytes) {
+    this.environment = environment;
+    this.catalogCache = catalogCache;
+    this.metrics = metrics;
+    optimizer =
+        new Optimizer(
+            SIGNATURES,
+            expression ->
+                ExpressionEvaluator.evaluateConstant(expression, StatementContext.DEFAULT),
+            statistics);
+    cache =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(cacheBytes)
+            .<CacheKey, List<ParsedStatement>>weigher(
+                (key, _) ->
+                    ENTRY_BYTES
+                        + BYTES_PER_CHARACTER * (key.text().length() + key.declaredTypes().size()))
+            .build();
+  }
+
+  Analyzer getAnalyzer() {
+    return analyzer;
+  }
+
+  /** Returns the statements of {@code text}, or one without syntax if it has none. */
+  CompletableFuture<List<ParsedStatement>> parseText(String text, int[] parameterTypeOids) {
+    CacheKey key =
+        new CacheKey(
+            text,
+            parameterTypeOids.length == 0
+                ? List.of()
+                : Arrays.stream(parameterTypeOids).mapToObj(StatementCompiler::getType).toList());
+    List<ParsedStatement> cached = isCacheable(text) ? cache.getIfPresent(key) : null;
+    if (cached != null) {
+      return CompletableFuture.completedFuture(cached);
+    }
+    return text.length() <= MAX_INLINE_TEXT_LENGTH
+        ? CompletableFuture.completedFuture(parseStatements(key))
+        : Worker.startTask(environment.eventLoop(), () -> parseStatements(key));
+  }
+
+  /** Returns the cached plan if the cached catalog agrees with it, without waiting. */
+  @Nullable CompiledQuery findCurrentQuery(
+      ParsedStatement statement, SessionTransaction transaction) {
+    CompiledQuery query = statement.getLastQuery();
+    if (query == null || query.relations().isEmpty()) {
+      return query;
+    }
+    CompletableFuture<CatalogSnapshot> catalog = catalogCache.getCatalog();
+    return catalog.state() == Future.State.SUCCESS
+            && isCurrent(query, transaction.viewCatalog(catalog.resultNow()))
+        ? query
+        : null;
+  }
+
+  /** Plans {@code statement} on a worker. */
+  CompletableFuture<CompiledQuery> compileQuery(
+      ParsedStatement statement, SessionTransaction transaction) {
+    return Worker.startTask(
+        environment.eventLoop(),
+        () -> {
+          CatalogSnapshot cached = Futures.awaitResult(catalogCache.getCatalog());
+          try {
+            return getOrCompile(statement, transaction.viewCatalog(cached));
+          } catch (DatabaseException _) {
+            // An error has no version check, so it must not rest on a cache that missed DDL.
+            return getOrCompile(statement, readCatalog(transaction));
+          }
+        });
+  }
+
+  /** Returns the catalog with all DDL that has been acknowledged so far. Blocks. */
+  CatalogSnapshot readCatalog(SessionTransaction transaction) {
+    return transaction.viewCatalog(Futures.awaitResult(catalogCache.refreshCatalog()));
+  }
+
+  /** Optimizes a statement for a dataflow. Blocks. */
+  CompiledQuery optimizeStatement(AnalyzedStatement analyzed) {
+    return createQuery(analyzed, describeShape(analyzed), false);
+  }
+
+  private CompiledQuery getOrCompile(ParsedStatement statement, CatalogSnapshot catalog) {
+    // Sessions that miss the same plan at once wait for one of them.
+    synchronized (statement) {
+      CompiledQuery query = statement.getLastQuery();
+      if (query != null && isCurrent(query, catalog)) {
+        return query;
+      }
+      AnalyzedStatement analyzed =
+          analyzer.analyzeStatement(
+              requireNonNull(statement.findDataStatement()), catalog, statement.getDeclaredTypes());
+      StatementShape shape =
+          statement.getSyntax() instanceof Statement.Explain
+              ? StatementShape.createText(analyzed.parameterTypes(), "QUERY PLAN")
+              : describeShape(analyzed);
+      query = createQuery(analyzed, shape, true);
+      statement.setLastQuery(query);
+      return query;
+    }
+  }
+
+  private CompiledQuery createQuery(
+      AnalyzedStatement analyzed, StatementShape shape, boolean mayBeKeyed) {
+    metrics.countEvent(SessionMetrics.Event.PLANS_COMPILED);
+    Plan plan = optimizer.optimizeStatement(analyzed);
+    PlanFeatures features = new PlanFeatures(plan);
+    List<RelationVersion> relations = RelationVersion.listVersions(analyzed.relations());
+    KeyedStatement keyed =
+        mayBeKeyed && !features.readsSettings() && !relations.isEmpty()
+            ? KeyedStatement.compile(plan, relations, analyzed.locksRows())
+            : null;
+    return new CompiledQuery(
+        analyzed.command(),
+        analyzed.locksRows(),
+        shape,
+        plan,
+        features,
+        relations,
+        keyed,
+        environment.clock().getNanos());
+  }
+
+  private boolean isCurrent(CompiledQuery query, CatalogSnapshot catalog) {
+    boolean hasExpired =
+        query.keyed() == null
+            && query.features().hasJoin()
+            && environment.clock().getNanos() - query.compiledNanos() > JOIN_PLAN_LIFETIME_NANOS;
+    return !hasExpired && catalog.containsVersions(query.relations());
+  }
+
+  private List<ParsedStatement> parseStatements(CacheKey key) {
+    List<Statement> syntaxTrees = Parser.parseStatements(key.text());
+    List<ParsedStatement> statements =
+        syntaxTrees.isEmpty()
+            ? List.of(new ParsedStatement(key.text(), null, key.declaredTypes()))
+            : syntaxTrees.stream()
+                .map(syntax -> new ParsedStatement(key.text(), syntax, key.declaredTypes()))
+                .toList();
+    if (isCacheable(key.text())) {
+      cache.put(key, statements);
+    }
+    return statements;
+  }
+
+  private static boolean isCacheable(String text) {
+    return text.length() <= MAX_CACHED_TEXT_LENGTH;
+  }
+
+  private static StatementShape describeShape(AnalyzedStatement analyzed) {
+    return new StatementShape(
+        analyzed.parameterTypes(),
+        analyzed.returnsRows(),
+        analyzed.columnNames(),
+        analyzed.returnsRows()
+            ? analyzed.root().getOutputs().stream().map(Column::type).toList()
+            : List.of());
+  }
+
+  private static DataType getType(int oid) {
+    DataType type = oid == 0 ? DataType.UNKNOWN : TypeOids.findType(oid);
+    if (type == null) {
+      throw DatabaseException.createUnsupported(
+          "the parameter type with OID " + Integer.toUnsignedString(oid));
+    }
+    return type;
+  }
+}

@@ -1,0 +1,254 @@
+package io.lepanto.execution.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.ErrorReport;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.catalog.CatalogSnapshot;
+import io.lepanto.execution.catalog.CatalogWriter;
+import io.lepanto.execution.catalog.system.ObjectDescriptions;
+import io.lepanto.execution.catalog.system.SystemTables;
+import io.lepanto.execution.copy.CopyFormat;
+import io.lepanto.execution.copy.CopyOptions;
+import io.lepanto.execution.copy.CopyReader;
+import io.lepanto.execution.dataflow.QueryRequest;
+import io.lepanto.execution.dataflow.QueryResult;
+import io.lepanto.execution.function.StatementContext;
+import io.lepanto.execution.operator.RowSource;
+import io.lepanto.sql.analyzer.AnalyzedCopy;
+import io.lepanto.sql.analyzer.AnalyzedDefinition;
+import io.lepanto.sql.analyzer.AnalyzedStatement;
+import io.lepanto.sql.ast.DefinitionStatement;
+import io.lepanto.sql.ast.RelationName;
+import io.lepanto.sql.ast.Statement;
+import io.lepanto.sql.catalog.Catalog;
+import io.lepanto.sql.explain.PlanPrinter;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.transaction.Transaction;
+import io.lepanto.transaction.protocol.Futures;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * One statement that runs on a worker thread in blocking style. Each entry method emits the
+ * statement's responses and returns its command tag.
+ */
+final class WorkerStatement {
+  /** The names under which functions find these values among the settings. */
+  private static final String EXPORTED_SNAPSHOT_KEY = "lepanto.exported_snapshot";
+
+  private static final String PROCESS_ID_KEY = "lepanto.backend_pid";
+
+  /** The session's state at the start of the statement. The worker reads nothing else of it. */
+  record Inputs(
+      SessionServices services,
+      SessionTransaction session,
+      Transaction transaction,
+      Settings settings,
+      StatementContext context,
+      Portal portal,
+      int processId) {}
+
+  private final Inputs inputs;
+  private final SessionServices services;
+  private final StatementCompiler compiler;
+  private final Transaction transaction;
+  private final Consumer<Response> sink;
+
+  WorkerStatement(Inputs inputs, Consumer<Response> sink) {
+    this.inputs = inputs;
+    this.sink = sink;
+    services = inputs.services();
+    compiler = services.compiler();
+    transaction = inputs.transaction();
+  }
+
+  /** Must be called on the event loop. */
+  static Inputs captureInputs(SessionState state, Portal portal) {
+    SessionTransaction session = state.getTransaction();
+    return new Inputs(
+        state.services,
+        session,
+        session.openTransaction(),
+        session.describeSettings(),
+        state.createContext(portal),
+        portal,
+        state.cancelKey.processId());
+  }
+
+  String runQuery(CompiledQuery query) {
+    RowChunkBuilder rows = inputs.portal().createRowBuilder(inputs.settings(), sink);
+    QueryResult result =
+        runDataflow(query, Map.of(), false, query.shape().returnsRows(), rows::addRows);
+    rows.finishRows();
+    return query.formatTag(result.writtenRowCount());
+  }
+
+  String explainQuery(Statement.Explain explain, CompiledQuery query) {
+    Function<PlanNode, List<String>> annotator = _ -> List.of();
+    List<String> summary = new ArrayList<>();
+    if (query.keyed() != null) {
+      summary.add("Runs as a procedure on known keys, without a dataflow");
+    }
+    if (explain.isAnalyze()) {
+      long startNanos = services.environment().clock().getNanos();
+      boolean returnsRows = !query.isWrite() || !(query.plan().root() instanceof PlanNode.Write);
+      annotator = runDataflow(query, Map.of(), true, returnsRows, _ -> {}).profile()::describeNode;
+      double millis = (services.environment().clock().getNanos() - startNanos) / 1e6;
+      summary.add(String.format(Locale.ROOT, "Execution Time: %.3f ms", millis));
+    } else {
+      readCatalog().checkVersions(query.relations());
+    }
+    RowChunkBuilder rows = inputs.portal().createRowBuilder(inputs.settings(), sink);
+    PlanPrinter.formatPlan(query.plan(), explain.isVerbose(), annotator)
+        .forEach(line -> rows.addTextRow(List.of(line)));
+    summary.forEach(line -> rows.addTextRow(List.of(line)));
+    rows.finishRows();
+    return "EXPLAIN";
+  }
+
+  String copyFromClient(Statement.Copy copy, CopyInput input) {
+    AnalyzedCopy analyzed = compiler.getAnalyzer().analyzeCopy(copy, readCatalog());
+    CopyFormat format = createFormat(copy, analyzed);
+    RowSource reader =
+        new CopyReader(
+            requireNonNull(copy.table()).name(),
+            format,
+            input.createSource(describeCopy(copy, format)));
+    return "COPY " + runWrite(analyzed.statement(), Map.of(AnalyzedCopy.INPUT_NAME, reader));
+  }
+
+  String copyToClient(Statement.Copy copy) {
+    AnalyzedCopy analyzed = compiler.getAnalyzer().analyzeCopy(copy, readCatalog());
+    CopyFormat format = createFormat(copy, analyzed);
+    CompiledQuery query = compiler.optimizeStatement(analyzed.statement());
+    sink.accept(describeCopy(copy, format));
+    RowChunkBuilder rows =
+        new RowChunkBuilder(
+            format.createEncoder(), chunk -> sink.accept(new Response.CopyRows(chunk)));
+    runDataflow(query, Map.of(), false, true, rows::addRows);
+    long rowCount = rows.finishRows();
+    sink.accept(Response.Signal.COPY_DONE);
+    return "COPY " + rowCount;
+  }
+
+  String runDefinition(DefinitionStatement statement) {
+    CatalogWriter writer = services.catalogWriter();
+    CatalogSnapshot catalog = readCatalog();
+    AnalyzedDefinition definition =
+        compiler.getAnalyzer().analyzeDefinition(statement, catalog, writer::allocateId);
+    for (String notice : definition.notices()) {
+      ErrorReport report = new ErrorReport(SqlState.SUCCESSFUL_COMPLETION, notice, Map.of());
+      sink.accept(new Response.Diagnostic(Response.Severity.NOTICE, report));
+    }
+    if (definition.changes().isEmpty()) {
+      return definition.commandTag();
+    }
+    writer.beginDefinition(transaction, definition);
+    CatalogWriter.checkDefinition(definition, catalog, readCatalog());
+    inputs.session().addCatalogChanges(definition.changes());
+    AnalyzedStatement load = definition.load();
+    long rowCount = load == null ? 0 : runWrite(load, Map.of());
+    writer.finishDefinition(transaction, definition);
+    String tag = definition.commandTag();
+    return tag.equals(PortalOutput.SELECT_TAG) ? tag + " " + rowCount : tag;
+  }
+
+  /** Checks the names only, because compaction and statistics need no command. */
+  String runMaintenance(Statement.Maintenance maintenance) {
+    CatalogSnapshot catalog = readCatalog();
+    for (RelationName name : maintenance.tables()) {
+      String schema = Objects.requireNonNullElse(name.schema(), Catalog.USER_SCHEMA);
+      if (catalog.findRelation(schema, name.name()) == null) {
+        throw new DatabaseException(
+            SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
+      }
+    }
+    return maintenance.isVacuum() ? "VACUUM" : "ANALYZE";
+  }
+
+  private long runWrite(AnalyzedStatement statement, Map<String, RowSource> sources) {
+    CompiledQuery query = compiler.optimizeStatement(statement);
+    return runDataflow(query, sources, false, statement.returnsRows(), _ -> {}).writtenRowCount();
+  }
+
+  private QueryResult runDataflow(
+      CompiledQuery query,
+      Map<String, RowSource> sources,
+      boolean collectsStatistics,
+      boolean returnsRows,
+      Consumer<RowBatch> results) {
+    services.metrics().countEvent(SessionMetrics.Event.DATAFLOW_STATEMENTS);
+    if (query.isWrite()) {
+      services.catalogWriter().lockRelations(transaction, query.relations());
+    }
+    Map<String, RowSource> allSources = new HashMap<>(sources);
+    Map<String, String> settings = collectSettings(query.features());
+    if (query.features().readsDescriptions() || !query.features().getSystemTableNames().isEmpty()) {
+      CatalogSnapshot catalog = readCatalog();
+      for (String name : query.features().getSystemTableNames()) {
+        allSources.put(
+            name, SystemTables.createSource(name, catalog, inputs.settings().collectValues()));
+      }
+      if (query.features().readsDescriptions()) {
+        settings.putAll(ObjectDescriptions.describeObjects(catalog));
+      }
+    }
+    QueryRequest request =
+        new QueryRequest(
+            query.plan(),
+            createContext(settings),
+            query.relations(),
+            inputs.settings().createQueryOptions(collectsStatistics),
+            returnsRows);
+    return services.coordinator().executeQuery(request, transaction, allSources, results);
+  }
+
+  private Map<String, String> collectSettings(PlanFeatures features) {
+    if (!features.readsSettings()) {
+      return Map.of();
+    }
+    Map<String, String> settings = inputs.settings().collectValues();
+    settings.put(PROCESS_ID_KEY, Integer.toString(inputs.processId()));
+    if (features.exportsSnapshot()) {
+      settings.put(EXPORTED_SNAPSHOT_KEY, Futures.awaitResult(transaction.exportSnapshot()));
+    }
+    return settings;
+  }
+
+  private StatementContext createContext(Map<String, String> settings) {
+    StatementContext context = inputs.context();
+    return new StatementContext(
+        context.parameters(),
+        context.transactionTimestamp(),
+        context.statementTimestamp(),
+        context.timeZone(),
+        context.fragmentCount(),
+        settings);
+  }
+
+  private CatalogSnapshot readCatalog() {
+    return compiler.readCatalog(inputs.session());
+  }
+
+  private CopyFormat createFormat(Statement.Copy copy, AnalyzedCopy analyzed) {
+    return new CopyFormat(
+        CopyOptions.parseOptions(copy, analyzed.columnNames()),
+        analyzed.columnNames(),
+        analyzed.columnTypes(),
+        inputs.settings().getTimeZone());
+  }
+
+  private static Response.CopyStart describeCopy(Statement.Copy copy, CopyFormat format) {
+    return new Response.CopyStart(
+        copy.isFrom(), format.options().isBinary(), format.columnNames().size());
+  }
+}

@@ -1,0 +1,82 @@
+package io.lepanto.server.pgwire;
+
+import io.lepanto.execution.session.SessionManager;
+import io.lepanto.rpc.netty.NettyRuntime;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Accepts clients of the PostgreSQL protocol, version 3.0. Their channels share the node's event
+ * loop with transactions and replication, so a keyed statement never changes threads.
+ */
+public final class PgWireServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PgWireServer.class);
+
+  /** The kernel lowers it to {@code net.core.somaxconn}. */
+  private static final int ACCEPT_BACKLOG = 65_535;
+
+  private static final WriteBufferWaterMark UNSENT_BYTES =
+      new WriteBufferWaterMark(64 << 10, 256 << 10);
+
+  private final Channel listener;
+
+  /** Starts listening. {@code bufferBytes} bounds the large messages in transit to this node. */
+  public PgWireServer(
+      NettyRuntime runtime,
+      InetSocketAddress address,
+      ScramAuthenticator authenticator,
+      SessionManager sessionManager,
+      long bufferBytes)
+      throws IOException {
+    ConnectionLimits limits =
+        new ConnectionLimits(Math.max(bufferBytes, SessionHandler.MAX_MESSAGE_BYTES));
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(runtime.getEventLoopGroup())
+            .channel(runtime.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel
+                        .pipeline()
+                        .addLast(new StartupHandler(authenticator, sessionManager, limits));
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen for clients on %s: %s".formatted(address, binding.cause().getMessage()),
+          binding.cause());
+    }
+    listener = binding.channel();
+  }
+
+  /** Stops accepting connections. */
+  @Override
+  public void close() {
+    listener.close().awaitUninterruptibly();
+  }
+
+  static void closeAfterFailure(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOGGER.error("Closing the connection of {}", context.channel().remoteAddress(), cause);
+    }
+    context.close();
+  }
+}
