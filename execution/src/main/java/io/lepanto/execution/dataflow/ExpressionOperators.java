@@ -2,6 +2,7 @@ package io.lepanto.execution.dataflow;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.DateTimes;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.dataflow.Distribution.Fixed;
 import io.lepanto.execution.expression.ExpressionEvaluator;
@@ -15,6 +16,7 @@ import io.lepanto.execution.operator.RowSource;
 import io.lepanto.execution.operator.table.TableFunctions;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.PlanNode;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +43,30 @@ final class ExpressionOperators {
     RowSource source =
         consumers ->
             TableFunctions.evaluate(
-                    task.getContext(), function, evaluateConstants(function.arguments()))
+                    task.getContext(),
+                    function,
+                    evaluateConstants(function.arguments()),
+                    getTimeZone())
                 .produce(consumers);
     return placeOnGateway(function, source);
+  }
+
+  /** Repeats each row of {@code input} for each value that {@code function} has for it. */
+  DistributedRows applyLateralFunction(
+      PlanNode.Join join, PlanNode.TableFunction function, DistributedRows input) {
+    StatementContext statement = task.getStatementContext();
+    RowSource source =
+        TableFunctions.expandRows(
+            task.getContext(),
+            function,
+            () -> {
+              Projection arguments = Projection.compile(function.arguments(), input.columns());
+              return batch -> arguments.project(batch, statement)::getRow;
+            },
+            getTimeZone(),
+            input.source());
+    DistributedRows rows = new DistributedRows(join.getOutputs(), source, input.distribution());
+    return join.condition() == null ? rows : filterRows(join.condition(), rows);
   }
 
   DistributedRows filterRows(Expression condition, DistributedRows input) {
@@ -123,6 +146,10 @@ final class ExpressionOperators {
       values.add(ExpressionEvaluator.evaluateConstant(expression, task.getStatementContext()));
     }
     return values;
+  }
+
+  private ZoneId getTimeZone() {
+    return DateTimes.parseTimeZone(task.getStatementContext().timeZone());
   }
 
   private DistributedRows placeOnGateway(PlanNode.Leaf node, RowSource source) {

@@ -168,6 +168,11 @@ final class PlanExecutor implements AutoCloseable {
   }
 
   private DistributedRows executeJoin(PlanNode.Join join, Demand demand) {
+    if (join.right() instanceof PlanNode.TableFunction function
+        && !Expressions.listColumns(function.arguments()).isEmpty()) {
+      return expressions.applyLateralFunction(
+          join, function, execute(join.left(), demand.forInput(join, 0)));
+    }
     JoinExecutor executor =
         new JoinExecutor(task, scanExecutor, join, execute(join.right(), demand.forInput(join, 1)));
     List<ScanFilter> filters = new ArrayList<>(executor.prepareBuildSide());
