@@ -4,7 +4,9 @@
  *
  * Abstractions. The register is one atomic choice per epoch (register.pml). A log is the epochs of
  * its entries. A temporary backup holds a whole log, since a missing prefix can only prevent a
- * recovery. Any node may suspect any other at any time, and learns configurations late.
+ * recovery. A losing proposal only fences, which removes behaviour, so it is omitted. An entry
+ * commits at the earliest moment that it could. Any node may suspect any other at any time,
+ * and learns configurations late.
  *
  * Each -DWITHOUT_... removes one safeguard; models/check shows that each is needed.
  */
@@ -12,38 +14,40 @@
 #define MAX_EPOCH 3
 #define MAX_LENGTH 3
 #define MAX_RESTARTS 2
+#define MAX_VALUES 1
+
+/* A member is cleared to NOBODY in liveX when it restarts, which stands for its incarnation. */
+#define NOBODY NODES
 
 typedef Configuration {
-  byte primary, backup, primaryIncarnation, backupIncarnation, start
+  byte primary, backup, livePrimary, liveBackup, start
 }
 
 typedef Node {
-  byte log[MAX_LENGTH], length, durable;
-  byte incarnation, epoch, fenced, verified;
-  bit isPrimary;
-  byte marker, acknowledged;
-  Configuration proposal;
-  byte proposedEpoch
+  byte log[MAX_LENGTH], length, durable, epoch, fenced, verified, marker;
+  bit isPrimary
 }
 
 Node node[NODES];
+/* The element after lastEpoch is the proposal that will win, if its start is not 0. */
 Configuration chosen[MAX_EPOCH + 1];
-byte lastEpoch, restartCount;
+byte lastEpoch, restartCount, valueCount;
 bit hasLostDisk;
 byte committed[MAX_LENGTH], committedLength;
 byte n, m, i;
 
 #define SELF node[n]
 #define PEER node[m]
+#define NEXT chosen[lastEpoch + 1]
 #define CURRENT chosen[SELF.epoch]
 /* Positions compare as numbers. Every log starts after the marker of epoch 1. */
 #define POSITION(x, index) (index == 0 -> 8 : 8 * node[x].log[index - 1] + index)
 #define LAST(x) POSITION(x, node[x].length)
-#define IS_PRIMARY_OF(x, e) (chosen[e].primary == x && chosen[e].primaryIncarnation == node[x].incarnation)
+#define IS_PRIMARY_OF(x, e) (chosen[e].livePrimary == x)
 #ifdef WITHOUT_INCARNATION
 #define IS_BACKUP_OF(x, e) (chosen[e].backup == x)
 #else
-#define IS_BACKUP_OF(x, e) (chosen[e].backup == x && chosen[e].backupIncarnation == node[x].incarnation)
+#define IS_BACKUP_OF(x, e) (chosen[e].liveBackup == x)
 #endif
 #define ACCEPTS(x, e) (node[x].epoch == e && node[x].fenced < e && LAST(x) / 8 <= e)
 #define HAS_BACKUP (IS_BACKUP_OF(m, SELF.epoch) && ACCEPTS(m, SELF.epoch))
@@ -52,7 +56,8 @@ byte n, m, i;
 #else
 #define IS_ACTIVE (SELF.isPrimary && SELF.fenced < SELF.epoch)
 #endif
-#define COMMITTABLE (SELF.durable < SELF.acknowledged -> SELF.durable : SELF.acknowledged)
+#define COMMITTABLE (SELF.durable < PEER.durable -> SELF.durable : PEER.durable)
+#define IS_ALIGNED (PEER.durable > 0 && PEER.log[PEER.durable - 1] == SELF.log[PEER.durable - 1])
 #ifdef WITHOUT_MARKER
 #define COVERS_MARKER true
 #else
@@ -88,7 +93,7 @@ inline appendEntry(x, entryEpoch) {
 }
 
 inline stepDown(x) {
-  node[x].isPrimary = 0; node[x].marker = 0; node[x].acknowledged = 0
+  node[x].isPrimary = 0; node[x].marker = 0
 }
 
 inline checkCommittedEntries() {
@@ -102,20 +107,27 @@ inline restartNode() {
   restartCount++;
   truncateLog(n, SELF.durable);
   stepDown(n);
-  SELF.incarnation++; SELF.fenced = 0;
+  for (i : 1 .. MAX_EPOCH) {
+    if
+    :: chosen[i].start > 0 && chosen[i].livePrimary == n -> chosen[i].livePrimary = NOBODY
+    :: chosen[i].start > 0 && chosen[i].liveBackup == n -> chosen[i].liveBackup = NOBODY
+    :: else
+    fi
+  }
+  SELF.fenced = 0;
 #ifndef WITHOUT_LOG_COMPARISON
   SELF.verified = 0
 #endif
 }
 
 inline learnNextEpoch() {
-  SELF.epoch++;
+  SELF.epoch++; SELF.fenced = 0;
   stepDown(n);
   if
   :: SELF.verified == SELF.epoch - 1 &&
      (IS_PRIMARY_OF(n, SELF.epoch) || IS_BACKUP_OF(n, SELF.epoch)) ->
      SELF.verified = SELF.epoch
-  :: else
+  :: else -> SELF.verified = 0
   fi;
   if
   :: IS_PRIMARY_OF(n, SELF.epoch) && SELF.verified == SELF.epoch && SELF.length < MAX_LENGTH ->
@@ -142,7 +154,7 @@ inline learnNextEpoch() {
 active proctype Fragment() {
   d_step {
     lastEpoch = 1;
-    chosen[1].backup = 1; chosen[1].start = 8;
+    chosen[1].backup = 1; chosen[1].liveBackup = 1; chosen[1].start = 8;
     for (i : 0 .. NODES - 1) { node[i].epoch = 1 }
     node[0].verified = 1; node[1].verified = 1; node[0].isPrimary = 1; i = 0
   }
@@ -154,26 +166,29 @@ end:
     if
     :: d_step { SELF.durable < SELF.length -> SELF.durable = SELF.length }
     :: d_step { SELF.epoch < lastEpoch -> learnNextEpoch() }
-    :: d_step { SELF.isPrimary && SELF.length < MAX_LENGTH -> appendEntry(n, SELF.epoch) }
-    /* Ships one entry to the backup, or to a learner. */
+    :: d_step {
+      SELF.isPrimary && SELF.length < MAX_LENGTH && valueCount < MAX_VALUES ->
+      valueCount++; appendEntry(n, SELF.epoch)
+    }
+    /* Ships one entry, which the primary may not have synced, to the backup or a learner. */
     :: d_step {
       SELF.isPrimary && ACCEPTS(m, SELF.epoch) && LAST(m) != LAST(n) ->
       alignLog(n, m);
       if
       :: i < SELF.length -> appendEntry(m, SELF.log[i])
       :: else
-      fi
+      fi;
+      PEER.durable = PEER.length
     }
-    /* The backup acknowledges a prefix of the primary's log. */
+    /* A backup whose marker is durable is verified before it acknowledges anything. */
     :: d_step {
-      SELF.isPrimary && HAS_BACKUP && PEER.durable > SELF.acknowledged &&
-        PEER.log[PEER.durable - 1] == SELF.log[PEER.durable - 1] ->
-      SELF.acknowledged = PEER.durable;
-      PEER.verified = (PEER.durable >= SELF.marker -> SELF.epoch : PEER.verified)
+      SELF.isPrimary && HAS_BACKUP && IS_ALIGNED && PEER.durable >= SELF.marker ->
+      PEER.verified = SELF.epoch
     }
     /* Commits, and asserts that no committed entry is ever replaced. */
     :: d_step {
-      IS_ACTIVE && COMMITTABLE > committedLength && COVERS_MARKER ->
+      IS_ACTIVE && HAS_BACKUP && IS_ALIGNED && COMMITTABLE > committedLength && COVERS_MARKER ->
+      PEER.verified = (PEER.durable >= SELF.marker -> SELF.epoch : PEER.verified);
       checkCommittedEntries();
       committedLength = COMMITTABLE;
       for (i : 0 .. committedLength - 1) { committed[i] = SELF.log[i] }
@@ -183,30 +198,17 @@ end:
     :: d_step { IS_ACTIVE && IS_CONFIRMED -> checkCommittedEntries() }
     /* A verified replica proposes itself with backup m: a takeover, or a change of backup. */
     :: d_step {
-      SELF.verified == SELF.epoch && SELF.epoch < MAX_EPOCH && SELF.proposedEpoch <= SELF.epoch ->
+      SELF.verified == lastEpoch && lastEpoch < MAX_EPOCH && NEXT.start == 0 ->
 #ifdef WITHOUT_BACKUP_FENCE
       SELF.fenced = (SELF.isPrimary -> SELF.epoch : SELF.fenced);
 #else
       SELF.fenced = SELF.epoch;
 #endif
-      SELF.proposedEpoch = SELF.epoch + 1;
-      SELF.proposal.backup = m; SELF.proposal.backupIncarnation = PEER.incarnation;
-      SELF.proposal.primaryIncarnation = SELF.incarnation; SELF.proposal.start = POSITION(n, SELF.durable)
+      NEXT.primary = n; NEXT.livePrimary = n; NEXT.backup = m; NEXT.liveBackup = m;
+      NEXT.start = POSITION(n, SELF.durable)
     }
-    /* The register chooses a proposal, even after its proposer has restarted. */
-    :: d_step {
-      SELF.proposedEpoch == lastEpoch + 1 ->
-      lastEpoch++;
-      chosen[lastEpoch].primary = n; chosen[lastEpoch].primaryIncarnation = SELF.proposal.primaryIncarnation;
-      chosen[lastEpoch].backup = SELF.proposal.backup;
-      chosen[lastEpoch].backupIncarnation = SELF.proposal.backupIncarnation;
-      chosen[lastEpoch].start = SELF.proposal.start;
-      for (i : 0 .. NODES - 1) {
-        node[i].proposal.backup = 0; node[i].proposal.backupIncarnation = 0;
-        node[i].proposal.primaryIncarnation = 0; node[i].proposal.start = 0; node[i].proposedEpoch = 0
-      }
-      i = 0
-    }
+    /* The register chooses the proposal, even after its proposer has restarted. */
+    :: d_step { lastEpoch < MAX_EPOCH && NEXT.start > 0 -> lastEpoch++ }
     /* An unverified replica probes m, which fences, and adopts the later log. */
     :: d_step {
       SELF.verified < SELF.epoch && PEER.epoch == SELF.epoch && PROVES_COMPLETENESS ->

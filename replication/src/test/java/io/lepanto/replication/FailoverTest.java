@@ -98,6 +98,18 @@ class FailoverTest {
   }
 
   @Test
+  void keepsOldStateWhenOnlyCurrentCopyIsDamaged() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 6);
+    cluster.getSimulation().runFor(SECOND);
+    cluster.getNode(1).kill();
+    cluster.getNode(2).getDisk().corruptFile("fragment-1/state-0/values-0");
+    cluster.recordDiskFault();
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+    cluster.startStoppedNodes();
+    cluster.waitUntilRecovered();
+  }
+
+  @Test
   void refusesFragmentWhoseTwoDisksAreLost() {
     SimulatedCluster cluster = new SimulatedCluster(1, 6);
     for (int nodeId = 2; nodeId <= 3; nodeId++) {

@@ -1,0 +1,54 @@
+package io.lepanto.common.io;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalDiskTest {
+  private final Disk disk;
+
+  LocalDiskTest(@TempDir Path root) {
+    disk = new LocalDisk(root.resolve("data"), 100_000_000);
+  }
+
+  @Test
+  void writesListsAndDeletesFiles() {
+    byte[] content = new byte[1_000_001];
+    new Random(1).nextBytes(content);
+    disk.createDirectories("a/b");
+    disk.replaceFile("a/file", content, IoPriority.BACKGROUND);
+    assertThat(disk.readFile("a/file", IoPriority.QUERY)).isEqualTo(content);
+    assertThat(disk.listDirectory("a")).containsExactly("b", "file");
+    disk.deletePath("a");
+    assertThat(disk.listDirectory("")).isEmpty();
+  }
+
+  @Test
+  void keepsFileOpenWhenReaderIsInterrupted() {
+    disk.replaceFile("file", new byte[] {7}, IoPriority.LOG);
+    ByteBuffer buffer = ByteBuffer.allocate(2);
+    try (DiskFile file = disk.openFile("file")) {
+      Thread.currentThread().interrupt();
+      file.read(0, buffer.limit(1), IoPriority.QUERY);
+      assertThat(Thread.interrupted()).isTrue();
+      file.read(0, buffer.limit(2), IoPriority.QUERY);
+    }
+    assertThat(buffer.array()).containsExactly(7, 7);
+  }
+
+  @Test
+  void reportsReadPastEndAsCorruption() {
+    try (DiskFile file = disk.createFile("file")) {
+      assertThatExceptionOfType(DatabaseException.class)
+          .isThrownBy(() -> file.read(0, ByteBuffer.allocate(1), IoPriority.QUERY))
+          .returns(SqlState.DATA_CORRUPTED, DatabaseException::getSqlState);
+    }
+  }
+}
