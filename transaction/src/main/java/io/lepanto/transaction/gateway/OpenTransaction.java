@@ -98,10 +98,11 @@ final class OpenTransaction implements Transaction {
                 "SET TRANSACTION SNAPSHOT must be called before any query");
           }
           Snapshot imported = SnapshotIdentifiers.parseIdentifier(identifier);
-          snapshotFuture = CompletableFuture.completedFuture(adoptSnapshot(imported));
-          isExported = true;
-          snapshots.broadcastPin(imported.timestamp());
-          return CompletableFuture.allOf();
+          snapshotFuture =
+              snapshots
+                  .takeSnapshot()
+                  .thenApply(current -> adoptImported(imported, current, identifier));
+          return snapshotFuture.thenRun(() -> snapshots.broadcastPin(imported.timestamp()));
         });
   }
 
@@ -227,6 +228,15 @@ final class OpenTransaction implements Transaction {
     snapshot = adopted;
     snapshots.retainSnapshot(adopted);
     return adopted;
+  }
+
+  /** A timestamp from the future is not from this cluster, and would drag its clocks along. */
+  private Snapshot adoptImported(Snapshot imported, Snapshot current, String identifier) {
+    if (imported.timestamp() > Math.max(current.timestamp(), node.clock().generateTimestamp())) {
+      throw SnapshotIdentifiers.createInvalidError(identifier);
+    }
+    isExported = true;
+    return adoptSnapshot(imported);
   }
 
   private void releaseSnapshot() {

@@ -7,6 +7,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.transaction.Snapshot;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 
 /**
@@ -25,16 +26,22 @@ final class SnapshotIdentifiers {
   }
 
   static Snapshot parseIdentifier(String identifier) {
-    String content = identifier.substring(0, Math.max(0, identifier.indexOf('-')));
-    if (content.isEmpty()
-        || content.length() % 2 != 0
-        || !content.chars().allMatch(HexFormat::isHexDigit)
-        || !formatBytes(HEX.parseHex(content)).equals(identifier)) {
-      throw new DatabaseException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "invalid snapshot identifier: \"%s\"".formatted(identifier));
+    try {
+      byte[] content = HEX.parseHex(identifier, 0, identifier.indexOf('-'));
+      if (formatBytes(content).equals(identifier)) {
+        return Objects.requireNonNull(
+            RecordCodec.of(Snapshot.class).read(new BinaryReader(content)));
+      }
+    } catch (RuntimeException malformed) {
+      throw createInvalidError(identifier);
     }
-    return RecordCodec.of(Snapshot.class).read(new BinaryReader(HEX.parseHex(content)));
+    throw createInvalidError(identifier);
+  }
+
+  static DatabaseException createInvalidError(String identifier) {
+    return new DatabaseException(
+        SqlState.INVALID_PARAMETER_VALUE,
+        "invalid snapshot identifier: \"%s\"".formatted(identifier));
   }
 
   private static String formatBytes(byte[] content) {

@@ -153,7 +153,7 @@ final class BulkWriteService {
       Upload upload = uploads.element();
       if (upload.participant.isEnded()) {
         uploads.remove();
-      } else if (term.getStore().canAcceptWrites()) {
+      } else if (term.getStore().canAcceptBulkWrites()) {
         appendNextChunk(upload);
       } else {
         scheduleRetry();

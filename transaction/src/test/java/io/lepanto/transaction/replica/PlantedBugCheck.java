@@ -27,6 +27,7 @@ class PlantedBugCheck {
 
     System.out.println(bug + ": " + failure.flatMap(text -> text.lines().findFirst()).orElse(""));
     assertThat(failure).as(bug.description()).isPresent();
+    assertThat(failure.orElseThrow()).contains(" violated").doesNotContain("LIVENESS");
   }
 
   static List<PlantedBug> listBugs() {

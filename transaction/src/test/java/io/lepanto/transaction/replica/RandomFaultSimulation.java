@@ -17,7 +17,7 @@ public final class RandomFaultSimulation implements LongConsumer {
   static long runSeed(long seed) {
     TransactionCluster cluster =
         new TransactionCluster(seed, NODE_COUNTS[Math.floorMod(seed, NODE_COUNTS.length)]);
-    RandomWorkload workload = new RandomWorkload(cluster, Duration.ofMillis(100));
+    RandomWorkload workload = new RandomWorkload(cluster);
     new FaultInjector(cluster.getSimulation(), cluster).runRound();
     workload.stopAndCheck();
     return cluster.getSimulation().getTaskCount();

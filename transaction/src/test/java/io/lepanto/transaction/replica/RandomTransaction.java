@@ -36,7 +36,29 @@ final class RandomTransaction {
   /** A planned write; a claim requires that the row does not exist. */
   private record Write(RowId id, long amount, boolean isClaim) {}
 
+  enum Kind {
+    ONE_SHOT,
+    LATEST_READ,
+    QUERY,
+    INTERACTIVE
+  }
+
+  /**
+   * The shares of one run's transactions. Each run draws its own, since a rare race shows best in a
+   * run that does little else.
+   */
+  record Mix(List<Kind> kinds, double claimShare, double bulkShare) {
+    static Mix draw(RandomGenerator random) {
+      List<Kind> kinds = new ArrayList<>(List.of(Kind.values()));
+      Kind favorite = kinds.get(random.nextInt(kinds.size()));
+      kinds.addAll(Collections.nCopies(random.nextInt(8), favorite));
+      kinds.addAll(Collections.nCopies(random.nextInt(3), Kind.ONE_SHOT));
+      return new Mix(kinds, random.nextInt(4) == 0 ? 0.8 : 0.1, random.nextDouble());
+    }
+  }
+
   private final TransactionCluster cluster;
+  private final Mix mix;
   private final Process process;
   private final TransactionManager gateway;
   private final History.Entry entry;
@@ -45,7 +67,8 @@ final class RandomTransaction {
   private final Set<RowId> finishedWrites = new HashSet<>();
 
   RandomTransaction(
-      TransactionCluster cluster, Process process, History.Entry entry, int generation) {
+      TransactionCluster cluster, Mix mix, Process process, History.Entry entry, int generation) {
+ this.mix = mix;
     this.cluster = cluster;
     this.process = process;
     this.entry = entry;
@@ -57,11 +80,11 @@ final class RandomTransaction {
   /** Runs the transaction. The future fails with whatever error ended it. */
   CompletableFuture<?> run() {
     CompletableFuture<?> result =
-        switch (random.nextInt(10)) {
-          case 0, 1, 2, 3 -> runOneShot();
-          case 4 -> runLatestRead();
-          case 5, 6 -> runQuery();
-          default -> runInteractive();
+        switch (mix.kinds().get(random.nextInt(mix.kinds().size()))) {
+          case ONE_SHOT -> runOneShot();
+          case LATEST_READ -> runLatestRead();
+          case QUERY -> runQuery();
+          case INTERACTIVE -> runInteractive();
         };
     return result.whenComplete(
         (_, failure) -> {
@@ -168,7 +191,7 @@ final class RandomTransaction {
   private CompletableFuture<?> runWrite(Transaction transaction, Write write) {
     int fragmentId = write.id().fragmentId();
     CompletableFuture<?> written;
-    if (random.nextBoolean()) {
+    if (random.nextDouble() >= mix.bulkShare()) {
       ProcedureCall call = Ledger.createCall(fragmentId, List.of(createOperation(write)));
       written = transaction.execute(List.of(call)).thenAccept(this::recordResults);
     } else if (write.isClaim()) {
@@ -236,7 +259,7 @@ final class RandomTransaction {
     List<Write> writes = new ArrayList<>();
     for (RowId id : ids) {
       long amount = writes.isEmpty() ? 1 - ids.size() : 1;
-      writes.add(new Write(id, amount * (entry.number + 1), random.nextInt(6) == 0));
+      writes.add(new Write(id, amount * (entry.number + 1), random.nextDouble() < mix.claimShare()));
     }
     entry.writtenRows.addAll(ids);
     return writes;

@@ -25,7 +25,8 @@ import java.util.random.RandomGenerator;
 final class RandomWorkload {
   private static final int TRANSACTIONS_PER_GENERATION = 40;
   private static final int MAX_BURST_SIZE = 4;
-  private static final int MAX_RUNNING_COUNT = 6;
+  private static final int MAX_RUNNING_COUNT = 12;
+  private static final Duration FIRST_BURST_INTERVAL = Duration.ofMillis(100);
   private static final Set<SqlState> EXPECTED_ERRORS =
       EnumSet.of(
           SqlState.SERIALIZATION_FAILURE,
@@ -44,24 +45,18 @@ final class RandomWorkload {
   /** The transactions in progress on each node's current process. */
   private final Map<Integer, Set<Integer>> runningNumbers = new LinkedHashMap<>();
 
-  private Duration meanBurstInterval;
+  private final RandomTransaction.Mix mix;
+  private final long startNanos;
   private boolean isStopped;
 
-  RandomWorkload(TransactionCluster cluster, Duration meanBurstInterval) {
+  RandomWorkload(TransactionCluster cluster) {
     this.cluster = cluster;
-    this.meanBurstInterval = meanBurstInterval;
     simulation = cluster.getSimulation();
     random = simulation.getRandom();
+    mix = RandomTransaction.Mix.draw(random);
+    startNanos = simulation.getNanos();
     history = new History(simulation::getNanos);
     cluster.setStartListener(this::startClient);
-  }
-
-  void setMeanBurstInterval(Duration interval) {
-    meanBurstInterval = interval;
-  }
-
-  long countCommitted() {
-    return history.countCommitted();
   }
 
   /** Stops the clients of a healthy cluster, and checks every {@link Invariant}. */
@@ -84,7 +79,10 @@ final class RandomWorkload {
   }
 
   private void scheduleBurst(Process process, Set<Integer> running) {
-    Duration delay = Duration.ofNanos(random.nextLong(2 * meanBurstInterval.toNanos()));
+    // Most faults start early in a run, so the load starts high and then fades.
+    long elapsedNanos = simulation.getNanos() - startNanos;
+    long maxDelayNanos = FIRST_BURST_INTERVAL.toNanos() * (1 + Math.powExact(elapsedNanos / 1_000_000_000, 2));
+    Duration delay = Duration.ofNanos(random.nextLong(maxDelayNanos));
     process.environment().eventLoop().schedule(delay, () -> runBurst(process, running));
   }
 
@@ -104,7 +102,7 @@ final class RandomWorkload {
     History.Entry entry = history.beginEntry();
     int generation = Math.max(0, entry.number - random.nextInt(10)) / TRANSACTIONS_PER_GENERATION;
     running.add(entry.number);
-    new RandomTransaction(cluster, process, entry, generation)
+    new RandomTransaction(cluster, mix, process, entry, generation)
         .run()
         .whenComplete(
             (_, failure) -> {

@@ -140,6 +140,16 @@ class RecoveryTest {
     }
   }
 
+  @Test
+  void refusesSnapshotFromTheFuture() {
+    ScenarioCluster other = new ScenarioCluster(2);
+    other.getNode(0).jumpClock(Duration.ofDays(1));
+    other.awaitResult(other.startCommit(0, createAppend(PREPARED, 1)));
+    String identifier = other.awaitResult(other.beginTransaction(0).exportSnapshot());
+
+    cluster.awaitError("22023", cluster.beginTransaction(1).importSnapshot(identifier));
+  }
+
   /** Leaves writer 2, of gateway 2, prepared and waiting at its decider for the result's lock. */
   private Transaction startUndecidedTransaction() {
     Transaction holder = cluster.beginTransaction(5);

@@ -125,7 +125,9 @@ final class TransactionCluster implements FaultInjector.Cluster {
   public void waitUntilRecovered() {
     long deadlineNanos = simulation.getNanos() + TIMEOUT.toNanos();
     for (int stableCount = 0; stableCount < 3; stableCount = isInSync() ? stableCount + 1 : 0) {
-      Invariant.LIVENESS.check(simulation.getNanos() < deadlineNanos, "replicas are out of sync");
+      if (simulation.getNanos() > deadlineNanos) {
+        Invariant.LIVENESS.check(false, "out of sync: %s", describeUnsyncedNodes());
+      }
       simulation.runFor(Duration.ofMillis(50));
     }
   }
@@ -226,6 +228,21 @@ final class TransactionCluster implements FaultInjector.Cluster {
       }
       return rows;
     }
+  }
+
+  private List<String> describeUnsyncedNodes() {
+    List<String> descriptions = new ArrayList<>();
+    processes.forEach(
+        (nodeId, process) ->
+            descriptions.add(
+                "%nnodeId=%d, isRunning=%b, replicas=%s"
+                    .formatted(
+                        nodeId,
+                        simulation.getNode(nodeId).isRunning(),
+                        process.replication().getReplicaStatuses().stream()
+                            .filter(status -> !status.isInSync())
+                            .toList())));
+    return descriptions;
   }
 
   private boolean isInSync() {
