@@ -1,7 +1,6 @@
 package io.lepanto.transaction.replica;
 
 import io.lepanto.simulation.FaultInjector;
-import java.time.Duration;
 import java.util.function.LongConsumer;
 
 /** One seed's run of a {@link RandomWorkload} through a round of random faults. */

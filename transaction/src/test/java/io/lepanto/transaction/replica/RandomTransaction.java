@@ -68,7 +68,7 @@ final class RandomTransaction {
 
   RandomTransaction(
       TransactionCluster cluster, Mix mix, Process process, History.Entry entry, int generation) {
- this.mix = mix;
+    this.mix = mix;
     this.cluster = cluster;
     this.process = process;
     this.entry = entry;
@@ -259,7 +259,8 @@ final class RandomTransaction {
     List<Write> writes = new ArrayList<>();
     for (RowId id : ids) {
       long amount = writes.isEmpty() ? 1 - ids.size() : 1;
-      writes.add(new Write(id, amount * (entry.number + 1), random.nextDouble() < mix.claimShare()));
+      writes.add(
+          new Write(id, amount * (entry.number + 1), random.nextDouble() < mix.claimShare()));
     }
     entry.writtenRows.addAll(ids);
     return writes;

@@ -81,7 +81,8 @@ final class RandomWorkload {
   private void scheduleBurst(Process process, Set<Integer> running) {
     // Most faults start early in a run, so the load starts high and then fades.
     long elapsedNanos = simulation.getNanos() - startNanos;
-    long maxDelayNanos = FIRST_BURST_INTERVAL.toNanos() * (1 + Math.powExact(elapsedNanos / 1_000_000_000, 2));
+    long maxDelayNanos =
+        FIRST_BURST_INTERVAL.toNanos() * (1 + Math.powExact(elapsedNanos / 1_000_000_000, 2));
     Duration delay = Duration.ofNanos(random.nextLong(maxDelayNanos));
     process.environment().eventLoop().schedule(delay, () -> runBurst(process, running));
   }

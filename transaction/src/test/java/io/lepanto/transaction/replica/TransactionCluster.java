@@ -82,7 +82,6 @@ final class TransactionCluster implements FaultInjector.Cluster {
 
   TransactionCluster(long seed, int nodeCount) {
     simulation = new Simulation(seed, nodeCount);
-    IntStream.range(0, nodeCount).forEach(this::startNode);
     waitUntilRecovered();
   }
 
@@ -128,6 +127,8 @@ final class TransactionCluster implements FaultInjector.Cluster {
       if (simulation.getNanos() > deadlineNanos) {
         Invariant.LIVENESS.check(false, "out of sync: %s", describeUnsyncedNodes());
       }
+      // An injected sync failure stops its node whenever the next sync comes.
+      IntStream.range(0, getNodeCount()).forEach(this::startNode);
       simulation.runFor(Duration.ofMillis(50));
     }
   }
