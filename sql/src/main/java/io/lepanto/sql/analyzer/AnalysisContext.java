@@ -98,7 +98,7 @@ final class AnalysisContext {
   /** Runs one recursive step. Unlike the parser's limit, this one also counts expanded views. */
   <T> T analyzeNested(Supplier<T> analysis) {
     countNodes(1);
-    if (++depth > 2 * SyntaxLimits.MAX_DEPTH) {
+    if (++depth > SyntaxLimits.MAX_DEPTH) {
       throw SyntaxLimits.createDepthError();
     }
     T result = analysis.get();

@@ -6,6 +6,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.TypeKind;
 import io.lepanto.sql.analyzer.TypeRules.CastContext;
 import io.lepanto.sql.analyzer.TypeRules.Category;
 import io.lepanto.sql.function.FunctionSignature;
@@ -120,7 +121,14 @@ final class OverloadResolver {
         common = element == null ? null : TypeRules.findCommonType(common, element);
       }
     }
-    return common != null && TypeRules.isUnknown(common) ? DataType.TEXT : common;
+    // PostgreSQL has min and max for text, but not for varchar.
+    boolean isTextOnly =
+        signature.kind() == FunctionSignature.Kind.AGGREGATE
+            && TypeRules.isUnknown(signature.resultType());
+    boolean becomesText =
+        common != null
+            && (TypeRules.isUnknown(common) || (isTextOnly && common.kind() == TypeKind.VARCHAR));
+    return becomesText ? DataType.TEXT : common;
   }
 
   private static DataType getDeclaredType(FunctionSignature signature, int argumentIndex) {

@@ -35,6 +35,7 @@ final class ProjectionBuilder {
     columns.add(column);
     expressions.add(expression);
     columnsByExpression.put(expression, column);
+    columnsByExpression.put(new ColumnReference(column), column);
   }
 
   /** Returns a column that holds {@code expression}, which is an existing one if possible. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Inspects and rewrites expressions and plans, including the plans of their subqueries. */
 final class Trees {
   /** Bounds the recursion of every later pass over a plan. */
-  private static final int MAX_HEIGHT = 2 * SyntaxLimits.MAX_DEPTH;
+  private static final int MAX_HEIGHT = SyntaxLimits.MAX_DEPTH;
 
   private Trees() {}
 

@@ -19,7 +19,6 @@ import io.lepanto.sql.plan.Expression.IsNull;
 import io.lepanto.sql.plan.Expression.Or;
 import io.lepanto.sql.plan.Expression.Parameter;
 import io.lepanto.sql.plan.Expression.ScalarSubquery;
-import io.lepanto.sql.plan.Expression.When;
 import io.lepanto.sql.plan.ExpressionTrees;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -41,7 +40,7 @@ final class ExpressionPrinter {
   static String formatExpression(Expression expression) {
     List<String> operands =
         ExpressionTrees.getOperands(expression).stream()
-            .map(ExpressionPrinter::formatOperand)
+            .map(operand -> formatOperand(expression, operand))
             .toList();
     return switch (expression) {
       case ColumnReference reference -> formatColumn(reference.column());
@@ -51,17 +50,18 @@ final class ExpressionPrinter {
           operands.size() == 1
               ? call.function().name() + operands.getFirst()
               : String.join(" " + call.function().name() + " ", operands);
-      case Call call -> formatCall(call.function().name(), call.arguments());
+      case Call call -> formatCall(call.function().name(), operands);
       case Cast cast -> operands.getFirst() + "::" + cast.type();
-      case Case choice -> formatCase(choice);
-      case Coalesce coalesce -> formatCall("coalesce", coalesce.operands());
+      case Case _ -> formatCase(operands);
+      case Coalesce _ -> formatCall("coalesce", operands);
       case Comparison comparison ->
           String.join(" " + getSymbol(comparison.operator()) + " ", operands);
       case And _ -> String.join(" AND ", operands);
       case Or _ -> String.join(" OR ", operands);
       case Expression.Not _ -> "NOT " + operands.getFirst();
       case IsNull _ -> operands.getFirst() + " IS NULL";
-      case Expression.InList in -> formatCall(operands.getFirst() + " IN ", in.candidates());
+      case Expression.InList _ ->
+          formatCall(operands.getFirst() + " IN ", operands.subList(1, operands.size()));
       case ArrayAny any ->
           "%s %s ANY (%s)"
               .formatted(operands.getFirst(), getSymbol(any.operator()), operands.getLast());
@@ -69,27 +69,28 @@ final class ExpressionPrinter {
     };
   }
 
-  private static String formatOperand(Expression operand) {
+  private static String formatOperand(Expression parent, Expression operand) {
     boolean needsParentheses =
-        operand instanceof Expression.Predicate
-            || (operand instanceof Call call && call.function().isOperator());
+        (parent instanceof Cast || usesOperatorSyntax(parent)) && usesOperatorSyntax(operand);
     return needsParentheses ? "(" + formatExpression(operand) + ")" : formatExpression(operand);
   }
 
-  private static String formatCall(String name, List<Expression> arguments) {
-    return name + "(" + formatList(arguments, ExpressionPrinter::formatExpression) + ")";
+  private static boolean usesOperatorSyntax(Expression expression) {
+    return expression instanceof Expression.Predicate
+        || (expression instanceof Call call && call.function().isOperator());
   }
 
-  private static String formatCase(Case choice) {
+  private static String formatCall(String name, List<String> arguments) {
+    return name + "(" + String.join(", ", arguments) + ")";
+  }
+
+  /** {@code operands} alternates conditions and results, and ends with the ELSE result. */
+  private static String formatCase(List<String> operands) {
     StringBuilder text = new StringBuilder("CASE");
-    for (When branch : choice.branches()) {
-      text.append(" WHEN ").append(formatExpression(branch.condition()));
-      text.append(" THEN ").append(formatExpression(branch.result()));
+    for (int index = 0; index < operands.size() - 1; index++) {
+      text.append(index % 2 == 0 ? " WHEN " : " THEN ").append(operands.get(index));
     }
-    return text.append(" ELSE ")
-        .append(formatExpression(choice.otherwise()))
-        .append(" END")
-        .toString();
+    return text.append(" ELSE ").append(operands.getLast()).append(" END").toString();
   }
 
   private static String formatConstant(Constant constant) {

@@ -232,7 +232,11 @@ final class CardinalityEstimator {
     for (Equality key : keys) {
       double known =
           Math.max(left.getDistinctCount(key.left()), right.getDistinctCount(key.right()));
-      double domain = known > 0 ? known : smallerRowCount;
+      // Inputs that are both smaller than the domain were probably filtered on related columns.
+      double domain =
+          known > 0
+              ? Math.min(known, Math.max(left.rowCount(), right.rowCount()))
+              : smallerRowCount;
       largestDomain = Math.max(largestDomain, domain);
       domainProduct *= domain;
     }

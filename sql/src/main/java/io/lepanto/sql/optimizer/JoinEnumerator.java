@@ -27,7 +27,11 @@ final class JoinEnumerator {
   private static final int MAX_EXHAUSTIVE_LEAF_COUNT = 8;
 
   // Costs are relative to that of probing a hash table with one row.
-  private static final double BUILD_COST = 3;
+  private static final double UNIQUE_BUILD_COST = 3;
+
+  /** Repeated build keys cost more: they form chains, and a hot one overloads a single node. */
+  private static final double REPEATED_BUILD_COST = 6;
+
   private static final double OUTPUT_COST = 1;
   private static final double REPARTITION_COST = 4;
   private static final double BROADCAST_COST = 64;
@@ -114,7 +118,8 @@ final class JoinEnumerator {
             + build.cost()
             + movement.cost()
             + left.rowCount()
-            + BUILD_COST * right.rowCount()
+            + (hasUniqueKey(build, keys) ? UNIQUE_BUILD_COST : REPEATED_BUILD_COST)
+                * right.rowCount()
             + OUTPUT_COST * rowCount
             + (keys.isEmpty() ? NESTED_LOOP_PAIR_COST * left.rowCount() * right.rowCount() : 0);
     BitSet joinedLeaves = (BitSet) probe.leaves().clone();
@@ -128,6 +133,12 @@ final class JoinEnumerator {
             movement.distribution(),
             left.isReplicated() && right.isReplicated()),
         cost);
+  }
+
+  private static boolean hasUniqueKey(Candidate build, List<Equality> keys) {
+    return build.leaves().cardinality() == 1
+        && PlanProperties.isUnique(
+            Expressions.listColumns(keys.stream().map(Equality::right).toList()), build.plan());
   }
 
   /** The cost of bringing matching rows to one node, and the placement of the join's output. */

@@ -11,8 +11,14 @@ public final class SyntaxLimits {
   /** The largest number of tokens in one SQL text. */
   public static final int MAX_TOKEN_COUNT = 1_000_000;
 
-  /** The greatest height of a syntax tree. Lists, and chains of AND or OR, count as one level. */
-  public static final int MAX_DEPTH = 400;
+  /**
+   * The greatest height of a syntax tree. Each link in a chain of operators, joins or set
+   * operations adds a level; a list, or a chain of AND or OR, is one level.
+   */
+  public static final int MAX_DEPTH = 300;
+
+  /** The deepest nesting of parentheses, subqueries and operands, which costs far more stack. */
+  public static final int MAX_NESTING = 120;
 
   /** The highest parameter number, which is also the limit of the wire protocol. */
   public static final int MAX_PARAMETER_NUMBER = 65_535;
@@ -25,6 +31,8 @@ public final class SyntaxLimits {
   /** Returns the error for a statement that is nested deeper than {@link #MAX_DEPTH}. */
   public static DatabaseException createDepthError() {
     return new DatabaseException(
-        SqlState.STATEMENT_TOO_COMPLEX, "statement is nested too deeply: maxDepth=" + MAX_DEPTH);
+        SqlState.STATEMENT_TOO_COMPLEX,
+        "statement is nested too deeply: maxNesting=%d, maxDepth=%d"
+            .formatted(MAX_NESTING, MAX_DEPTH));
   }
 }

@@ -47,7 +47,7 @@ final class TokenStream {
       Token token = tokens.get(tokenIndex);
       if (token.matchesText("(")) {
         openingIndexes.push(tokenIndex);
-        checkDepth(openingIndexes.size());
+        checkDepth(openingIndexes.size(), SyntaxLimits.MAX_NESTING);
       } else if (token.matchesText(")") && !openingIndexes.isEmpty()) {
         closingIndexes[openingIndexes.pop()] = tokenIndex;
       }
@@ -257,7 +257,7 @@ final class TokenStream {
   /** Parses a child of the current node. Every recursive rule passes through this method. */
   <T> T parseNested(Supplier<T> nodeParser) {
     int deepestSibling = deepestDescendant;
-    checkDepth(++depth);
+    checkDepth(++depth, SyntaxLimits.MAX_NESTING);
     deepestDescendant = depth;
     T node = nodeParser.get();
     depth--;
@@ -267,11 +267,11 @@ final class TokenStream {
 
   /** Records that what the current node has parsed so far becomes the left child of a new node. */
   void addLeftNesting() {
-    checkDepth(++deepestDescendant);
+    checkDepth(++deepestDescendant, SyntaxLimits.MAX_DEPTH);
   }
 
-  private void checkDepth(int actualDepth) {
-    if (actualDepth > SyntaxLimits.MAX_DEPTH) {
+  private static void checkDepth(int actualDepth, int maxDepth) {
+    if (actualDepth > maxDepth) {
       throw SyntaxLimits.createDepthError();
     }
   }

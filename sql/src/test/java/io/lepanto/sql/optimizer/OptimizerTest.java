@@ -1,0 +1,154 @@
+package io.lepanto.sql.optimizer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lepanto.sql.explain.PlanPrinter;
+import io.lepanto.sql.plan.Plan;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Asserts the shape of plans. The SQL scripts of the integration tests assert their results. */
+class OptimizerTest {
+  private final TestOptimizer optimizer = new TestOptimizer();
+
+  /** Returns the plan without its projections and column ids, one operator or filter to a line. */
+  private List<String> explainStatement(String sql) {
+    Plan plan = optimizer.optimizeStatement(optimizer.getDatabase().analyzeStatement(sql));
+    return PlanPrinter.formatPlan(plan, false, _ -> List.of()).stream()
+        .map(line -> line.replaceAll("^ *(-> )?|#\\d+", ""))
+        .filter(line -> !line.startsWith("Project"))
+        .toList();
+  }
+
+  @Test
+  void copiesRestrictionsAcrossJoinKeysAndPrunesColumns() {
+    assertThat(
+            explainStatement("SELECT price FROM orders o, lines l WHERE l.id = o.id AND o.id = $1"))
+        .containsExactly(
+            "Hash Join INNER ON id = id",
+            "Scan lines (id, price)",
+            "Filter: id = $1",
+            "Scan orders (id)",
+            "Filter: id = $1");
+  }
+
+  @Test
+  void buildsOnTheSmallerSideWhateverTheOrderOfTheTables() {
+    for (String tables :
+        List.of("regions r, orders o, customers c", "orders o, customers c, regions r")) {
+      assertThat(
+              explainStatement(
+                  "SELECT o.total FROM "
+                      + tables
+                      + " WHERE o.customer = c.id AND c.region = r.id AND r.name = 'a'"))
+          .containsExactly(
+              "Hash Join INNER ON customer = id",
+              "Scan orders (customer, total)",
+              "Hash Join INNER ON region = id",
+              "Scan customers (id, region)",
+              "Scan regions (id)",
+              "Filter: name = 'a'");
+    }
+  }
+
+  @Test
+  void joinsManyTablesWithoutACrossProduct() {
+    String tables =
+        IntStream.range(0, 60)
+            .mapToObj(index -> "customers c" + index)
+            .collect(Collectors.joining(", "));
+    String chain =
+        IntStream.range(0, 59)
+            .mapToObj(
+                index -> "c%d.region = c%d.id".formatted(index * 7 % 60, (index + 1) * 7 % 60))
+            .collect(Collectors.joining(" AND "));
+    assertThat(explainStatement("SELECT 1 FROM " + tables + " WHERE " + chain))
+        .noneMatch(line -> line.startsWith("Nested Loop"));
+  }
+
+  @Test
+  void findsAJoinKeyInsideADisjunction() {
+    assertThat(
+            explainStatement(
+                "SELECT 1 FROM orders o, lines l WHERE (l.id = o.id AND price = 1 AND total = 2) OR (l.id = o.id AND price = 3 AND total = 4)"))
+        .contains("Hash Join INNER ON id = id", "Filter: (price = 1) OR (price = 3)");
+  }
+
+  @Test
+  void narrowsAnOuterJoinOnlyIfItsPaddedRowsAreRejected() {
+    String join = "SELECT 1 FROM orders o LEFT JOIN customers c ON c.id = customer WHERE ";
+    assertThat(explainStatement(join + "region > 0")).contains("Hash Join INNER ON customer = id");
+    assertThat(explainStatement(join + "region IS NULL"))
+        .startsWith("Filter region IS NULL", "Hash Join LEFT ON customer = id");
+  }
+
+  @Test
+  void keepsFiltersAboveLimitsAndVolatileValues() {
+    assertThat(
+            explainStatement(
+                "SELECT * FROM (SELECT id FROM orders ORDER BY id LIMIT 5) s WHERE id > 1"))
+        .containsExactly("Filter id > 1", "Limit 5", "Sort id", "Scan orders (id)");
+    assertThat(explainStatement("SELECT * FROM (SELECT random() AS r FROM orders) s WHERE r > $1"))
+        .containsExactly("Filter r > $1", "Scan orders ()");
+  }
+
+  @Test
+  void turnsAnUncorrelatedSubqueryIntoAnInitPlan() {
+    assertThat(
+            explainStatement(
+                "INSERT INTO lines VALUES ($1, (SELECT id FROM regions WHERE id = $2), 1)"))
+        .containsExactly(
+            "InitPlan $3",
+            "Scan regions (id)",
+            "Filter: id = $2",
+            "Insert on lines",
+            "Values (rows=1)");
+  }
+
+  @Test
+  void turnsCorrelatedSubqueriesIntoHashJoins() {
+    assertThat(
+            explainStatement(
+                "SELECT id FROM customers c WHERE NOT EXISTS (SELECT 1 FROM orders WHERE customer = c.id AND total > region)"))
+        .startsWith("Hash Join RIGHT_ANTI ON customer = id", "Join Filter: total > region");
+    assertThat(
+            explainStatement("SELECT (SELECT count(*) FROM lines WHERE id = o.id) FROM orders o"))
+        .containsExactly(
+            "Hash Join LEFT ON id = correlation_key",
+            "Scan orders (id)",
+            "Aggregate count := count() GROUP BY correlation_key",
+            "Scan lines (id)",
+            "Filter: NOT (id IS NULL)");
+  }
+
+  @Test
+  void keepsNotInAHashJoinDespiteNulls() {
+    assertThat(
+            explainStatement("SELECT 1 FROM lines WHERE price NOT IN (SELECT id FROM customers)"))
+        .startsWith("Hash Join ANTI ON price = id");
+    assertThat(
+            explainStatement("SELECT 1 FROM lines WHERE price NOT IN (SELECT total FROM orders)"))
+        .contains("Hash Join MARK ON price = total AS has_match");
+  }
+
+  @Test
+  void groupsDistinctValuesBeforeCountingThem() {
+    assertThat(explainStatement("SELECT count(DISTINCT customer) FROM orders GROUP BY day"))
+        .containsExactly(
+            "Aggregate count := count(customer) GROUP BY day",
+            "Aggregate GROUP BY day, customer",
+            "Scan orders (customer, day)");
+    assertThat(explainStatement("SELECT count(DISTINCT id) FROM orders"))
+        .containsExactly("Aggregate count := count()", "Scan orders ()");
+  }
+
+  @Test
+  void readsOnlyTheProposedKeyForAnUpsert() {
+    assertThat(
+            explainStatement(
+                "INSERT INTO lines VALUES ($1, $2, 1) ON CONFLICT (id, number) DO UPDATE SET price = lines.price + 1"))
+        .contains("Filter: (id = $1) AND (number = $2)");
+  }
+}
