@@ -15,7 +15,13 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "lepanto",
     description = "A shared-nothing parallel SQL database.",
-    subcommands = {DemoCommand.class, ClusterCommand.class, NodeCommand.class, BenchCommand.class})
+    subcommands = {
+      DemoCommand.class,
+      ClusterCommand.class,
+      NodeCommand.class,
+      BenchCommand.class,
+      CheckCommand.class
+    })
 public final class LepantoCommand {
   @Option(
       names = {"-h", "--help"},

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The options that choose the system that a benchmark runs against. */
+/** The options that choose the system that a benchmark or a check runs against. */
 final class TargetOptions {
   @Option(
       names = "--nodes",
@@ -112,13 +112,15 @@ final class TargetOptions {
       return new DuckDbDatabase(Objects.requireNonNullElse(url, DuckDbDatabase.IN_MEMORY_URL));
     }
     return new ServerDatabase(
-        dialect,
-        cluster == null ? parseEndpoints() : cluster.getEndpoints(),
-        Duration.ofSeconds(statementTimeoutSeconds));
+        dialect, getEndpoints(cluster), Duration.ofSeconds(statementTimeoutSeconds));
+  }
+
+  ClusterEndpoints getEndpoints(@Nullable LocalCluster cluster) throws IOException {
+    return cluster == null ? parseEndpoints() : cluster.getEndpoints();
   }
 
   private ClusterEndpoints parseEndpoints() throws IOException {
-    ClusterEndpoints endpoints = ClusterEndpoints.parseUrl(Objects.requireNonNull(url));
+    ClusterEndpoints endpoints = ClusterEndpoints.parseUrl(Objects.requireNonNullElse(url, ""));
     String userName =
         dialect == Dialect.LEPANTO ? LocalCluster.USER_NAME : System.getProperty("user.name");
     endpoints = endpoints.withProperty("user", System.getenv().getOrDefault("PGUSER", userName));

@@ -3,7 +3,7 @@ package io.lepanto.client;
 import java.sql.SQLException;
 
 /** What a SQLSTATE says about the transaction that failed with it. */
-enum ErrorClass {
+public enum ErrorClass {
   /** Aborted by a conflict; a retry on the same node may succeed. */
   CONFLICT,
   /** Not applied, because the node or a fragment cannot serve now. */
@@ -13,7 +13,7 @@ enum ErrorClass {
   /** Not applied, and a retry would fail in the same way. */
   REJECTION;
 
-  static ErrorClass classifyError(SQLException error) {
+  public static ErrorClass classifyError(SQLException error) {
     String sqlState = error.getSQLState();
     if (sqlState == null || sqlState.length() != 5) {
       return OUTCOME_UNKNOWN;

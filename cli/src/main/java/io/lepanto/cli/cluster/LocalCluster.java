@@ -273,7 +273,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Synchronized with {@link #close}, so that no node is launched after the cleanup. */
-  private synchronized void launchNode(int nodeId) throws IOException {
+  synchronized void launchNode(int nodeId) throws IOException {
     if (isClosed) {
       throw new ClusterException("node %d cannot start: the cluster is closed".formatted(nodeId));
     }

@@ -4,18 +4,18 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Collects the violations of one property. Thread-safe. */
-final class Check {
+public final class Check {
   private static final int MAX_EXAMPLE_COUNT = 3;
 
   private final String name;
   private final List<String> examples = new ArrayList<>();
   private long violationCount;
 
-  Check(String name) {
+  public Check(String name) {
     this.name = name;
   }
 
-  synchronized void addViolation(String description) {
+  public synchronized void addViolation(String description) {
     if (violationCount++ < MAX_EXAMPLE_COUNT) {
       examples.add(description);
     }
@@ -35,7 +35,7 @@ final class Check {
     }
   }
 
-  synchronized CheckResult getResult() {
+  public synchronized CheckResult getResult() {
     return new CheckResult(name, violationCount, List.copyOf(examples));
   }
 }

@@ -20,7 +20,7 @@ public record QueryResult(List<String> columnNames, List<List<Object>> rows) {
   /** Stands for SQL's NULL. */
   public static final String NULL = "NULL";
 
-  static QueryResult readResult(ResultSet resultSet) throws SQLException {
+  public static QueryResult readResult(ResultSet resultSet) throws SQLException {
     ResultSetMetaData metadata = resultSet.getMetaData();
     List<String> columnNames = new ArrayList<>();
     boolean[] isTimestamp = new boolean[metadata.getColumnCount()];

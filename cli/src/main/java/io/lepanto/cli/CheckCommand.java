@@ -1,0 +1,10 @@
+package io.lepanto.cli;
+
+import picocli.CommandLine.Command;
+
+/** {@code lepanto check}: tests of a running system. */
+@Command(
+    name = "check",
+    description = "Check a cluster's guarantees.",
+    subcommands = PromisesCommand.class)
+final class CheckCommand {}

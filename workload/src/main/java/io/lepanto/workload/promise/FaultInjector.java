@@ -1,0 +1,279 @@
+package io.lepanto.workload.promise;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Injects one fault at a time, checks what must and must not be available while it lasts, and waits
+ * for the recovery. The seed fixes the order, the nodes and the delays.
+ */
+final class FaultInjector {
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** Until a gateway has noticed that a node is dead, it may answer 40003 instead of 57P03. */
+  private static final Duration DETECTION_DELAY = Duration.ofSeconds(1);
+
+  private static final int MIN_NODES_FOR_FAILOVER = 3;
+  private static final int SHORT_PAUSE_COUNT = 12;
+
+  private final FaultTarget target;
+  private final int nodeCount;
+  private final Random random;
+  private final FragmentWorkload probes;
+  private final ClientSession session;
+  private final Findings findings;
+  private final Consumer<String> log;
+
+  /** Nodes whose damage may be latent. Losing a neighbour's disk too would lose both copies. */
+  private final Set<Integer> damagedNodeIds = new HashSet<>();
+
+  FaultInjector(
+      FaultTarget target,
+      int nodeCount,
+      long seed,
+      FragmentWorkload probes,
+      ClientSession session,
+      Findings findings,
+      Consumer<String> log) {
+    this.target = target;
+    this.nodeCount = nodeCount;
+    this.random = new Random(seed);
+    this.probes = probes;
+    this.session = session;
+    this.findings = findings;
+    this.log = log;
+  }
+
+  /** Runs the schedule, and stops early if the cluster does not recover. */
+  void injectFaults(List<FaultKind> kinds, int roundCount)
+      throws IOException, InterruptedException {
+    for (int round = 0; round < roundCount; round++) {
+      List<FaultKind> order = new ArrayList<>(kinds);
+      Collections.shuffle(order, random);
+      for (FaultKind kind : order) {
+        sleepBetween(1000, 2500);
+        log.accept("fault " + kind);
+        if (!injectFault(kind) || !awaitRecovery()) {
+          return;
+        }
+      }
+    }
+  }
+
+  private boolean injectFault(FaultKind kind) throws IOException, InterruptedException {
+    int nodeId = random.nextInt(nodeCount);
+    int[] allNodeIds = IntStream.range(0, nodeCount).toArray();
+    switch (kind) {
+      case KILL -> {
+        killNodes(nodeId);
+        checkServing(Set.of(nodeId));
+        launchNodes(nodeId);
+      }
+      case PAUSE -> {
+        log.accept("pause node " + nodeId);
+        target.pauseNode(nodeId);
+        checkServing(Set.of(nodeId));
+        log.accept("resume node " + nodeId);
+        target.resumeNode(nodeId);
+      }
+      case SHORT_PAUSES -> pauseRandomNodes();
+      case OLD_DISK -> {
+        return restoreOldDisk(chooseDiskVictim());
+      }
+      case EMPTY_DISK -> {
+        int victimId = chooseDiskVictim();
+        killNodes(victimId);
+        eraseDisk(victimId);
+        sleepBetween(0, 1500);
+        launchNodes(victimId);
+      }
+      case DAMAGED_DISK -> {
+        int victimId = chooseDiskVictim();
+        killNodes(victimId);
+        damagedNodeIds.add(victimId);
+        log.accept(
+            "damage node %d: %s"
+                .formatted(victimId, target.damageDisk(victimId, new Random(random.nextLong()))));
+        launchNodes(victimId);
+      }
+      case KILL_ALL, KILL_ALL_DISK_LOSS -> {
+        killNodes(allNodeIds);
+        if (kind == FaultKind.KILL_ALL_DISK_LOSS) {
+          eraseDisk(chooseDiskVictim());
+        }
+        launchNodes(allNodeIds);
+      }
+      case KILL_IN_RECOVERY -> {
+        killNodes(nodeId);
+        sleepBetween(1000, 3000);
+        launchNodes(nodeId);
+        sleepBetween(500, 3000);
+        int secondId = addInRing(nodeId, random.nextInt(3) - 1);
+        killNodes(secondId);
+        sleepBetween(0, 1500);
+        launchNodes(secondId);
+      }
+      case TWO_APART -> {
+        killNodes(nodeId, addInRing(nodeId, 2));
+        checkServing(Set.of(nodeId, addInRing(nodeId, 2)));
+        launchNodes(nodeId, addInRing(nodeId, 2));
+      }
+      case TWO_ADJACENT -> {
+        killNodes(nodeId, addInRing(nodeId, 1));
+        Thread.sleep(DETECTION_DELAY);
+        checkServing(Set.of(nodeId, addInRing(nodeId, 1)));
+        launchNodes(nodeId, addInRing(nodeId, 1));
+      }
+      case KILL_THEN_DISK_LOSS -> {
+        int victimId = chooseDiskVictim();
+        int firstId = addInRing(victimId, -1);
+        killNodes(firstId);
+        checkServing(Set.of(firstId));
+        killNodes(victimId);
+        eraseDisk(victimId);
+        sleepBetween(0, 1500);
+        launchNodes(firstId, victimId);
+      }
+    }
+    return true;
+  }
+
+  private void pauseRandomNodes() throws IOException, InterruptedException {
+    for (int count = 0; count < SHORT_PAUSE_COUNT; count++) {
+      int nodeId = random.nextInt(nodeCount);
+      int pauseMillis = 20 << random.nextInt(5);
+      log.accept("pause node %d for %d ms".formatted(nodeId, pauseMillis));
+      target.pauseNode(nodeId);
+      Thread.sleep(pauseMillis);
+      target.resumeNode(nodeId);
+      sleepBetween(0, 400);
+    }
+  }
+
+  private boolean restoreOldDisk(int nodeId) throws IOException, InterruptedException {
+    killNodes(nodeId);
+    log.accept("copy the disk of node " + nodeId);
+    target.saveDisk(nodeId);
+    launchNodes(nodeId);
+    if (!awaitRecovery()) {
+      return false;
+    }
+    sleepBetween(1000, 2500);
+    killNodes(nodeId);
+    log.accept("restore the old disk of node " + nodeId);
+    target.restoreDisk(nodeId);
+    launchNodes(nodeId);
+    return true;
+  }
+
+  /** Probes every fragment through every live node, and lets the load run on for a while. */
+  private void checkServing(Set<Integer> downIds) throws InterruptedException {
+    if (nodeCount >= MIN_NODES_FOR_FAILOVER) {
+      probeFragments(downIds);
+    }
+    sleepBetween(1000, 3000);
+  }
+
+  private boolean probeFragments(Set<Integer> downIds) throws InterruptedException {
+    List<Integer> gateways =
+        IntStream.range(0, nodeCount).filter(id -> !downIds.contains(id)).boxed().toList();
+    List<Integer> lostFragments =
+        downIds.stream().filter(id -> downIds.contains(addInRing(id, 1))).toList();
+    for (int gateway : gateways) {
+      for (int fragment : lostFragments) {
+        probes.checkRefused(session, gateway, fragment, findings);
+      }
+    }
+    for (int gateway : gateways) {
+      for (int fragment = 0; fragment < nodeCount; fragment++) {
+        if (!lostFragments.contains(fragment)
+            && !probes.checkWrite(session, gateway, fragment, findings)) {
+          return false;
+        }
+      }
+      if (lostFragments.isEmpty() && !probes.checkScan(session, gateway, findings)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean awaitRecovery() throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+    while (!target.isInSync()) {
+      for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+        if (!target.isRunning(nodeId)) {
+          return reportFailedRecovery("node %d exited by itself".formatted(nodeId));
+        }
+      }
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        return reportFailedRecovery(
+            "the cluster is not in sync after %d s".formatted(RECOVERY_TIMEOUT.toSeconds()));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    log.accept("in sync");
+    return probeFragments(Set.of());
+  }
+
+  private boolean reportFailedRecovery(String description) {
+    log.accept(description);
+    findings.addViolation(Property.RECOVERY, description);
+    return false;
+  }
+
+  /** Returns a node whose disk may be lost. The last damaged node always qualifies. */
+  private int chooseDiskVictim() {
+    int[] candidates =
+        IntStream.range(0, nodeCount)
+            .filter(
+                id ->
+                    !damagedNodeIds.contains(addInRing(id, 1))
+                        && !damagedNodeIds.contains(addInRing(id, -1)))
+            .toArray();
+    return candidates[random.nextInt(candidates.length)];
+  }
+
+  private void killNodes(int... nodeIds) throws IOException, InterruptedException {
+    for (int nodeId : nodeIds) {
+      if (!target.isRunning(nodeId)) {
+        reportFailedRecovery("node %d exited by itself".formatted(nodeId));
+      }
+    }
+    log.accept("kill nodes " + Arrays.toString(nodeIds));
+    target.killNodes(nodeIds);
+    // An idle connection to a dead process would fail the next probe.
+    session.closeConnections();
+  }
+
+  private void launchNodes(int... nodeIds) throws IOException {
+    log.accept("start nodes " + Arrays.toString(nodeIds));
+    for (int nodeId : nodeIds) {
+      target.launchNode(nodeId);
+    }
+  }
+
+  private void eraseDisk(int nodeId) throws IOException {
+    log.accept("erase the disk of node " + nodeId);
+    target.eraseDisk(nodeId);
+    damagedNodeIds.remove(nodeId);
+  }
+
+  private int addInRing(int nodeId, int offset) {
+    return Math.floorMod(nodeId + offset, nodeCount);
+  }
+
+  private void sleepBetween(int minMillis, int maxMillis) throws InterruptedException {
+    Thread.sleep(random.nextInt(minMillis, maxMillis));
+  }
+}

@@ -1,0 +1,39 @@
+package io.lepanto.workload.promise;
+
+/** The faults of a schedule. Each ends with every node running. Node i is chosen at random. */
+public enum FaultKind {
+  /** Kills node i and restarts it. */
+  KILL(2),
+  /** Pauses node i until its fragments have failed over. */
+  PAUSE(2),
+  /** Pauses random nodes, one at a time, for about as long as it takes to suspect them. */
+  SHORT_PAUSES(2),
+  /** Restarts node i on an earlier copy of its data. */
+  OLD_DISK(2),
+  /** Restarts node i with no data. */
+  EMPTY_DISK(2),
+  /** Restarts node i with damaged files. */
+  DAMAGED_DISK(2),
+  /** Kills every node at once. */
+  KILL_ALL(2),
+  /** Kills every node at once, and restarts node i with no data. */
+  KILL_ALL_DISK_LOSS(2),
+  /** Kills node i, restarts it, and kills it or a neighbour while it catches up. */
+  KILL_IN_RECOVERY(2),
+  /** Kills nodes i and i + 2. */
+  TWO_APART(5),
+  /** Kills nodes i and i + 1, which hold both copies of fragment i. */
+  TWO_ADJACENT(5),
+  /** Kills node i, keeps selling, kills node i + 1 and erases its disk, and restarts both. */
+  KILL_THEN_DISK_LOSS(5);
+
+  private final int minNodeCount;
+
+  FaultKind(int minNodeCount) {
+    this.minNodeCount = minNodeCount;
+  }
+
+  public int getMinNodeCount() {
+    return minNodeCount;
+  }
+}

@@ -1,0 +1,211 @@
+package io.lepanto.workload.promise;
+
+import io.lepanto.workload.promise.SqlCall.Row;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+
+/**
+ * Purchases that each touch one known fragment, which show when each fragment is available. One
+ * terminal client for each fragment writes continuously, and a fault schedule adds its own probes.
+ */
+final class FragmentWorkload implements Workload {
+  /** The kind of the operations that must never commit. */
+  static final String REFUSED_KIND = "probe of a lost fragment";
+
+  private static final Duration AVAILABILITY_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration REFUSAL_LIMIT = Duration.ofSeconds(1);
+  private static final Duration STALL_THRESHOLD = Duration.ofMillis(200);
+  private static final Duration WRITE_INTERVAL = Duration.ofMillis(10);
+  private static final int SAMPLED_KEYS_PER_FRAGMENT = 64;
+  private static final String FIND_PROBE =
+      "SELECT probe_id FROM promise_probes WHERE fragment_key = ? AND probe_id = ?";
+
+  private final long[] fragmentKeys;
+  private final Queue<Operation<Probe, Boolean>> writes = new ConcurrentLinkedQueue<>();
+
+  private record Probe(int fragment, long probeId) {}
+
+  FragmentWorkload(int fragmentCount) {
+    fragmentKeys = new long[fragmentCount];
+  }
+
+  @Override
+  public List<Table> getTables() {
+    return List.of(
+        new Table("promise_games", "game_id integer PRIMARY KEY", "REPLICATED"),
+        new Table(
+            "promise_probes",
+            "fragment_key bigint, probe_id bigint, game_id integer NOT NULL, PRIMARY KEY (fragment_key, probe_id)",
+            "BY (fragment_key)"));
+  }
+
+  @Override
+  public void loadRows(Connection connection) throws SQLException {
+    new SqlCall("INSERT INTO promise_games VALUES (1)").fetchLong(connection);
+    List<Row> keys =
+        new SqlCall(
+                "SELECT lepanto_fragment(n), min(n) FROM generate_series(1, ?) AS n GROUP BY 1",
+                (long) SAMPLED_KEYS_PER_FRAGMENT * fragmentKeys.length)
+            .fetchRows(connection);
+    if (keys.size() != fragmentKeys.length) {
+      throw new IllegalArgumentException(
+          "the URL lists %d nodes, but the cluster has %d"
+              .formatted(fragmentKeys.length, keys.size()));
+    }
+    keys.forEach(row -> fragmentKeys[(int) row.getLong(0)] = row.getLong(1));
+  }
+
+  @Override
+  public List<Client> getClients() {
+    return IntStream.range(0, fragmentKeys.length)
+        .<Client>mapToObj(
+            fragment ->
+                session -> {
+                  Probe probe = new Probe(fragment, session.createId());
+                  writes.add(
+                      session.runHedged(
+                          "fragment write", probe, List.of(buildInsert(probe)), buildQuery(probe)));
+                  Thread.sleep(WRITE_INTERVAL);
+                })
+        .toList();
+  }
+
+  @Override
+  public Attempt checkHistory(ClientSession session, Findings findings)
+      throws InterruptedException {
+    Set<Long> storedIds = new HashSet<>();
+    Attempt read =
+        session
+            .runImplicit(
+                "final read",
+                "probes",
+                connection -> {
+                  new SqlCall("SELECT probe_id FROM promise_probes")
+                      .fetchRows(connection)
+                      .forEach(row -> storedIds.add(row.getLong(0)));
+                  return storedIds.size();
+                })
+            .attempt();
+    if (read.isCommitted()) {
+      writes.forEach(
+          write -> findings.checkOutcome(write, storedIds.contains(write.request().probeId)));
+    }
+    return read;
+  }
+
+  /** Requires that {@code fragment} takes a write through {@code gateway}, after retries or not. */
+  boolean checkWrite(ClientSession session, int gateway, int fragment, Findings findings)
+      throws InterruptedException {
+    return checkAvailable(
+        session, gateway, findings, () -> writeProbe(session, "probe write", fragment));
+  }
+
+  /** Requires that a scan of all fragments succeeds through {@code gateway}. */
+  boolean checkScan(ClientSession session, int gateway, Findings findings)
+      throws InterruptedException {
+    return checkAvailable(session, gateway, findings, () -> scanProbes(session, "probe scan"));
+  }
+
+  /** Requires that a write, a point read and a full scan that need {@code fragment} are refused. */
+  void checkRefused(ClientSession session, int gateway, int fragment, Findings findings)
+      throws InterruptedException {
+    Probe missing = new Probe(fragment, 0);
+    List<Request> requests =
+        List.of(
+            () -> writeProbe(session, REFUSED_KIND, fragment),
+            () -> session.runImplicit(REFUSED_KIND, missing, buildQuery(missing)::fetchRows),
+            () -> scanProbes(session, REFUSED_KIND));
+    for (Request request : requests) {
+      session.selectNode(gateway);
+      Operation<?, ?> operation = request.sendRequest();
+      if (!operation.attempt().sqlState().equals("57P03")) {
+        findings.addViolation(
+            Property.REFUSAL, "fragment %d has no live copy: %s".formatted(fragment, operation));
+      } else if (operation.attempt().getLatency().compareTo(REFUSAL_LIMIT) > 0) {
+        findings.addViolation(Property.REFUSAL_LATENCY, operation.toString());
+      }
+    }
+  }
+
+  /** Returns the periods in which a continuous writer waited more than 200 ms for one write. */
+  List<PromiseReport.Stall> findStalls() {
+    List<Operation<Probe, Boolean>> slowWrites =
+        writes.stream()
+            .filter(write -> write.attempt().kind().equals("fragment write"))
+            .filter(write -> write.attempt().getLatency().compareTo(STALL_THRESHOLD) > 0)
+            .sorted(Comparator.comparingLong(write -> write.attempt().startMicros()))
+            .toList();
+    List<PromiseReport.Stall> stalls = new ArrayList<>();
+    for (Operation<Probe, Boolean> write : slowWrites) {
+      Attempt attempt = write.attempt();
+      if (stalls.isEmpty() || attempt.startMicros() - stalls.getLast().startMicros() > 1_000_000) {
+        stalls.add(new PromiseReport.Stall(attempt.startMicros(), new TreeMap<>()));
+      }
+      stalls
+          .getLast()
+          .millisByFragment()
+          .merge(write.request().fragment, attempt.getLatency().toMillis(), Math::max);
+    }
+    return stalls;
+  }
+
+  private static boolean checkAvailable(
+      ClientSession session, int gateway, Findings findings, Request request)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + AVAILABILITY_TIMEOUT.toNanos();
+    while (true) {
+      session.selectNode(gateway);
+      Operation<?, ?> operation = request.sendRequest();
+      if (operation.isCommitted()) {
+        return true;
+      }
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        findings.addViolation(
+            Property.AVAILABILITY,
+            "still failing after %d s: %s".formatted(AVAILABILITY_TIMEOUT.toSeconds(), operation));
+        return false;
+      }
+    }
+  }
+
+  private Operation<Probe, Boolean> writeProbe(ClientSession session, String kind, int fragment)
+      throws InterruptedException {
+    Probe probe = new Probe(fragment, session.createId());
+    Operation<Probe, Boolean> write =
+        session.runImplicit(
+            kind, probe, connection -> buildInsert(probe).fetchLong(connection) == 1);
+    writes.add(write);
+    return write;
+  }
+
+  private static Operation<String, Long> scanProbes(ClientSession session, String kind)
+      throws InterruptedException {
+    return session.runImplicit(
+        kind, "full scan", new SqlCall("SELECT count(*) FROM promise_probes")::fetchLong);
+  }
+
+  private SqlCall buildInsert(Probe probe) {
+    return new SqlCall(
+        "INSERT INTO promise_probes VALUES (?, ?, (SELECT game_id FROM promise_games WHERE game_id = 1))",
+        fragmentKeys[probe.fragment],
+        probe.probeId);
+  }
+
+  private SqlCall buildQuery(Probe probe) {
+    return new SqlCall(FIND_PROBE, fragmentKeys[probe.fragment], probe.probeId);
+  }
+
+  private interface Request {
+    Operation<?, ?> sendRequest() throws InterruptedException;
+  }
+}
