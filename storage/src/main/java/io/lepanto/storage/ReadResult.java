@@ -16,7 +16,7 @@ public sealed interface ReadResult {
 
   /**
    * The read needs blocks that are not in memory. Repeat it when {@code loaded} completes, which
-   * happens on the event loop; the future fails if the blocks are unreadable.
+   * happens on the event loop; the future fails if the blocks are unreadable or exceed the cache.
    */
   record Cold(CompletableFuture<Void> loaded) implements ReadResult {}
 }

@@ -326,6 +326,21 @@ final class FragmentStoreTest {
   }
 
   @Test
+  void refusesRangeReadLargerThanCache() {
+    StoreFixture small = new StoreFixture(1, 256 << 10);
+    small.createTable(SCHEMA, 1);
+    small.loadRows(SCHEMA, createRows(0, 10_000, 1, 2000), 2);
+    small.checkpoint();
+    KeyRange slice = KeyRange.createForPrefix(RowKeys.encodeKey(3, List.of()));
+    assertThat(
+            small.awaitRows(() -> small.store.readRange(TABLE_ID, slice, 50, LATEST, null)).rows())
+        .hasSize(50);
+    StoreFixture.assertFails(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        () -> small.awaitRows(() -> small.store.readRange(TABLE_ID, slice, 1000, LATEST, null)));
+  }
+
+  @Test
   void estimatesStatisticsAcrossSegmentsAndMemtable() {
     fixture.loadRows(SCHEMA, createRows(0, 40_000, 1, 0), 2);
     fixture.putRows(SCHEMA, createRows(40_000, 60_000, 5, 0), 3);

@@ -123,7 +123,10 @@ public final class StorageBenchmark {
           .ints(2000, 0, SEGMENT_ROW_COUNT)
           .forEach(row -> sampledKeys.add(RowKeys.encodeKey(SCHEMA, batch, row)));
       long startNanos = System.nanoTime();
-      builder.addInserts(batch, indexes, 0, indexes.length);
+      for (int start = 0; start < indexes.length; start += RowBatch.TARGET_ROW_COUNT) {
+        builder.addInserts(
+            batch, indexes, start, Math.min(RowBatch.TARGET_ROW_COUNT, indexes.length - start));
+      }
       byte[] segment = builder.buildSegments().getFirst();
       long encodedNanos = System.nanoTime();
       StagedChunk.splitSegment(segment).forEach(chunk -> store.appendStagedChunk(1, chunk));
@@ -192,12 +195,19 @@ public final class StorageBenchmark {
     startNanos = System.nanoTime();
     checkpoint();
     printRate("flush", rows.size(), System.nanoTime() - startNanos);
-    startNanos = System.nanoTime();
-    for (ByteString key : sampledKeys) {
+    measureReads("read a random row of a segment", sampledKeys);
+    measureReads(
+        "read one of 4 hot rows of a segment",
+        IntStream.range(0, 200_000).mapToObj(index -> sampledKeys.get(index % 4 * 999)).toList());
+  }
+
+  private void measureReads(String name, List<ByteString> keys) {
+    long startNanos = System.nanoTime();
+    for (ByteString key : keys) {
       while (store.readRow(1, key, FragmentStore.LATEST, null) instanceof ReadResult.Cold cold) {
         simulation.runUntilComplete(cold.loaded(), StoreFixture.TIMEOUT);
       }
     }
-    printRate("read a random row of a segment", sampledKeys.size(), System.nanoTime() - startNanos);
+    printRate(name, keys.size(), System.nanoTime() - startNanos);
   }
 }

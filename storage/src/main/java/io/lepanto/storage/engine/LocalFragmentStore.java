@@ -252,10 +252,27 @@ final class LocalFragmentStore implements FragmentStore {
       checkOpen();
       CompletableFuture<Void> loaded = new CompletableFuture<>();
       files.runTask(
-          () -> new PointReader(BlockAccess.FOREGROUND).readRows(table, request),
+          () -> loadBlocks(table, request),
           _ -> loaded.complete(null),
           loaded::completeExceptionally);
       return new ReadResult.Cold(loaded);
+    }
+  }
+
+  /** Caches the blocks of a read in the background, or fails with 54000 if they cannot all fit. */
+  private ReadResult loadBlocks(TableState table, PointReader.Request request) {
+    PointReader reader = new PointReader(BlockAccess.FOREGROUND);
+    ReadResult rows = reader.readRows(table, request);
+    long capacityBytes = files.getDirectory().blockCache().getCapacityBytes();
+    try {
+      return reader.getBytesRead() < capacityBytes / 2
+          ? rows
+          : new PointReader(BlockAccess.NON_BLOCKING).readRows(table, request);
+    } catch (ColdBlockException _) {
+      throw new DatabaseException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a read by key does not fit the block cache: requiredBytes=%d, capacityBytes=%d"
+              .formatted(reader.getBytesRead(), capacityBytes));
     }
   }
 

@@ -2,9 +2,12 @@ package io.lepanto.storage.read;
 
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.storage.KeyRange;
 import io.lepanto.storage.file.BlockAccess;
 import io.lepanto.storage.segment.KeyEncoder;
+import io.lepanto.storage.segment.RowGroup;
 import io.lepanto.storage.segment.Segment;
+import io.lepanto.storage.segment.SegmentKind;
 import io.lepanto.storage.segment.SegmentReader;
 import io.lepanto.storage.table.DeleteResolver;
 import io.lepanto.storage.table.GroupDeletes;
@@ -52,11 +55,20 @@ final class DuplicateKeyFinder {
       throw new IllegalArgumentException(
           "the view's write set lacks " + segment.getFile().getPath());
     }
+    boolean isUnique = segment.getFooter().kind() == SegmentKind.UNIQUE_ROWS;
     for (int group = 0; group < segment.getFooter().groups().size(); group++) {
+      RowGroup bounds = segment.getGroup(group);
+      KeyRange range =
+          new KeyRange(bounds.getFirstKey(), KeyRange.computeSuccessor(bounds.lastKey()));
+      List<ResolvedRun> overlapping =
+          others.stream().filter(other -> other.run().mayOverlapRange(range)).toList();
+      if (isUnique && overlapping.isEmpty()) {
+        continue;
+      }
       RowBatch keyColumns = keyReader.readKeys(segment, group, keys);
       GroupDeletes deletes = staged.getDeletes(group);
       // A tombstone deletes all rows of a key, so either row tells whether both are visible.
-      for (int row = 0; row < keys.getSize(); row++) {
+      for (int row = 0; !isUnique && row < keys.getSize(); row++) {
         boolean repeatsKey =
             row > 0
                 ? keys.compareValues(row - 1, keys, row) == 0
@@ -66,7 +78,7 @@ final class DuplicateKeyFinder {
           duplicateRow = row;
         }
       }
-      for (ResolvedRun other : others) {
+      for (ResolvedRun other : overlapping) {
         matchRun(other, deletes);
       }
       if (duplicateRow >= 0) {

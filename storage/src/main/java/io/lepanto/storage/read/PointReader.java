@@ -18,9 +18,11 @@ import io.lepanto.storage.segment.SegmentReader;
 import io.lepanto.storage.table.DeleteVector;
 import io.lepanto.storage.table.Memtable;
 import io.lepanto.storage.table.Run;
+import io.lepanto.storage.table.SegmentRun;
 import io.lepanto.storage.table.TableState;
 import io.lepanto.storage.table.Tombstones;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class PointReader {
   private final SegmentReader reader;
   private final SegmentReader tombstoneReader;
+  private final RowCache rowCache = new RowCache();
   private final int[] singleRow = new int[1];
   private final RowSelection selection = new RowSelection();
   private final LongVector timestamps = new LongVector();
@@ -53,8 +56,15 @@ public final class PointReader {
 
   public ReadResult.Rows readRows(TableState table, Request request) {
     Search search = new Search(table, request);
+    boolean usesCache = request.isSingleKey() && request.needsValues();
+    RowCache.Entry cached =
+        usesCache ? rowCache.findRow(table.schema(), request.range().low()) : null;
     for (int index = table.runs().size() - 1; index >= 0; index--) {
-      search.visitRun(table.runs().get(index));
+      Run run = table.runs().get(index);
+      if (cached != null && run.equals(cached.run()) && search.isVisible(cached)) {
+        return new ReadResult.Rows(List.of(cached.stored()), cached.stored().commitTimestamp());
+      }
+      search.visitRun(run);
       if (request.isSingleKey() && !search.versions.isEmpty()) {
         break;
       }
@@ -64,9 +74,19 @@ public final class PointReader {
         (key, version) -> {
           List<@Nullable Object> values =
               request.needsValues() ? readValues(table.schema(), version) : List.of();
-          rows.add(new StoredRow(key, values, version.commitTimestamp()));
+          StoredRow stored = new StoredRow(key, values, version.commitTimestamp());
+          rows.add(stored);
+          if (usesCache && version.run() instanceof SegmentRun run) {
+            rowCache.addRow(
+                new RowCache.Entry(table.schema(), run, version.group(), version.row(), stored));
+          }
         });
     return new ReadResult.Rows(rows, search.lastChangeTimestamp);
+  }
+
+  /** Returns the encoded bytes consumed so far. */
+  public long getBytesRead() {
+    return reader.getBytesRead() + tombstoneReader.getBytesRead();
   }
 
   long readTimestamp(Run run, int group, int row) {
@@ -89,7 +109,7 @@ public final class PointReader {
         values.add(vector.getValue(0));
       }
     }
-    return values;
+    return Collections.unmodifiableList(values);
   }
 
   /** Collects the visible versions with the smallest keys. */
@@ -103,6 +123,13 @@ public final class PointReader {
     Search(TableState table, Request request) {
       this.table = table;
       this.request = request;
+    }
+
+    boolean isVisible(RowCache.Entry entry) {
+      StoredRow stored = entry.stored();
+      return stored.commitTimestamp() <= request.timestamp()
+          && findDeleteTimestamp(entry.run(), stored.key(), entry.group(), entry.row())
+              > request.timestamp();
     }
 
     void visitRun(Run run) {

@@ -19,19 +19,22 @@ import java.util.TreeMap;
  *
  * <pre>
  * file   = (wideValue | block)* footer footerLength:i32
- * footer = envelope of: schema isDeletion:u8 count:varint rowGroup* statistics* count:varint use*
+ * footer = envelope of: schema kind:u8 count:varint rowGroup* statistics* count:varint use*
  * use    = fileId:i64 byteCount:varint
  * </pre>
  *
- * @param isDeletion whether the rows are keys to delete, with NULL in the other columns
  * @param wideValueBytes the bytes of wide values that the rows refer to, by the id of their file
  */
 public record SegmentFooter(
     TableSchema schema,
-    boolean isDeletion,
+    SegmentKind kind,
     List<RowGroup> groups,
     List<ColumnStatistics> statistics,
     NavigableMap<Long, Long> wideValueBytes) {
+
+  public boolean isDeletion() {
+    return kind == SegmentKind.DELETED_KEYS;
+  }
 
   static SegmentFooter read(DataFile file) {
     byte[] trailer = new byte[Integer.BYTES];
@@ -46,7 +49,7 @@ public record SegmentFooter(
     BinaryReader reader = FileFormat.SEGMENT_FOOTER.decodeEnvelope(envelope, file.getPath());
     TableSchema schema = SchemaCodec.readSchema(reader);
     int columnCount = schema.columns().size();
-    boolean isDeletion = reader.readBoolean();
+    SegmentKind kind = SegmentKind.values()[reader.readByte()];
     List<RowGroup> groups = new ArrayList<>();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       groups.add(RowGroup.read(reader, columnCount));
@@ -61,7 +64,7 @@ public record SegmentFooter(
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       wideValueBytes.put(reader.readLong(), reader.readVarLong());
     }
-    return new SegmentFooter(schema, isDeletion, groups, statistics, wideValueBytes);
+    return new SegmentFooter(schema, kind, groups, statistics, wideValueBytes);
   }
 
   void write(BinaryWriter writer) {
@@ -72,7 +75,7 @@ public record SegmentFooter(
 
   private void writePayload(BinaryWriter writer) {
     SchemaCodec.writeSchema(writer, schema);
-    writer.writeBoolean(isDeletion);
+    writer.writeByte(kind.ordinal());
     writer.writeVarInt(groups.size());
     groups.forEach(group -> group.write(writer));
     for (ColumnStatistics column : statistics) {

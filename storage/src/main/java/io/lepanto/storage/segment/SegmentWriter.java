@@ -105,11 +105,11 @@ public final class SegmentWriter {
   }
 
   /** Writes the footer, and returns the bytes that no file writer has received. */
-  public byte[] finish(boolean isDeletion) {
+  public byte[] finish(SegmentKind kind) {
     if (columns.getRowCount() > 0) {
       writeGroup();
     }
-    new SegmentFooter(schema, isDeletion, groups, statistics, wideValueBytes).write(buffer);
+    new SegmentFooter(schema, kind, groups, statistics, wideValueBytes).write(buffer);
     drainBuffer(0);
     return buffer.toByteArray();
   }
@@ -220,7 +220,7 @@ public final class SegmentWriter {
       zoneMaps[slot] = ZoneMap.summarizeColumn(column, flags != null);
       if (!isTimestamp) {
         byte[] registers = statistics.get(slot).sketch();
-        ZoneMap.addToSketch(column, registers, hashBuffer.getValues());
+        zoneMaps[slot].addToSketch(column, registers, hashBuffer.getValues());
         statistics.set(
             slot, statistics.get(slot).merge(zoneMaps[slot].createStatistics(registers)));
       }

@@ -6,114 +6,108 @@ import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.storage.StagedChunk;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** Sorts and encodes the bulk writes of one table and fragment on a query thread. */
 public final class StagedSegmentBuilder {
   private final TableSchema schema;
   private final KeyEncoder keyEncoder;
   private final int[] keyColumns;
-  private final RowBatch inserts;
-  private final RowBatch deletedKeys;
-  private long bufferedBytes;
+  private final SliceBuffer inserts;
+  private final SliceBuffer deletedKeys;
 
   public StagedSegmentBuilder(TableSchema schema) {
     this.schema = schema;
     keyEncoder = new KeyEncoder(schema);
     keyColumns = schema.keyColumns().stream().mapToInt(Integer::intValue).toArray();
-    inserts = RowBatch.create(schema.getRepresentations());
-    deletedKeys = keyEncoder.createKeyBatch();
+    inserts = new SliceBuffer(schema.getRepresentations(), schema.distributionColumns());
+    deletedKeys =
+        new SliceBuffer(
+            keyEncoder.getRepresentations(),
+            schema.distributionColumns().stream().map(schema.keyColumns()::indexOf).toList());
   }
 
   /** Copies the rows of {@code rows}, which has all columns, at {@code indexes[start, +count)}. */
   public void addInserts(RowBatch rows, int[] indexes, int start, int count) {
-    addRows(inserts, rows, indexes, start, count);
+    inserts.addRows(rows, indexes, start, count);
   }
 
   /** Like {@link #addInserts}, for a batch that has only the key columns, in key order. */
   public void addDeletes(RowBatch keys, int[] indexes, int start, int count) {
-    addRows(deletedKeys, keys, indexes, start, count);
+    deletedKeys.addRows(keys, indexes, start, count);
   }
 
   /** Returns the bytes buffered since the last {@link #buildSegments}. Aim for 8 to 32 MB. */
   public long getBufferedBytes() {
-    return bufferedBytes;
+    return inserts.getSizeInBytes() + deletedKeys.getSizeInBytes();
   }
 
   /** Returns up to two encoded segments, for {@link StagedChunk#splitSegment}, and resets this. */
   public List<byte[]> buildSegments() {
     List<byte[]> segments = new ArrayList<>();
-    if (deletedKeys.getRowCount() > 0) {
-      RowBatch rows = RowBatch.create(schema.getRepresentations());
-      rows.setRowCount(deletedKeys.getRowCount());
-      for (int column = 0; column < rows.getColumnCount(); column++) {
-        int keyIndex = schema.keyColumns().indexOf(column);
-        if (keyIndex < 0) {
-          rows.getColumn(column).fill(null, rows.getRowCount());
-        } else {
-          rows.setColumn(column, deletedKeys.getColumn(keyIndex));
-        }
-      }
-      segments.add(encodeSegment(rows, true));
+    if (deletedKeys.getSizeInBytes() > 0) {
+      SegmentWriter writer = new SegmentWriter(schema, null, _ -> false);
+      writeSlices(writer, slice -> addNullColumns(deletedKeys.getRows(slice)));
+      segments.add(writer.finish(SegmentKind.DELETED_KEYS));
     }
-    if (inserts.getRowCount() > 0) {
-      segments.add(encodeSegment(inserts, false));
+    if (inserts.getSizeInBytes() > 0) {
+      SegmentWriter writer = new SegmentWriter(schema, null, _ -> false);
+      boolean isUnique = writeSlices(writer, inserts::getRows);
+      segments.add(writer.finish(isUnique ? SegmentKind.UNIQUE_ROWS : SegmentKind.ROWS));
     }
     deletedKeys.clear();
     inserts.clear();
-    bufferedBytes = 0;
     return segments;
   }
 
-  private void addRows(RowBatch target, RowBatch source, int[] indexes, int start, int count) {
-    int firstRow = target.getRowCount();
-    target.appendSelected(source, indexes, start, count);
-    bufferedBytes += (long) count * Long.BYTES * target.getColumnCount();
-    for (int column = 0; column < target.getColumnCount(); column++) {
-      if (target.getColumn(column) instanceof BytesVector strings) {
-        for (int row = firstRow; row < firstRow + count; row++) {
-          bufferedBytes += strings.isNull(row) ? 0 : strings.getLengths()[row];
-        }
+  private RowBatch addNullColumns(RowBatch keys) {
+    RowBatch rows = RowBatch.create(schema.getRepresentations());
+    rows.setRowCount(keys.getRowCount());
+    for (int column = 0; column < rows.getColumnCount(); column++) {
+      int keyIndex = schema.keyColumns().indexOf(column);
+      if (keyIndex < 0) {
+        rows.getColumn(column).fill(null, rows.getRowCount());
+      } else {
+        rows.setColumn(column, keys.getColumn(keyIndex));
       }
     }
+    return rows;
   }
 
-  private byte[] encodeSegment(RowBatch rows, boolean isDeletion) {
-    int rowCount = rows.getRowCount();
-    long[] hashes = new long[rowCount];
-    if (!schema.isReplicated()) {
-      rows.computeHashes(
-          schema.distributionColumns().stream().mapToInt(Integer::intValue).toArray(), hashes);
-    }
-    RowBatch keyBatch = rows.selectColumns(keyColumns);
+  /** Writes the rows of each slice in key order, and returns whether all keys differ. */
+  private boolean writeSlices(SegmentWriter writer, IntFunction<RowBatch> rowsBySlice) {
     BytesVector keys = new BytesVector();
-    int[] sliceStarts = new int[Partitioning.SLICE_COUNT + 1];
-    for (int row = 0; row < rowCount; row++) {
-      int slice = Partitioning.getSlice(hashes[row]);
-      keyEncoder.appendKey(slice, keyBatch, row, keys);
-      sliceStarts[slice + 1]++;
-    }
+    boolean isUnique = true;
     for (int slice = 0; slice < Partitioning.SLICE_COUNT; slice++) {
-      sliceStarts[slice + 1] += sliceStarts[slice];
+      RowBatch rows = rowsBySlice.apply(slice);
+      keyEncoder.encodeKeys(slice, rows.selectColumns(keyColumns), keys);
+      int[] order = new int[rows.getRowCount()];
+      Arrays.setAll(order, row -> row);
+      if (!isStrictlyAscending(keys, order)) {
+        sortRows(keys, order, 0, order.length, new int[order.length]);
+        isUnique = isUnique && isStrictlyAscending(keys, order);
+      }
+      SourceRows source =
+          new SourceRows(rows, keys, null, null, new boolean[rows.getColumnCount()][]);
+      writer.appendRows(source, order, 0, order.length);
     }
-    int[] order = new int[rowCount];
-    int[] nextIndexes = sliceStarts.clone();
-    for (int row = 0; row < rowCount; row++) {
-      order[nextIndexes[Partitioning.getSlice(hashes[row])]++] = row;
-    }
-    SegmentWriter writer = new SegmentWriter(schema, null, _ -> false);
-    SourceRows source =
-        new SourceRows(rows, keys, null, null, new boolean[rows.getColumnCount()][]);
-    int[] mergeBuffer = new int[rowCount];
-    for (int slice = 0; slice < Partitioning.SLICE_COUNT; slice++) {
-      int start = sliceStarts[slice];
-      sortRows(keys, order, start, sliceStarts[slice + 1], mergeBuffer);
-      writer.appendRows(source, order, start, sliceStarts[slice + 1] - start);
-    }
-    return writer.finish(isDeletion);
+    return isUnique;
   }
 
-  /** Merge-sorts {@code order[from, to)} by key, with one comparison a row if already sorted. */
+  private static boolean isStrictlyAscending(BytesVector keys, int[] order) {
+    for (int index = 1; index < order.length; index++) {
+      if (keys.compareValues(order[index - 1], keys, order[index]) >= 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Merge-sorts {@code order[from, to)} by key, skipping the merges of halves that are in order.
+   */
   private static void sortRows(BytesVector keys, int[] order, int from, int to, int[] buffer) {
     if (to - from < 2) {
       return;

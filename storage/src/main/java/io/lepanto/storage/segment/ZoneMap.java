@@ -2,8 +2,10 @@ package io.lepanto.storage.segment;
 
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.type.Hashing;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.LongVector;
 import io.lepanto.storage.ColumnStatistics;
 import io.lepanto.storage.DistinctSketch;
 import java.util.Arrays;
@@ -20,6 +22,9 @@ public record ZoneMap(
 
   /** Summarizes {@code column}; the bounds are omitted if it {@code hasReferences}. */
   public static ZoneMap summarizeColumn(ColumnVector column, boolean hasReferences) {
+    if (column instanceof LongVector longs) {
+      return summarizeLongs(longs);
+    }
     int minimumRow = -1;
     int maximumRow = -1;
     int nullCount = 0;
@@ -42,8 +47,31 @@ public record ZoneMap(
     return new ZoneMap(column.getValue(minimumRow), column.getValue(maximumRow), nullCount, true);
   }
 
-  /** Adds the non-null values of {@code column} to the registers of a {@link DistinctSketch}. */
-  public static void addToSketch(ColumnVector column, byte[] registers, long[] hashBuffer) {
+  private static ZoneMap summarizeLongs(LongVector column) {
+    long[] values = column.getValues();
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    int nullCount = 0;
+    for (int row = 0; row < column.getSize(); row++) {
+      boolean isNull = column.mayHaveNulls() && column.isNull(row);
+      minimum = Math.min(minimum, isNull ? Long.MAX_VALUE : values[row]);
+      maximum = Math.max(maximum, isNull ? Long.MIN_VALUE : values[row]);
+      nullCount += isNull ? 1 : 0;
+    }
+    return minimum <= maximum
+        ? new ZoneMap(minimum, maximum, nullCount, true)
+        : new ZoneMap(null, null, nullCount, false);
+  }
+
+  /** Adds the non-null values of the summarized {@code column} to a {@link DistinctSketch}. */
+  public void addToSketch(ColumnVector column, byte[] registers, long[] hashBuffer) {
+    if (!hasValues) {
+      return;
+    }
+    if (minimum != null && minimum.equals(maximum)) {
+      DistinctSketch.addHash(registers, Hashing.absorbValue(DistinctSketch.SEED, minimum));
+      return;
+    }
     Arrays.fill(hashBuffer, 0, column.getSize(), DistinctSketch.SEED);
     column.absorbInto(hashBuffer);
     for (int row = 0; row < column.getSize(); row++) {

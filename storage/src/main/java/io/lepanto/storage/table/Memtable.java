@@ -153,6 +153,12 @@ public final class Memtable extends Run {
   }
 
   @Override
+  public boolean mayOverlapRange(KeyRange range) {
+    ByteString key = slices[range.getSlice()].getIndex().ceilingKey(range.low());
+    return key != null && range.containsKey(key);
+  }
+
+  @Override
   public void matchKeys(SegmentReader reader, BytesVector keys, KeySeeker.MatchVisitor visitor) {
     ByteString firstKey = KeyEncoder.copyKey(keys, 0);
     int group = firstKey.getBytes()[0];
@@ -196,10 +202,9 @@ public final class Memtable extends Run {
         for (int start = 0; start < rowCount; start += hashes.length) {
           rows.selectRange(start, Math.min(hashes.length, rowCount - start));
           slice.readColumn(column, rows, values);
-          ZoneMap.addToSketch(values, merged.sketch(), hashes);
-          merged =
-              merged.merge(
-                  ZoneMap.summarizeColumn(values, false).createStatistics(merged.sketch()));
+          ZoneMap zoneMap = ZoneMap.summarizeColumn(values, false);
+          zoneMap.addToSketch(values, merged.sketch(), hashes);
+          merged = merged.merge(zoneMap.createStatistics(merged.sketch()));
         }
       }
       statistics.add(merged);

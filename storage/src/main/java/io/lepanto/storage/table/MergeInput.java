@@ -133,7 +133,11 @@ final class MergeInput {
       deleteTimestamps[count] = groupDeletes.findTimestamp(row);
       count += deleteTimestamps[count] > horizon ? 1 : 0;
     }
-    selection.selectRows(selectedRows, count);
+    if (groupOrder == null && count == BATCH_ROWS) {
+      selection.selectRange(end - count, count);
+    } else {
+      selection.selectRows(selectedRows, count);
+    }
     batchPosition = 0;
     for (int column = 0; column < schema.columns().size(); column++) {
       ColumnVector output = rows.columns().getColumn(column);

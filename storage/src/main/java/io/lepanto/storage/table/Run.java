@@ -100,6 +100,9 @@ public abstract sealed class Run permits Memtable, SegmentRun {
   public abstract void visitKey(
       SegmentReader reader, KeyRange range, long timestamp, KeySeeker.RangeVisitor visitor);
 
+  /** Returns false only if no version has a key in {@code range}. Does not block. */
+  public abstract boolean mayOverlapRange(KeyRange range);
+
   /** Visits, group by group, all versions of {@code keys}, which ascend within one slice. */
   public abstract void matchKeys(
       SegmentReader reader, BytesVector keys, KeySeeker.MatchVisitor visitor);

@@ -9,6 +9,7 @@ import io.lepanto.storage.file.DataFileWriter;
 import io.lepanto.storage.file.StoreDirectory;
 import io.lepanto.storage.segment.RowGroup;
 import io.lepanto.storage.segment.Segment;
+import io.lepanto.storage.segment.SegmentKind;
 import io.lepanto.storage.segment.SegmentWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,7 +92,7 @@ public final class RunMerger {
       abandonOutput();
       return null;
     }
-    writer.finish(false);
+    writer.finish(SegmentKind.ROWS);
     Segment segment =
         new Segment(fileWriter.finishFile(), fileId -> requireNonNull(valueFiles.get(fileId)));
     segment.warmCache(directory.blockCache().getCapacityBytes() / 16);

@@ -119,6 +119,11 @@ public final class SegmentRun extends Run {
   }
 
   @Override
+  public boolean mayOverlapRange(KeyRange range) {
+    return segment.mayOverlapRange(range);
+  }
+
+  @Override
   public void matchKeys(SegmentReader reader, BytesVector keys, KeySeeker.MatchVisitor visitor) {
     reader.getKeySeeker().matchKeys(segment, keys, visitor);
   }
