@@ -58,11 +58,6 @@ byte n, m, i;
 #endif
 #define COMMITTABLE (SELF.durable < PEER.durable -> SELF.durable : PEER.durable)
 #define IS_ALIGNED (PEER.durable > 0 && PEER.log[PEER.durable - 1] == SELF.log[PEER.durable - 1])
-#ifdef WITHOUT_MARKER
-#define COVERS_MARKER true
-#else
-#define COVERS_MARKER (COMMITTABLE >= SELF.marker)
-#endif
 #ifdef WITHOUT_READ_CONFIRMATION
 #define IS_CONFIRMED true
 #else
@@ -187,8 +182,9 @@ end:
     }
     /* Commits, and asserts that no committed entry is ever replaced. */
     :: d_step {
-      IS_ACTIVE && HAS_BACKUP && IS_ALIGNED && COMMITTABLE > committedLength && COVERS_MARKER ->
-      PEER.verified = (PEER.durable >= SELF.marker -> SELF.epoch : PEER.verified);
+      IS_ACTIVE && HAS_BACKUP && IS_ALIGNED && COMMITTABLE > committedLength &&
+        COMMITTABLE >= SELF.marker ->
+      PEER.verified = SELF.epoch;
       checkCommittedEntries();
       committedLength = COMMITTABLE;
       for (i : 0 .. committedLength - 1) { committed[i] = SELF.log[i] }

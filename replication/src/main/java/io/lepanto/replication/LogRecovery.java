@@ -173,7 +173,11 @@ final class LogRecovery {
     if (isCancelled) {
       return;
     }
-    if (response == null || response.entries().isEmpty()) {
+    // A rebuild that finished during the probes may have moved the log on since the request.
+    boolean isContinuation =
+        log.getOutline().containsPosition(previous)
+            && previous.index() >= context.store().getCommitIndex();
+    if (response == null || response.entries().isEmpty() || !isContinuation) {
       listener.onRecoveryFailed("could not fetch the entries after " + previous);
       return;
     }

@@ -1,0 +1,39 @@
+# The write-ahead log
+
+## Problem
+
+A purchase waits for two parallel syncs, so the cost of one sync is its floor. The same log must also drop a divergent
+tail after a failover, restart at an arbitrary position for a temporary backup, and be read by a returning node.
+
+## Pre-filled segments
+
+Python probe on the development machine (ext4 on a virtual disk, other work running): 1,500 writes of 6,000 bytes, each
+followed by `fdatasync`. Three alternating runs, in microseconds:
+
+| File | Median | p99 | Maximum |
+| --- | --- | --- | --- |
+| Growing | 341, 299, 310 | 578, 422, 450 | 873, 522, 639 |
+| Pre-filled with zeros | 120, 146, 132 | 279, 260, 321 | 384, 400, 587 |
+
+A growing file makes each sync commit the file system's journal too. So segments are pre-filled in the background and
+reused. They start at 256 KiB and grow to 16 MiB, because a node has five logs and three of them are normally idle.
+
+## Truncation
+
+Overwriting the tail in place was rejected on paper: stale records behind the new ones can become valid again, and it
+needs an extra sync to rule that out. Instead each segment's header names the position that it follows, and a later
+segment supersedes whatever earlier ones hold after that position. A truncation, a reset and a restart are then all the
+same operation, which starts a segment.
+
+The first design zeroed a segment's header before reuse. That turned out to be unnecessary: an old segment is either a
+valid prefix or is cut off by a gap, so recycling costs no I/O.
+
+## Damage
+
+Damage in the last segment looks like a torn write. Telling them apart needs a second durable record of the log's end, and
+so a second write for each commit. Replication must handle an old disk anyway, so a shortened log is treated as one.
+
+## One log for each replica
+
+One log for the whole node would share syncs between its primary and its backup. It was not built: truncation, retention
+and deletion all differ by fragment, and the two syncs run in parallel.
