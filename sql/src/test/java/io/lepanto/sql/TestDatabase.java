@@ -65,6 +65,8 @@ public final class TestDatabase implements Catalog {
             createSignature("count", Kind.AGGREGATE, BIGINT, UNKNOWN),
             createSignature("sum", Kind.AGGREGATE, BIGINT, INTEGER),
             createSignature("sum", Kind.AGGREGATE, NUMERIC, BIGINT),
+            createSignature("$sum", Kind.AGGREGATE, BIGINT, BIGINT),
+            createSignature("sum", Kind.AGGREGATE, NUMERIC, NUMERIC),
             createSignature("max", Kind.AGGREGATE, UNKNOWN, UNKNOWN),
             createSignature("any_value", Kind.AGGREGATE, UNKNOWN, UNKNOWN),
             createSignature("row_number", Kind.WINDOW, BIGINT),

@@ -11,6 +11,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
@@ -45,6 +46,13 @@ final class ScriptRunner {
     this.placement = placement;
     try (Statement statement = connection.createStatement()) {
       statement.execute("SET TIME ZONE 'UTC'"); // The driver starts in the zone of the JVM.
+    }
+  }
+
+  /** Returns the scripts of this module, given that it is the working directory. */
+  static List<Path> listScripts() throws IOException {
+    try (Stream<Path> scripts = Files.list(Path.of("src/test/resources/sql"))) {
+      return scripts.sorted().toList();
     }
   }
 

@@ -225,15 +225,11 @@ final class ConflictAnalyzer {
   }
 
   private Expression createFailure(SqlState sqlState, String message) {
-    List<Operand> arguments =
+    List<Expression> arguments =
         Stream.of(sqlState.getCode(), message)
-            .map(
-                text ->
-                    new Operand(
-                        new Constant(DataType.TEXT, ByteString.encodeUtf8(text)),
-                        AnalysisErrors.NO_POSITION))
+            .<Expression>map(text -> new Constant(DataType.TEXT, ByteString.encodeUtf8(text)))
             .toList();
     return new FunctionAnalyzer(scope, new ExpressionAnalyzer(scope))
-        .resolveCall("raise_error", arguments, AnalysisErrors.NO_POSITION);
+        .createCall("raise_error", arguments, AnalysisErrors.NO_POSITION);
   }
 }

@@ -55,6 +55,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves the names and types of scalar expressions within one scope.
@@ -65,6 +66,9 @@ import java.util.stream.IntStream;
 final class ExpressionAnalyzer {
   private static final Set<String> BYTE_ORDER_COLLATIONS =
       Set.of("C", "POSIX", "default", "ucs_basic");
+
+  private static final Set<String> OBJECT_ID_TYPES =
+      Set.of("regclass", "regtype", "regnamespace", "regproc");
 
   private final Scope scope;
   private final Coercer coercer;
@@ -162,7 +166,8 @@ final class ExpressionAnalyzer {
       case DefaultValue _ ->
           throw createError(
               SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context", position);
-      case Wildcard _, RowConstructor _, FieldSelection _ ->
+      case FieldSelection selection -> analyzeFieldSelection(selection);
+      case Wildcard _, RowConstructor _ ->
           throw AnalysisErrors.createUnsupported("a composite value", position);
     };
   }
@@ -268,11 +273,18 @@ final class ExpressionAnalyzer {
         array.position());
   }
 
+  private Expression analyzeFieldSelection(FieldSelection selection) {
+    Expression pair = analyzeValue(selection.operand());
+    long subscript = ArrayExpansion.PAIR_FIELDS.indexOf(selection.field()) + 1L;
+    if (subscript == 0 || pair.type().kind() != TypeKind.ARRAY) {
+      throw AnalysisErrors.createUnsupported("a composite value", selection.position());
+    }
+    return new ArrayExpansion(functions, pair, selection.position())
+        .createElement(new Constant(DataType.INTEGER, subscript));
+  }
+
   private Expression analyzeCase(CaseExpression expression) {
     ValueExpression operand = expression.operand();
-    if (operand != null) {
-      requireRepeatable(analyzeValue(operand), "CASE", operand.position());
-    }
     List<Expression> conditions = new ArrayList<>();
     List<Operand> results = new ArrayList<>();
     for (WhenClause clause : expression.whenClauses()) {
@@ -294,7 +306,44 @@ final class ExpressionAnalyzer {
         IntStream.range(0, conditions.size())
             .mapToObj(index -> new When(conditions.get(index), values.get(index + 1)))
             .toList();
-    return new Case(branches, values.getFirst(), type);
+    Case choice = new Case(branches, values.getFirst(), type);
+    boolean repeatsVolatileOperand =
+        operand != null && branches.size() > 1 && Trees.isVolatile(conditions.getFirst());
+    return repeatsVolatileOperand ? createArrayLookup(choice, expression.position()) : choice;
+  }
+
+  /**
+   * Rewrites a simple CASE as a search in arrays, which evaluates the operand only once, but
+   * evaluates every result.
+   */
+  private Expression createArrayLookup(Case choice, int position) {
+    List<Expression> operands = new ArrayList<>();
+    List<Expression> candidates = new ArrayList<>();
+    List<Expression> results = new ArrayList<>();
+    for (When branch : choice.branches()) {
+      if (!(branch.condition() instanceof Comparison equality)
+          || !Trees.isSelfContained(equality.right())
+          || (equality.right() instanceof Constant constant && constant.value() == null)
+          || choice.type().kind() == TypeKind.ARRAY) {
+        throw AnalysisErrors.createUnsupported(
+            "a volatile CASE operand with anything but constants to match", position);
+      }
+      operands.add(equality.left());
+      candidates.add(equality.right());
+      results.add(branch.result());
+    }
+    results.add(choice.otherwise());
+    Expression candidateArray = functions.createCall("array_constructor", candidates, position);
+    Expression match =
+        functions.createCall(
+            "array_position", List.of(candidateArray, operands.getFirst()), position);
+    Expression index =
+        new Coalesce(
+            List.of(match, new Constant(DataType.INTEGER, (long) results.size())),
+            DataType.INTEGER);
+    return new ArrayExpansion(
+            functions, functions.createCall("array_constructor", results, position), position)
+        .createElement(index);
   }
 
   /** Refuses an operand that the plan would evaluate twice, with different results. */
@@ -305,7 +354,30 @@ final class ExpressionAnalyzer {
     }
   }
 
+  /** Returns the type of {@code expression} if it is a cast to a type such as regclass. */
+  private static @Nullable String findObjectIdType(ValueExpression expression) {
+    return expression instanceof TypeCast cast
+            && !cast.type().isArray()
+            && OBJECT_ID_TYPES.contains(cast.type().name())
+        ? cast.type().name()
+        : null;
+  }
+
+  /**
+   * These types have no values of their own: a cast turns a name into an id, or an id into a name.
+   */
+  private Expression convertObjectId(String typeName, Expression operand, int position) {
+    Expression kind = new Constant(DataType.TEXT, ByteString.encodeUtf8(typeName));
+    String function =
+        TypeRules.isInteger(operand.type()) ? "lepanto_object_name" : "lepanto_object_id";
+    return functions.createCall(function, List.of(kind, operand), position);
+  }
+
   private Expression analyzeCast(TypeCast cast) {
+    String objectIdType = findObjectIdType(cast);
+    if (objectIdType != null) {
+      return convertObjectId(objectIdType, analyzeValue(cast.operand()), cast.position());
+    }
     DataType type = TypeResolver.resolveType(cast.type());
     ValueExpression operand = cast.operand();
     if (operand instanceof ArrayConstructor array && cast.type().isArray()) {
@@ -322,7 +394,14 @@ final class ExpressionAnalyzer {
                   .toList(),
               array.position());
     }
-    return coercer.castExplicitly(analyzeOperand(operand), type, cast.position());
+    Operand value = analyzeOperand(operand);
+    String sourceIdType = findObjectIdType(operand);
+    if (sourceIdType != null && TypeRules.isInteger(value.getType()) != TypeRules.isInteger(type)) {
+      value =
+          new Operand(
+              convertObjectId(sourceIdType, value.expression(), cast.position()), value.position());
+    }
+    return coercer.castExplicitly(value, type, cast.position());
   }
 
   private Expression analyzeCollate(Collate collate) {

@@ -3,6 +3,7 @@ package io.lepanto.sql.analyzer;
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
 
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.DataType;
 import io.lepanto.sql.analyzer.RangeVariable.Field;
 import io.lepanto.sql.ast.FromItem;
 import io.lepanto.sql.ast.Identifier;
@@ -15,7 +16,10 @@ import io.lepanto.sql.catalog.ViewDescriptor;
 import io.lepanto.sql.catalog.ViewDescriptor.Dependency;
 import io.lepanto.sql.parser.Parser;
 import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.Call;
+import io.lepanto.sql.plan.Expression.Cast;
+import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.PlanNode;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -163,18 +167,40 @@ final class FromClauseAnalyzer {
     Scope argumentScope = scope.withClause(Clause.FROM_FUNCTION);
     ExpressionAnalyzer expressions = new ExpressionAnalyzer(argumentScope);
     String columnName = function.alias() == null ? call.name() : function.alias().name();
-    PlanNode plan;
-    if (context.getOverloads().isSetReturning(call.name())) {
-      Call resolved = new FunctionAnalyzer(argumentScope, expressions).resolveArguments(call);
-      Column column = context.createColumn(columnName, resolved.type());
-      plan = new PlanNode.TableFunction(resolved.function(), resolved.arguments(), List.of(column));
-    } else {
-      Output value = new Output(columnName, expressions.analyzeValue(call), call.position());
-      plan = new QueryResult(RowSource.SINGLE_ROW, List.of(value)).createPlan(context);
-    }
+    FunctionAnalyzer functions = new FunctionAnalyzer(argumentScope, expressions);
+    PlanNode plan = RowSource.SINGLE_ROW;
+    List<Expression> values;
     if (function.hasOrdinality()) {
-      throw AnalysisErrors.createUnsupported("WITH ORDINALITY", call.position());
+      if (!call.name().equals("unnest")) {
+        throw AnalysisErrors.createUnsupported(
+            "WITH ORDINALITY on a function other than unnest", call.position());
+      }
+      ProjectionBuilder projection = new ProjectionBuilder(context, plan);
+      Column array =
+          projection.addColumn(functions.resolveArguments(call).arguments().getFirst(), "array");
+      ArrayExpansion expansion =
+          new ArrayExpansion(functions, new ColumnReference(array), call.position());
+      Column index = context.createColumn("index", DataType.INTEGER);
+      plan =
+          RowSource.joinTableFunction(
+              context, projection.buildPlan(), expansion.createIndexSeries(), index);
+      Expression indexValue = new ColumnReference(index);
+      values =
+          List.of(
+              expansion.createElement(indexValue), new Cast(indexValue, DataType.BIGINT, false));
+    } else if (context.getOverloads().isSetReturning(call.name())) {
+      Call resolved = functions.resolveArguments(call);
+      Column column = context.createColumn(columnName, resolved.type());
+      plan = RowSource.joinTableFunction(context, plan, resolved, column);
+      values = List.of(new ColumnReference(column));
+    } else {
+      values = List.of(expressions.analyzeValue(call));
     }
-    return createSource(call.name(), plan, List.of(columnName));
+    List<String> names = List.of(columnName, "ordinality").subList(0, values.size());
+    List<Output> outputs =
+        IntStream.range(0, values.size())
+            .mapToObj(index -> new Output(names.get(index), values.get(index), call.position()))
+            .toList();
+    return createSource(call.name(), new QueryResult(plan, outputs).createPlan(context), names);
   }
 }

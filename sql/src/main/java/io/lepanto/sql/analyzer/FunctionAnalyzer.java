@@ -64,6 +64,14 @@ final class FunctionAnalyzer {
     return new Call(overload.signature(), List.copyOf(arguments), overload.resultType());
   }
 
+  /** Like {@link #resolveCall}, for a call that the analyzer synthesizes. */
+  Call createCall(String name, List<Expression> arguments, int position) {
+    return resolveCall(
+        name,
+        arguments.stream().map(argument -> new Operand(argument, position)).toList(),
+        position);
+  }
+
   Expression analyzeCall(FunctionCall call) {
     Expression special = analyzeSpecialForm(call);
     if (special != null) {
@@ -125,6 +133,13 @@ final class FunctionAnalyzer {
       }
       case "nullif" -> analyzeNullIf(call);
       case "grouping" -> addGroupingCall(call);
+      case ArrayExpansion.PAIR_FUNCTION -> {
+        requireArguments(call, arguments.size() == 1);
+        ArrayExpansion expansion =
+            new ArrayExpansion(
+                this, expressions.analyzeValue(arguments.getFirst()), call.position());
+        yield expansion.createPair(addSetReturningCall(call, expansion.createIndexSeries()));
+      }
       default -> {
         DataType type = TypeResolver.findBaseType(call.name());
         boolean isCast =

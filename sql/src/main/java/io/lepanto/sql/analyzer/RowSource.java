@@ -1,6 +1,9 @@
 package io.lepanto.sql.analyzer;
 
+import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.Call;
+import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.PlanNode;
 import java.util.List;
@@ -14,6 +17,21 @@ record RowSource(PlanNode plan, List<RangeVariable> variables) {
   static PlanNode createJoin(
       JoinType type, PlanNode left, PlanNode right, @Nullable Expression condition) {
     return new PlanNode.Join(type, left, right, List.of(), condition, null);
+  }
+
+  /**
+   * Repeats each row of {@code input} for each value of {@code call}, which goes in {@code output}.
+   */
+  static PlanNode joinTableFunction(
+      AnalysisContext context, PlanNode input, Call call, Column output) {
+    if (input.equals(SINGLE_ROW) && Trees.isSelfContained(call)) {
+      return new PlanNode.TableFunction(call.function(), call.arguments(), List.of(output));
+    }
+    ProjectionBuilder projection = new ProjectionBuilder(context, input);
+    List<Expression> arguments =
+        Expressions.createReferences(projection.addColumns(call.arguments(), "argument"));
+    PlanNode function = new PlanNode.TableFunction(call.function(), arguments, List.of(output));
+    return createJoin(JoinType.LATERAL, projection.buildPlan(), function, null);
   }
 
   RowSource crossJoin(RowSource right) {

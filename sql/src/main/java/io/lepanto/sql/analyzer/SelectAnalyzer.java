@@ -12,7 +12,6 @@ import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.Call;
 import io.lepanto.sql.plan.Expression.ColumnReference;
-import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.SortKey;
 import java.util.ArrayList;
@@ -128,12 +127,7 @@ final class SelectAnalyzer {
   }
 
   private void joinSetReturningCall(Column output, Call call) {
-    PlanNode function =
-        new PlanNode.TableFunction(call.function(), call.arguments(), List.of(output));
-    plan =
-        plan.equals(RowSource.SINGLE_ROW)
-            ? function
-            : RowSource.createJoin(JoinType.INNER, plan, function, null);
+    plan = RowSource.joinTableFunction(context, plan, call, output);
   }
 
   private List<Ordering> getOrderings() {

@@ -26,6 +26,7 @@ import io.lepanto.sql.parser.SyntaxLimits;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.Constant;
+import io.lepanto.sql.plan.KeyTypes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -224,6 +225,10 @@ final class TableBuilder {
             SqlState.UNDEFINED_COLUMN,
             subject + " named in " + clause + " does not exist",
             position);
+      }
+      if (!KeyTypes.isCanonical(columns.get(index).type())) {
+        throw AnalysisErrors.createUnsupported(
+            "a key column of type " + columns.get(index).type(), position);
       }
       if (!indexes.add(index)) {
         throw createError(

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class TypeResolver {
   private static final int MAX_NUMERIC_PRECISION = 1_000;
   private static final int MAX_STRING_LENGTH = 10_485_760;
-  private static final List<Integer> MICROSECOND_PRECISION = List.of(6);
+  private static final int MAX_SECOND_DIGITS = 6;
 
   /** Types that PostgreSQL has, so that their names fail with 0A000 instead of 42704. */
   private static final Pattern UNSUPPORTED_TYPES =
@@ -75,11 +75,16 @@ final class TypeResolver {
       case NUMERIC -> createNumeric(name);
       case VARCHAR, CHAR -> createString(type.kind(), name);
       case TIMESTAMP, TIMESTAMPTZ, INTERVAL -> {
-        if (!name.modifiers().equals(MICROSECOND_PRECISION)) {
-          throw AnalysisErrors.createUnsupported(
-              "a " + name.name() + " precision other than 6", name.position());
+        int digits = name.modifiers().getFirst();
+        if (digits < 0 || name.modifiers().size() > 1) {
+          throw createModifierError("invalid type modifier", name);
         }
-        yield type;
+        if (digits < MAX_SECOND_DIGITS && type.kind() == TypeKind.INTERVAL) {
+          throw AnalysisErrors.createUnsupported("an interval precision below 6", name.position());
+        }
+        yield digits < MAX_SECOND_DIGITS
+            ? new DataType(type.kind(), digits, DataType.UNSPECIFIED, null)
+            : type;
       }
       default ->
           throw createError(

@@ -174,10 +174,8 @@ final class WindowAnalyzer {
     DataType offsetType =
         TypeRules.getCategory(keyType) == TypeRules.Category.NUMBER ? keyType : DataType.INTERVAL;
     boolean hasArithmetic =
-        switch (TypeRules.getCategory(keyType)) {
-          case NUMBER, DATETIME, TIMESPAN -> true;
-          default -> false;
-        };
+        List.of(TypeRules.Category.NUMBER, TypeRules.Category.DATETIME)
+            .contains(TypeRules.getCategory(keyType));
     if (!hasArithmetic
         || !TypeRules.canCast(offset.getType(), offsetType, TypeRules.CastContext.IMPLICIT)) {
       throw AnalysisErrors.createUnsupported(

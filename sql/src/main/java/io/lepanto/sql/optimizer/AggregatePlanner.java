@@ -4,7 +4,6 @@ import io.lepanto.common.type.DataType;
 import io.lepanto.sql.plan.AggregateCall;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
-import io.lepanto.sql.plan.Expression.Cast;
 import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression.Constant;
 import io.lepanto.sql.plan.PlanNode;
@@ -93,8 +92,15 @@ final class AggregatePlanner {
     }
     distinctCalls.forEach(call -> outerCalls.add(call.withDistinct(false)));
     for (AggregateCall call : plainCalls) {
+      // Unlike sum(bigint), $sum yields a bigint.
       String name = call.function().name();
-      addTwoLevelCall(call, name.equals("count") ? "sum" : name, null);
+      addTwoLevelCall(
+          call,
+          call.output().type().equals(DataType.BIGINT)
+                  && (name.equals("count") || name.equals("sum"))
+              ? "$sum"
+              : name,
+          null);
     }
     List<Column> innerKeys =
         Plans.concatenate(aggregate.groupColumns(), distinctInputs.getFirst()).stream()
@@ -111,11 +117,7 @@ final class AggregatePlanner {
     innerCalls.add(call.withOutput(partial));
     outerCalls.add(context.createAggregate(mergeFunction, List.of(partial), mergeFilter));
     Expression merged = new ColumnReference(outerCalls.getLast().output());
-    DataType type = call.output().type();
-    results.put(
-        call.output(),
-        Plans.restoreEmptyResult(
-            call, merged.type().equals(type) ? merged : new Cast(merged, type, false)));
+    results.put(call.output(), Plans.restoreEmptyResult(call, merged));
   }
 
   private PlanNode buildSecondLevel(PlanNode firstLevel, List<Column> groupColumns) {

@@ -39,6 +39,8 @@ final class CardinalityEstimator {
   private static final double DEFAULT_TABLE_ROW_COUNT = 100_000;
   private static final double DEFAULT_SMALL_ROW_COUNT = 1_000;
 
+  private static final double LATERAL_ROWS_PER_CALL = 10;
+
   private final StatisticsProvider statistics;
   private final IdentityHashMap<PlanNode, Estimate> cache = new IdentityHashMap<>();
   private final Map<Integer, PlanNode> cteDefinitions = new HashMap<>();
@@ -210,6 +212,7 @@ final class CardinalityEstimator {
           case RIGHT_SEMI -> Math.min(matchCount, right.rowCount());
           case ANTI, SINGLE, MARK -> left.rowCount();
           case RIGHT_ANTI -> right.rowCount();
+          case LATERAL -> left.rowCount() * LATERAL_ROWS_PER_CALL;
         };
     Map<Column, ColumnEstimate> columns = new HashMap<>(left.columns());
     columns.putAll(right.columns());

@@ -4,6 +4,7 @@ import io.lepanto.sql.plan.AggregateCall;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expressions;
+import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.Aggregate;
 import io.lepanto.sql.plan.PlanNode.CteScan;
@@ -188,6 +189,10 @@ final class ColumnPruner {
     Set<Column> inputs = new HashSet<>(required);
     inputs.addAll(Expressions.listColumns(PlanTrees.getExpressions(join)));
     join.keys().forEach(key -> inputs.addAll(List.of(key.left(), key.right())));
+    if (join.type() == JoinType.LATERAL) {
+      inputs.addAll(Expressions.listColumns(PlanTrees.getExpressions(join.right())));
+      inputs.addAll(join.right().getOutputs());
+    }
     return PlanTrees.mapInputs(join, input -> pruneNarrowly(input, inputs));
   }
 }

@@ -1,6 +1,5 @@
 package io.lepanto.sql.optimizer;
 
-import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.plan.AggregateCall;
 import io.lepanto.sql.plan.Column;
@@ -100,9 +99,7 @@ final class DomainBinder {
         List<Column> keys = context.copyColumns(outerColumns);
         yield new Bound(new CteScan(scan.cteId(), Plans.concatenate(scan.columns(), keys)), keys);
       }
-      default ->
-          throw DatabaseException.createUnsupported(
-              "a set-returning function whose arguments use columns");
+      default -> throw new IllegalArgumentException("a correlated leaf: " + node.getClass());
     };
   }
 

@@ -2,7 +2,6 @@ package io.lepanto.sql.optimizer;
 
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
-import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.PlanNode;
@@ -10,10 +9,8 @@ import io.lepanto.sql.plan.PlanNode.Join;
 import io.lepanto.sql.plan.PlanNode.JoinKey;
 import io.lepanto.sql.plan.PlanTrees;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -90,8 +87,8 @@ final class JoinPlanner {
 
   private PlanNode extractKeys(Join join) {
     List<Column> rightColumns = join.right().getOutputs();
-    Map<Column, Expression> leftDefinitions = new LinkedHashMap<>();
-    Map<Column, Expression> rightDefinitions = new LinkedHashMap<>();
+    KeyCanonicalizer leftKeys = new KeyCanonicalizer(context);
+    KeyCanonicalizer rightKeys = new KeyCanonicalizer(context);
     Set<JoinKey> keys = new LinkedHashSet<>();
     List<Expression> residual = new ArrayList<>();
     for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
@@ -99,8 +96,8 @@ final class JoinPlanner {
       if (equality == null) {
         residual.add(conjunct);
       } else {
-        Column left = defineKey(equality.left(), leftDefinitions);
-        Column right = defineKey(equality.right(), rightDefinitions);
+        Column left = leftKeys.defineKey(equality.left());
+        Column right = rightKeys.defineKey(equality.right());
         boolean matchesNulls =
             equality.nullsAreEqual()
                 && !PlanProperties.isNeverNull(left, join.left())
@@ -111,20 +108,11 @@ final class JoinPlanner {
     PlanNode keyed =
         new Join(
             join.type(),
-            Plans.appendColumns(join.left(), leftDefinitions),
-            Plans.appendColumns(join.right(), rightDefinitions),
+            leftKeys.appendKeys(join.left()),
+            rightKeys.appendKeys(join.right()),
             List.copyOf(keys),
             Expressions.combineConjuncts(residual),
             join.mark());
     return Plans.selectColumns(keyed, join.getOutputs());
-  }
-
-  private Column defineKey(Expression value, Map<Column, Expression> definitions) {
-    if (value instanceof ColumnReference reference) {
-      return reference.column();
-    }
-    Column key = context.createColumn("join_key", value.type());
-    definitions.put(key, value);
-    return key;
   }
 }

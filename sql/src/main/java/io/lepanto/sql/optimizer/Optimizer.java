@@ -52,6 +52,12 @@ public final class Optimizer {
                     ? AggregatePlanner.planAggregate(context, aggregate)
                     : node);
     plan = JoinPlanner.planJoins(context, statistics, plan);
+    plan =
+        Plans.rewriteBottomUp(
+            plan,
+            node ->
+                Plans.selectColumns(
+                    new KeyCanonicalizer(context).rewriteNode(node), node.getOutputs()));
     plan = ColumnPruner.pruneColumns(plan);
     return Plans.rewriteBottomUp(plan, PlanCleanup::mergeWithInput);
   }

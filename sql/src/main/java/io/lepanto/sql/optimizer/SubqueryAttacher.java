@@ -191,7 +191,7 @@ final class SubqueryAttacher {
   /** Adds the columns of the subquery's only row, or NULLs if it has none. */
   private void attachScalar(PlanNode query) {
     if (hasExactlyOneRow(query)) {
-      attachOnlyRow(query);
+      attachRows(query);
     } else {
       CorrelatedJoin join = prepareJoin(query);
       plan = join.createJoin(JoinType.SINGLE, List.of(), null);
@@ -207,8 +207,19 @@ final class SubqueryAttacher {
     };
   }
 
-  /** Adds the columns of a subquery that {@linkplain #hasExactlyOneRow has exactly one row}. */
-  void attachOnlyRow(PlanNode query) {
+  /** Returns whether {@code query} is one row, to which table functions may be applied. */
+  static boolean isRowGenerator(PlanNode query) {
+    return switch (query) {
+      case Project project -> isRowGenerator(project.input());
+      case Join join -> join.type() == JoinType.LATERAL && isRowGenerator(join.left());
+      default -> hasExactlyOneRow(query);
+    };
+  }
+
+  /**
+   * Joins each row with the rows of a subquery that {@linkplain #isRowGenerator generates} them.
+   */
+  void attachRows(PlanNode query) {
     Map<Column, Expression> definitions = new LinkedHashMap<>();
     CorrelatedJoin join = new CorrelatedJoin(context, plan, query);
     if (query instanceof Values values) {
@@ -216,9 +227,12 @@ final class SubqueryAttacher {
     } else if (!join.isCorrelated()) {
       plan = join.createJoin(JoinType.INNER, List.of(), null);
     } else if (query instanceof Project project) {
-      attachOnlyRow(project.input());
+      attachRows(project.input());
       definitions.putAll(Plans.getDefinitions(project));
       project.input().getOutputs().forEach(definitions::remove);
+    } else if (query instanceof Join lateral) {
+      attachRows(lateral.left());
+      plan = Plans.rebuildJoin(lateral, plan, lateral.right(), List.of());
     } else {
       plan = join.decorrelateGroups(definitions).createJoin(JoinType.LEFT, List.of(), null);
     }

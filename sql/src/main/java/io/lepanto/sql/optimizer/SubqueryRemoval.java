@@ -90,7 +90,7 @@ final class SubqueryRemoval {
     if (node instanceof SetOperation operation) {
       return new SetOperationLowering(context).lowerOperation(operation);
     }
-    if (node instanceof Join join) {
+    if (node instanceof Join join && join.type() != JoinType.LATERAL) {
       return rewriteJoin(join);
     }
     if (PlanTrees.getExpressions(node).stream().noneMatch(SubqueryRemoval::hasSubquery)) {
@@ -107,7 +107,7 @@ final class SubqueryRemoval {
       }
       default ->
           throw DatabaseException.createUnsupported(
-              "a subquery that uses outer columns or a shared WITH query, in LIMIT, OFFSET or a function in FROM");
+              "a subquery in LIMIT or OFFSET that uses outer columns or a shared WITH query");
     };
   }
 
@@ -128,15 +128,19 @@ final class SubqueryRemoval {
     if (!lateral.isCorrelated() && conjuncts.stream().noneMatch(SubqueryRemoval::hasSubquery)) {
       return join;
     }
-    if (SubqueryAttacher.hasExactlyOneRow(join.right())
-        && lateral.isCorrelated()
-        && (join.type() == JoinType.INNER || conjuncts.equals(List.of(Constant.TRUE)))) {
+    boolean isInner = join.type() == JoinType.INNER;
+    boolean attachesDirectly =
+        isInner
+            ? SubqueryAttacher.isRowGenerator(join.right())
+            : SubqueryAttacher.hasExactlyOneRow(join.right())
+                && conjuncts.equals(List.of(Constant.TRUE));
+    if (lateral.isCorrelated() && attachesDirectly) {
       SubqueryAttacher attacher = new SubqueryAttacher(context, join.left());
-      attacher.attachOnlyRow(join.right());
+      attacher.attachRows(join.right());
       return applyConjuncts(attacher.getPlan(), conjuncts);
     }
     lateral.decorrelatePlan();
-    if (join.type() == JoinType.INNER) {
+    if (isInner) {
       return applyConjuncts(lateral.createJoin(JoinType.INNER, List.of(), null), conjuncts);
     }
     SubqueryAttacher left = new SubqueryAttacher(context, lateral.getLeft());

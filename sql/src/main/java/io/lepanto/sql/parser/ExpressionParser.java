@@ -241,15 +241,28 @@ final class ExpressionParser {
 
   private ValueExpression parsePattern(ValueExpression operand, int position) {
     boolean isNegated = tokens.acceptTokens("not");
-    tokens.refuseKeywords("similar", "to");
+
     tokens.refuseKeywords("overlaps");
     String prefix = isNegated ? "!" : "";
-    return switch (tokens.expectAny("between", "in", "like", "ilike")) {
+    return switch (tokens.expectAny("between", "in", "like", "ilike", "similar")) {
+      case "similar" -> negateIf(isNegated, parseSimilar(operand, position));
       case "between" -> parseBetween(operand, isNegated, position);
       case "in" -> negateIf(isNegated, parseIn(operand, position));
       case "like" -> parseRightOperand(prefix + "~~", operand, Precedence.PATTERN, position);
       default -> parseRightOperand(prefix + "~~*", operand, Precedence.PATTERN, position);
     };
+  }
+
+  private ValueExpression parseSimilar(ValueExpression operand, int position) {
+    tokens.expectTokens("to");
+    List<ValueExpression> arguments = new ArrayList<>(List.of(parseAbove(Precedence.PATTERN)));
+    if (tokens.acceptTokens("escape")) {
+      arguments.add(parseAbove(Precedence.PATTERN));
+    }
+    return new OperatorCall(
+        "~",
+        List.of(operand, new FunctionCall("similar_to_escape", arguments, position)),
+        position);
   }
 
   private ValueExpression parseIn(ValueExpression operand, int position) {

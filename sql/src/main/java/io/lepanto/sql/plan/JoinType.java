@@ -17,7 +17,12 @@ public enum JoinType {
   /** Like LEFT, but a second match of one left row fails with 21000. */
   SINGLE,
   /** Every left row, with a mark column that is true if it has a match and otherwise false. */
-  MARK;
+  MARK,
+  /**
+   * Each left row with each row of its own call of the right input, which is a table function whose
+   * arguments are left columns. It has neither keys nor a condition.
+   */
+  LATERAL;
 
   public boolean emitsLeftColumns() {
     return this != RIGHT_SEMI && this != RIGHT_ANTI;

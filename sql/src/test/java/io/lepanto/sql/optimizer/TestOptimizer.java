@@ -8,6 +8,7 @@ import io.lepanto.sql.analyzer.AnalyzedStatement;
 import io.lepanto.sql.optimizer.StatisticsProvider.TableEstimate;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expressions;
+import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.Plan;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.Aggregate;
@@ -15,6 +16,7 @@ import io.lepanto.sql.plan.PlanNode.Join;
 import io.lepanto.sql.plan.PlanNode.Scan;
 import io.lepanto.sql.plan.PlanNode.SetOperation;
 import io.lepanto.sql.plan.PlanNode.Sort;
+import io.lepanto.sql.plan.PlanNode.TableFunction;
 import io.lepanto.sql.plan.PlanNode.Window;
 import io.lepanto.sql.plan.PlanNode.Write;
 import io.lepanto.sql.plan.PlanTrees;
@@ -65,6 +67,9 @@ final class TestOptimizer {
     node.getInputs().forEach(input -> available.addAll(input.getOutputs()));
     List<Column> used = new ArrayList<>(Expressions.listColumns(PlanTrees.getExpressions(node)));
     switch (node) {
+      case TableFunction _ -> used.clear(); // Its join supplies the arguments.
+      case Join join when join.type() == JoinType.LATERAL ->
+          used.addAll(Expressions.listColumns(((TableFunction) join.right()).arguments()));
       case Join join -> join.keys().forEach(key -> used.addAll(List.of(key.left(), key.right())));
       case Sort sort -> sort.keys().forEach(key -> used.add(key.column()));
       case Window window -> used.addAll(window.partitionBy());

@@ -1,0 +1,111 @@
+package io.lepanto.sql.optimizer;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.TypeKind;
+import io.lepanto.sql.plan.AggregateCall;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.Call;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.Expressions;
+import io.lepanto.sql.plan.KeyTypes;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.PlanNode.Aggregate;
+import io.lepanto.sql.plan.PlanNode.Limit;
+import io.lepanto.sql.plan.PlanNode.Project;
+import io.lepanto.sql.plan.PlanNode.Sort;
+import io.lepanto.sql.plan.PlanNode.Window;
+import io.lepanto.sql.plan.PlanTrees;
+import io.lepanto.sql.plan.SortKey;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Adds the key columns of one operator to its input. Equal intervals such as '1 day' and '24 hours'
+ * differ in their bytes, so their key is a normalized copy.
+ */
+final class KeyCanonicalizer {
+  private final PlanningContext context;
+  private final Map<Column, Expression> definitions = new LinkedHashMap<>();
+
+  KeyCanonicalizer(PlanningContext context) {
+    this.context = context;
+  }
+
+  /** Returns a column whose bytes are equal for equal values of {@code value}. */
+  Column defineKey(Expression value) {
+    DataType type = value.type();
+    Expression definition = value;
+    if (type.kind() == TypeKind.INTERVAL) {
+      definition =
+          new Call(context.getFunction("justify_interval", List.of(type)), List.of(value), type);
+    } else if (!KeyTypes.isCanonical(type)) {
+      throw DatabaseException.createUnsupported("grouping, sorting or joining on type " + type);
+    }
+    if (definition instanceof ColumnReference reference) {
+      return reference.column();
+    }
+    Column key = context.createColumn("key", type);
+    definitions.put(key, definition);
+    return key;
+  }
+
+  PlanNode appendKeys(PlanNode input) {
+    return Plans.appendColumns(input, definitions);
+  }
+
+  /** Makes a sort, window or aggregation use canonical keys. It may gain outputs. */
+  PlanNode rewriteNode(PlanNode node) {
+    return switch (node) {
+      case Sort sort -> {
+        List<SortKey> keys = defineSortKeys(sort.keys());
+        yield new Sort(appendKeys(sort.input()), keys);
+      }
+      case Window window -> {
+        List<Column> partitionBy = defineKeys(window.partitionBy());
+        List<SortKey> orderBy = defineSortKeys(window.orderBy());
+        yield new Window(appendKeys(window.input()), partitionBy, orderBy, window.calls());
+      }
+      case Aggregate aggregate -> rewriteAggregate(aggregate);
+      // The executor selects the top rows only for a limit that is directly above its sort.
+      case Limit limit
+          when limit.input() instanceof Project project
+              && Plans.isPassThrough(project)
+              && project.input() instanceof Sort sort ->
+          PlanTrees.replaceInput(limit, sort);
+      default -> node;
+    };
+  }
+
+  private List<Column> defineKeys(List<Column> columns) {
+    return Expressions.createReferences(columns).stream().map(this::defineKey).toList();
+  }
+
+  private List<SortKey> defineSortKeys(List<SortKey> keys) {
+    return keys.stream()
+        .map(
+            key ->
+                new SortKey(
+                    defineKey(new ColumnReference(key.column())),
+                    key.isDescending(),
+                    key.nullsFirst()))
+        .toList();
+  }
+
+  private PlanNode rewriteAggregate(Aggregate aggregate) {
+    List<Column> keys = defineKeys(aggregate.groupColumns());
+    List<AggregateCall> calls = new ArrayList<>(aggregate.aggregates());
+    Map<Column, Expression> representatives = new LinkedHashMap<>();
+    for (Column column : aggregate.groupColumns()) {
+      if (!keys.contains(column)) {
+        calls.add(context.createAggregate("any_value", List.of(column), null));
+        representatives.put(column, new ColumnReference(calls.getLast().output()));
+      }
+    }
+    return Plans.appendColumns(
+        new Aggregate(appendKeys(aggregate.input()), keys, List.copyOf(calls)), representatives);
+  }
+}
