@@ -19,10 +19,6 @@
       <artifactId>lepanto-simulation</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>io.airlift</groupId>
-      <artifactId>aircompressor-v3</artifactId>
-    </dependency>
   </dependencies>
 
   <!-- SimdKernels uses the Vector API, which is optional at run time. -->

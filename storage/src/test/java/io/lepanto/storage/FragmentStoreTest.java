@@ -326,6 +326,32 @@ final class FragmentStoreTest {
   }
 
   @Test
+  void asksForCheckpointOnceDroppedTableIsReclaimable() {
+    fixture.loadRows(SCHEMA, createRows(0, 3000, 1, 2000), 2);
+    fixture.checkpoint();
+    WriteSet drop = new WriteSet();
+    drop.dropTable(TABLE_ID);
+    fixture.commit(drop, 3);
+    assertThat(fixture.store.needsCheckpoint()).isFalse();
+    fixture.store.advanceHorizon(3);
+    assertThat(fixture.store.needsCheckpoint()).isTrue();
+    fixture.checkpoint();
+    assertThat(fixture.store.needsCheckpoint()).isFalse();
+  }
+
+  @Test
+  void asksForCheckpointWhenBulkCommitsFreezeManyMemtables() {
+    for (long id = 0; id < 32 * 4; id += 4) {
+      assertThat(fixture.store.needsCheckpoint()).isFalse();
+      fixture.putRows(SCHEMA, createRows(id, id + 1, 1, 0), 2 + id);
+      fixture.loadRows(SCHEMA, createRows(id + 2, id + 3, 1, 0), 3 + id);
+    }
+    assertThat(fixture.store.needsCheckpoint()).isTrue();
+    fixture.checkpoint();
+    assertThat(fixture.store.getMetrics().segmentCount()).isLessThan(4);
+  }
+
+  @Test
   void refusesRangeReadLargerThanCache() {
     StoreFixture small = new StoreFixture(1, 256 << 10);
     small.createTable(SCHEMA, 1);

@@ -37,7 +37,10 @@ final class LocalFragmentStore implements FragmentStore {
   private static final int BACK_PRESSURE_FACTOR = 3;
 
   /** Unreferenced files may reach this multiple of the checkpoint threshold. */
-  private static final int RECLAIM_FACTOR = 4;
+  private static final int RECLAIM_FACTOR = 2;
+
+  /** Every point read of a table may visit each of its memtables. */
+  private static final int MAX_MEMTABLE_COUNT = 32;
 
   private final StoreFiles files;
   private final StoreContents contents;
@@ -149,6 +152,7 @@ final class LocalFragmentStore implements FragmentStore {
         pinCounts.isEmpty() ? requestedHorizon : Math.min(requestedHorizon, pinCounts.firstKey());
     if (horizon > getHorizon()) {
       contents.setHorizon(horizon);
+      compactor.startIfDue();
     }
   }
 
@@ -173,6 +177,7 @@ final class LocalFragmentStore implements FragmentStore {
     return !checkpointer.isRunning()
         && (contents.getMemtableBytes() >= memtableLimitBytes
             || contents.getReclaimableBytes() >= RECLAIM_FACTOR * memtableLimitBytes
+            || contents.getMaxMemtableCount() >= MAX_MEMTABLE_COUNT
             || !canAcceptBulkWrites());
   }
 

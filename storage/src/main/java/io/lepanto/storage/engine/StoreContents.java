@@ -27,12 +27,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The current {@link StoreState} of a store, and the writes that change it. Event loop only. */
 final class StoreContents {
+  /** The assumed size of a row that a staged deletion removes. */
+  private static final int DELETED_ROW_BYTES = 32;
+
   private final StoreFiles files;
   private final NavigableMap<Long, PartialSegment> partialSegments = new TreeMap<>();
   private final List<DataFile> unwrittenFiles = new ArrayList<>();
   private StoreState state = new StoreState(new TreeMap<>(), new TreeMap<>(), 0);
   private long lastCommitTimestamp;
   private long memtableBytes;
+  private long maxMemtableCount;
   private long reclaimableBytes;
 
   StoreContents(StoreFiles files) {
@@ -63,6 +67,11 @@ final class StoreContents {
     return memtableBytes;
   }
 
+  /** Returns the most memtables of any table. Each commit of staged segments freezes one. */
+  long getMaxMemtableCount() {
+    return maxMemtableCount;
+  }
+
   /** Returns the bytes of complete staged segments that have not reached the disk. */
   long getUnwrittenBytes() {
     unwrittenFiles.removeIf(file -> !file.isInMemory());
@@ -83,12 +92,20 @@ final class StoreContents {
   }
 
   void setHorizon(long horizon) {
+    for (TableState table : state.tables().values()) {
+      if (table.dropTimestamp() > state.horizon() && table.dropTimestamp() <= horizon) {
+        table
+            .getSegmentRuns()
+            .forEach(run -> reclaimableBytes += run.getSegment().computeTotalBytes());
+      }
+    }
     state = new StoreState(state.tables(), state.stagedSegments(), horizon);
   }
 
   void putTable(TableState table) {
     NavigableMap<Long, TableState> tables = new TreeMap<>(state.tables());
     tables.put(table.schema().tableId(), table);
+    countMemtables(table);
     state = new StoreState(tables, state.stagedSegments(), state.horizon());
   }
 
@@ -96,10 +113,12 @@ final class StoreContents {
   void updateTables(Function<TableState, @Nullable TableState> update) {
     NavigableMap<Long, TableState> tables = new TreeMap<>();
     memtableBytes = 0;
+    maxMemtableCount = 0;
     for (TableState table : state.tables().values()) {
       TableState updated = update.apply(table);
       if (updated != null) {
         tables.put(table.schema().tableId(), updated);
+        countMemtables(updated);
         for (Run run : updated.runs()) {
           memtableBytes += run instanceof Memtable memtable ? memtable.getSizeInBytes() : 0;
         }
@@ -120,6 +139,11 @@ final class StoreContents {
     List<Long> stagedIds = writes.getStagedIds();
     if (stagedIds.isEmpty()) {
       return false;
+    }
+    for (long stagedId : stagedIds) {
+      Segment segment = state.getStagedSegment(stagedId);
+      reclaimableBytes +=
+          segment.getFooter().isDeletion() ? (long) DELETED_ROW_BYTES * segment.getRowCount() : 0;
     }
     updateStagedSegments(segments -> stagedIds.forEach(segments::remove));
     return true;
@@ -201,6 +225,11 @@ final class StoreContents {
     if (table != original) {
       putTable(table);
     }
+  }
+
+  private void countMemtables(TableState table) {
+    long count = table.runs().stream().filter(Memtable.class::isInstance).count();
+    maxMemtableCount = Math.max(maxMemtableCount, count);
   }
 
   private void updateStagedSegments(Consumer<NavigableMap<Long, Segment>> update) {

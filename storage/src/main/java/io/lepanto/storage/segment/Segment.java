@@ -122,6 +122,12 @@ public final class Segment {
     return footer.wideValueBytes().getOrDefault(fileId, 0L);
   }
 
+  /** Returns the size of the file plus the wide values that the rows refer to in other files. */
+  public long computeTotalBytes() {
+    long valueBytes = footer.wideValueBytes().values().stream().mapToLong(Long::longValue).sum();
+    return file.getSize() - getWideValueBytes(file) + valueBytes;
+  }
+
   DataFile getValueFile(ValueReference reference) {
     return requireNonNull(valueFiles.get(reference.fileId()));
   }
