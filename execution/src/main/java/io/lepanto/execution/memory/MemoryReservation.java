@@ -10,6 +10,9 @@ import io.lepanto.common.error.SqlState;
  * was free without it, which leaves a share for every operator that starts later.
  */
 public final class MemoryReservation implements AutoCloseable {
+  /** {@link #reserve} grants this much in any case, so that small data never fails a query. */
+  private static final long GUARANTEED_BYTES = 4 << 20;
+
   private final MemoryAccount account;
   private long reservedBytes;
 
@@ -17,9 +20,7 @@ public final class MemoryReservation implements AutoCloseable {
     this.account = account;
   }
 
-  public synchronized long getReservedBytes() {
-    return reservedBytes;
-  }
+  
 
   /** Reserves memory for data that can spill; returns false if the caller must spill instead. */
   public synchronized boolean tryReserve(long byteCount) {
@@ -38,7 +39,7 @@ public final class MemoryReservation implements AutoCloseable {
   /** Reserves memory for data that cannot spill, or fails with 53200 and names {@code purpose}. */
   public synchronized void reserve(long byteCount, String purpose) {
     long availableBytes = account.getAvailableBytes();
-    if (byteCount > Math.max(availableBytes, 0)) {
+    if (byteCount > Math.max(0, Math.max(availableBytes, GUARANTEED_BYTES - reservedBytes))) {
       throw new DatabaseException(
           SqlState.OUT_OF_MEMORY,
           "out of query memory for %s: requestedBytes=%d, availableBytes=%d, limitBytes=%d"

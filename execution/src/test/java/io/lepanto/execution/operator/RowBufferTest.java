@@ -75,7 +75,7 @@ class RowBufferTest {
     assertThat(first.tryReserve(601)).isFalse();
     assertThat(first.tryReserve(600)).isTrue();
     assertThat(account.createReservation().tryReserve(200)).isTrue();
-    assertThatThrownBy(() -> first.reserve(101, "a test"))
+    assertThatThrownBy(() -> first.reserve(1 << 30, "a test"))
         .isInstanceOfSatisfying(
             DatabaseException.class,
             error -> assertThat(error.getSqlState()).isEqualTo(SqlState.OUT_OF_MEMORY));

@@ -41,10 +41,7 @@ public final class Window extends ForwardingConsumer {
 
   private static final int RESULT_BYTES_PER_ROW = 18;
 
-  /** A request of this size needs no grant, so that small partitions always succeed. */
-  private static final long MIN_BLOCK_BYTES = 4 << 20;
-
-  private static final String PURPOSE = "one window partition";
+  
 
   private final OperatorContext context;
   private final PlanNode.Window node;
@@ -106,11 +103,7 @@ public final class Window extends ForwardingConsumer {
 
   /** Reserves memory that cannot spill, or fails with 53200. */
   static void reserveBytes(MemoryReservation reservation, long byteCount) {
-    if (byteCount + reservation.getReservedBytes() <= MIN_BLOCK_BYTES) {
-      reservation.forceReserve(byteCount);
-    } else {
-      reservation.reserve(byteCount, PURPOSE);
-    }
+    reservation.reserve(byteCount, "one window partition");
   }
 
   /** Fails with 53200 unless {@code byteCount} bytes are available for temporary use. */
