@@ -88,12 +88,6 @@ public final class TableFunctions {
     return expandRows(context, node, () -> _ -> _ -> arguments, zone, singleRow);
   }
 
-  /** Evaluates a call in the time zone UTC. */
-  public static RowSource evaluate(
-      OperatorContext context, PlanNode.TableFunction node, List<@Nullable Object> arguments) {
-    return evaluate(context, node, arguments, ZoneOffset.UTC);
-  }
-
   /** Evaluates the arguments of a lateral call for one driver. */
   @FunctionalInterface
   public interface ArgumentEvaluator {
