@@ -20,8 +20,6 @@ public final class MemoryReservation implements AutoCloseable {
     this.account = account;
   }
 
-  
-
   /** Reserves memory for data that can spill; returns false if the caller must spill instead. */
   public synchronized boolean tryReserve(long byteCount) {
     if (byteCount > getGrantableBytes()) {

@@ -69,7 +69,9 @@ public final class DifferentialRunner {
     return outcomeCounts.getOrDefault(outcome, 0);
   }
 
-  /** Returns a report of the first strategy under which the query of {@code seed} differs, if any. */
+  /**
+   * Returns a report of the first strategy under which the query of {@code seed} differs, if any.
+   */
   List<String> findMismatches(long seed) throws SQLException {
     Query query = QueryGenerator.generateQuery(seed);
     List<String> expected;
@@ -84,10 +86,12 @@ public final class DifferentialRunner {
       String difference = describeDifference(query, expected);
       if (!difference.isEmpty()) {
         outcomeCounts.merge(Outcome.MISMATCH, 1, Integer::sum);
-        return List.of("seed=%d, strategy=%s: %s%n%s".formatted(seed, strategy, difference, query.sql()));
+        return List.of(
+            "seed=%d, strategy=%s: %s%n%s".formatted(seed, strategy, difference, query.sql()));
       }
     }
-    outcomeCounts.merge(expected.isEmpty() ? Outcome.EQUAL_WITHOUT_ROWS : Outcome.EQUAL_ROWS, 1, Integer::sum);
+    outcomeCounts.merge(
+        expected.isEmpty() ? Outcome.EQUAL_WITHOUT_ROWS : Outcome.EQUAL_ROWS, 1, Integer::sum);
     return List.of();
   }
 
@@ -102,11 +106,17 @@ public final class DifferentialRunner {
       return "";
     }
     int index = 0;
-    while (index < Math.min(actual.size(), expected.size()) && actual.get(index).equals(expected.get(index))) {
+    while (index < Math.min(actual.size(), expected.size())
+        && actual.get(index).equals(expected.get(index))) {
       index++;
     }
     return "expected %d rows, got %d; from row %d expected %s, got %s"
-        .formatted(expected.size(), actual.size(), index, listRows(expected, index), listRows(actual, index));
+        .formatted(
+            expected.size(),
+            actual.size(),
+            index,
+            listRows(expected, index),
+            listRows(actual, index));
   }
 
   private static List<String> listRows(List<String> rows, int start) {
@@ -115,7 +125,11 @@ public final class DifferentialRunner {
 
   private static List<String> fetchRows(Connection connection, Query query) throws SQLException {
     List<String> rows =
-        new ArrayList<>(QueryRows.fetchRows(connection, query.sql(), number -> number.setScale(COMPARED_SCALE, RoundingMode.HALF_UP)));
+        new ArrayList<>(
+            QueryRows.fetchRows(
+                connection,
+                query.sql(),
+                number -> number.setScale(COMPARED_SCALE, RoundingMode.HALF_UP)));
     if (!query.isOrdered()) {
       Collections.sort(rows);
     }

@@ -14,8 +14,8 @@ final class QueryRows {
   private QueryRows() {}
 
   /** Returns one string for each row, with numbers normalized by {@code rounding}. */
-  static List<String> fetchRows(Connection connection, String sql, UnaryOperator<BigDecimal> rounding)
-      throws SQLException {
+  static List<String> fetchRows(
+      Connection connection, String sql, UnaryOperator<BigDecimal> rounding) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(sql)) {
       int columnCount = result.getMetaData().getColumnCount();

@@ -20,9 +20,11 @@ class RandomQueryTest {
 
   @Test
   void answersLikePostgres(@TempDir Path directory) throws Exception {
-    ResourceLimits limits = new ResourceLimits(1024, 0, 0, ResourceLimits.DEFAULT_MAX_CONNECTIONS);
+    ResourceLimits limits = new ResourceLimits(512, 0, 0, ResourceLimits.DEFAULT_MAX_CONNECTIONS);
     PostgresServer server = PostgresServer.startServer();
-    try (LocalCluster cluster = LocalCluster.startTemporaryCluster(directory, ClusterSettings.createOnFreePorts(3, limits));
+    try (LocalCluster cluster =
+            LocalCluster.startTemporaryCluster(
+                directory, ClusterSettings.createOnFreePorts(3, limits));
         Connection lepanto = cluster.openConnection(1);
         Connection postgres = server.openConnection()) {
       DifferentialRunner runner = new DifferentialRunner(lepanto, postgres, 0);

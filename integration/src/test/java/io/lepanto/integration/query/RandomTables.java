@@ -60,19 +60,22 @@ final class RandomTables {
           new Table("large", 20_000, ", PRIMARY KEY (id)", ""));
 
   private static final int ROWS_PER_INSERT = 500;
-  private static final List<String> WORDS = List.of("", "a", "ab", "B", "b%", "ticket", "é", "zebra crossing");
+  private static final List<String> WORDS =
+      List.of("", "a", "ab", "B", "b%", "ticket", "é", "zebra crossing");
 
   private RandomTables() {}
 
   /** Creates and fills the tables. Equal seeds give equal rows. */
-  static void createTables(Connection connection, long seed, boolean isLepanto) throws SQLException {
+  static void createTables(Connection connection, long seed, boolean isLepanto)
+      throws SQLException {
     Random random = new Random(seed);
     try (Statement statement = connection.createStatement()) {
       for (Table table : TABLES) {
         statement.execute("DROP TABLE IF EXISTS " + table.name());
         statement.execute(
             "CREATE TABLE %s (id integer NOT NULL, k bigint, v integer, n numeric(10, 2), s text, b boolean, d date%s) %s"
-                .formatted(table.name(), table.keyClause(), isLepanto ? table.distributionClause() : ""));
+                .formatted(
+                    table.name(), table.keyClause(), isLepanto ? table.distributionClause() : ""));
         List<String> rows = new ArrayList<>();
         for (int id = 0; id < table.rowCount(); id++) {
           rows.add(createRow(random, table, id));
@@ -92,7 +95,8 @@ final class RandomTables {
   static String createLiteral(Random random, Type type) {
     return switch (type) {
       case INTEGER -> "(" + random.nextInt(-2, 12) + ")";
-      case NUMERIC -> "(%d.%s)".formatted(random.nextInt(-3, 9), random.nextBoolean() ? "00" : "25");
+      case NUMERIC ->
+          "(%d.%s)".formatted(random.nextInt(-3, 9), random.nextBoolean() ? "00" : "25");
       case TEXT -> "'" + WORDS.get(random.nextInt(WORDS.size())) + "'::text";
       case BOOLEAN -> Boolean.toString(random.nextBoolean());
       case DATE -> "DATE '2024-%02d-%02d'".formatted(random.nextInt(1, 4), random.nextInt(27, 30));

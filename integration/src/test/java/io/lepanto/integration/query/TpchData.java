@@ -37,13 +37,24 @@ final class TpchData {
         String name = table.getTableName();
         Path file = directory.resolve(name + ".csv");
         writeRows(table, scaleFactor, file);
-        String columns = table.getColumns().stream().map(TpchData::defineColumn).collect(Collectors.joining(", "));
-        String key = COMPOSITE_KEYS.getOrDefault(name, table.getColumns().getFirst().getColumnName());
+        String columns =
+            table.getColumns().stream()
+                .map(TpchData::defineColumn)
+                .collect(Collectors.joining(", "));
+        String key =
+            COMPOSITE_KEYS.getOrDefault(name, table.getColumns().getFirst().getColumnName());
         tested.execute(
             "CREATE TABLE %s (%s, PRIMARY KEY (%s)) %s"
-                .formatted(name, columns, key, REPLICATED_TABLES.contains(name) ? "DISTRIBUTED REPLICATED" : ""));
+                .formatted(
+                    name,
+                    columns,
+                    key,
+                    REPLICATED_TABLES.contains(name) ? "DISTRIBUTED REPLICATED" : ""));
         try (Reader reader = Files.newBufferedReader(file)) {
-          lepanto.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + name + " FROM STDIN (FORMAT csv, DELIMITER '|')", reader);
+          lepanto
+              .unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyIn("COPY " + name + " FROM STDIN (FORMAT csv, DELIMITER '|')", reader);
         }
         reference.execute("CREATE TABLE %s (%s)".formatted(name, columns));
         reference.execute("COPY %s FROM '%s' (DELIMITER '|', HEADER false)".formatted(name, file));
@@ -52,11 +63,13 @@ final class TpchData {
   }
 
   /** Runs the statements that precede a query, such as CREATE VIEW, and returns the query. */
-  static String prepareQuery(Connection connection, int queryNumber) throws IOException, SQLException {
+  static String prepareQuery(Connection connection, int queryNumber)
+      throws IOException, SQLException {
     List<String> statements;
-    try (InputStream input = TpchTable.class.getResourceAsStream("queries/q" + queryNumber + ".sql")) {
+    try (InputStream input =
+        TpchTable.class.getResourceAsStream("queries/q" + queryNumber + ".sql")) {
       String text = new String(input.readAllBytes(), StandardCharsets.UTF_8);
- statements = List.of(text.replaceAll("--.*", "").strip().split(";"));
+      statements = List.of(text.replaceAll("--.*", "").strip().split(";"));
     }
     try (Statement statement = connection.createStatement()) {
       for (String definition : statements.subList(0, statements.size() - 1)) {
@@ -66,7 +79,8 @@ final class TpchData {
     return statements.getLast();
   }
 
-  private static void writeRows(TpchTable<?> table, double scaleFactor, Path file) throws IOException {
+  private static void writeRows(TpchTable<?> table, double scaleFactor, Path file)
+      throws IOException {
     try (Writer writer = Files.newBufferedWriter(file)) {
       for (TpchEntity row : table.createGenerator(scaleFactor, 1, 1)) {
         // A line ends with a delimiter.

@@ -34,11 +34,14 @@ class TpchTest {
 
   @BeforeAll
   static void loadDatabases(@TempDir Path directory) throws Exception {
-    ResourceLimits limits = new ResourceLimits(1024, 0, 0, ResourceLimits.DEFAULT_MAX_CONNECTIONS);
-    cluster = LocalCluster.startTemporaryCluster(directory, ClusterSettings.createOnFreePorts(NODE_COUNT, limits));
+    ResourceLimits limits = new ResourceLimits(512, 0, 0, ResourceLimits.DEFAULT_MAX_CONNECTIONS);
+    cluster =
+        LocalCluster.startTemporaryCluster(
+            directory, ClusterSettings.createOnFreePorts(NODE_COUNT, limits));
     duckDb = DriverManager.getConnection("jdbc:duckdb:");
     try (Connection lepanto = cluster.openConnection(0)) {
-      TpchData.loadTables(lepanto, duckDb, Double.parseDouble(System.getProperty("tpch.scale", "0.02")), directory);
+      TpchData.loadTables(
+          lepanto, duckDb, Double.parseDouble(System.getProperty("tpch.scale", "0.02")), directory);
     }
   }
 

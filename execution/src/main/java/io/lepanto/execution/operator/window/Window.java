@@ -41,8 +41,6 @@ public final class Window extends ForwardingConsumer {
 
   private static final int RESULT_BYTES_PER_ROW = 18;
 
-  
-
   private final OperatorContext context;
   private final PlanNode.Window node;
   private final RowComparator partitionComparator;
