@@ -30,6 +30,7 @@ final class NodeCommand implements Callable<Integer> {
     NodeConfiguration configuration = NodeConfiguration.readFile(configurationFile);
     if (printsCommand) {
       NodeCommandLine.buildCommand(
+              NodeMain.class,
               configurationFile.toRealPath(),
               configuration.limits().memoryMegabytes(),
               Runtime.getRuntime().availableProcessors())

@@ -22,7 +22,7 @@ public record ClusterSettings(int nodeCount, int basePort, ResourceLimits limits
   private static final int AUTOMATIC_PORT_RANGE = 480;
   private static final int PORT_SEARCH_ATTEMPTS = 50;
   private static final int MIN_DEFAULT_MEMORY_MEGABYTES = 256;
-  private static final int MAX_DEFAULT_MEMORY_MEGABYTES = 8192;
+  private static final int MAX_DEFAULT_MEMORY_MEGABYTES = 6144;
 
   public ClusterSettings {
     // Validates the node count and the port range.
@@ -73,10 +73,10 @@ public record ClusterSettings(int nodeCount, int basePort, ResourceLimits limits
         >> 20;
   }
 
-  /** Leaves half of the machine's memory to the page cache and the clients. */
+  /** Leaves two thirds of the machine's memory to the page cache and the clients. */
   private int getDefaultMemoryMegabytes() {
     return Math.clamp(
-        getMachineMemoryMegabytes() / 2 / nodeCount,
+        getMachineMemoryMegabytes() / 3 / nodeCount,
         MIN_DEFAULT_MEMORY_MEGABYTES,
         MAX_DEFAULT_MEMORY_MEGABYTES);
   }

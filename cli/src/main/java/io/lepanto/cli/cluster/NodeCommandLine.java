@@ -1,6 +1,5 @@
 package io.lepanto.cli.cluster;
 
-import io.lepanto.server.NodeMain;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,7 +27,7 @@ public final class NodeCommandLine {
    * @param heapMegabytes the maximum heap, or 0 for half of the machine's memory up to 30 GiB
    */
   public static List<String> buildCommand(
-      Path configurationFile, int heapMegabytes, int processorCount) {
+      Class<?> mainClass, Path configurationFile, int heapMegabytes, int processorCount) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(buildIdentityOption(configurationFile));
@@ -53,7 +52,7 @@ public final class NodeCommandLine {
         .filter(option -> !option.isEmpty())
         .forEach(command::add);
     command.addAll(
-        List.of("-cp", buildClassPath(), NodeMain.class.getName(), configurationFile.toString()));
+        List.of("-cp", buildClassPath(), mainClass.getName(), configurationFile.toString()));
     return command;
   }
 

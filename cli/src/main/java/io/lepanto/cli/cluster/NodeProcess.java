@@ -1,6 +1,7 @@
 package io.lepanto.cli.cluster;
 
 import io.lepanto.server.NodeConfiguration;
+import io.lepanto.server.NodeMain;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -35,7 +36,7 @@ final class NodeProcess {
     return directory.resolve("log");
   }
 
-  /** Starts the process. A detached one gets its own session, and so outlives the terminal. */
+  /** Starts the process. A detached one outlives the terminal; any other ends with this JVM. */
   void launchProcess(int processorCount, boolean isDetached) throws IOException {
     NodeConfiguration configuration = NodeConfiguration.readFile(getConfigurationFile());
     ClusterSettings.findUsedPort(configuration)
@@ -51,11 +52,14 @@ final class NodeProcess {
     }
     command.addAll(
         NodeCommandLine.buildCommand(
-            getConfigurationFile(), configuration.limits().memoryMegabytes(), processorCount));
+            isDetached ? NodeMain.class : TemporaryNodeMain.class,
+            getConfigurationFile(),
+            configuration.limits().memoryMegabytes(),
+            processorCount));
     Process process =
         new ProcessBuilder(command)
             .directory(directory.toFile())
-            .redirectInput(new File("/dev/null"))
+            .redirectInput(isDetached ? Redirect.from(new File("/dev/null")) : Redirect.PIPE)
             .redirectOutput(Redirect.appendTo(getLogFile().toFile()))
             .redirectErrorStream(true)
             .start();
