@@ -13,6 +13,7 @@ import io.lepanto.storage.WriteSet;
 import io.lepanto.transaction.protocol.KeySpan;
 import io.lepanto.transaction.protocol.TransactionErrors;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +24,11 @@ record InDoubtWrites(List<Entry> entries) {
   /** The writes of one transaction, which nobody modifies, and the refusal for reading them. */
   record Entry(WriteSet writes, DatabaseException refusal) {}
 
+  /** Ends a run that reads an affected key, in a way that its handler does not catch. */
   void checkKeys(KeySpan span) {
     for (Entry entry : entries) {
       if (WriteSets.mayWriteKey(entry.writes(), span)) {
-        throw entry.refusal();
+        throw new RunSuspension(CompletableFuture.failedFuture(entry.refusal()));
       }
     }
   }

@@ -2,7 +2,7 @@ package io.lepanto.transaction.replica;
 
 import java.util.concurrent.CompletableFuture;
 
-/** Abandons a procedure's run, which is repeated when a future completes. */
+/** Abandons a procedure's run, which is repeated when a future completes, or fails with it. */
 final class RunSuspension extends RuntimeException {
   private final transient CompletableFuture<?> resumption;
 

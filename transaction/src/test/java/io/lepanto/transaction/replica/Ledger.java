@@ -3,6 +3,8 @@ package io.lepanto.transaction.replica;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.codec.RecordCodec;
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
 import io.lepanto.common.table.ColumnConstraint;
 import io.lepanto.common.table.RowKeys;
 import io.lepanto.common.table.ScanConstraint;
@@ -147,6 +149,16 @@ final class Ledger {
   }
 
   static ProcedureResult runProcedure(ProcedureContext context, byte[] request) {
+    try {
+      return runOperations(context, request);
+    } catch (DatabaseException error) {
+      // A real handler passes what it catches to the client.
+      Invariant.KNOWN_ERRORS.check(error.getSqlState() != SqlState.LOCK_NOT_AVAILABLE, "%s", error);
+      throw error;
+    }
+  }
+
+  private static ProcedureResult runOperations(ProcedureContext context, byte[] request) {
     List<Row> rows = new ArrayList<>();
     boolean isFailed = false;
     for (Operation operation :

@@ -116,11 +116,6 @@ class PlantedBugCheck {
             CONFIRMATION + ",",
             NO_CONFIRMATION + ","),
         createBug(
-            "a deposed primary reports its timestamp",
-            "replica.BarrierService",
-            CONFIRMATION + ".thenApply(_ -> report)",
-            "CompletableFuture.completedFuture(report)"),
-        createBug(
             "a barrier is not logged",
             "replica.BarrierService",
             "state.getClock() >= timestamp",

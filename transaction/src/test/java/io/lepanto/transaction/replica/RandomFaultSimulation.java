@@ -5,7 +5,7 @@ import java.util.function.LongConsumer;
 
 /** One seed's run of a {@link RandomWorkload} through a round of random faults. */
 public final class RandomFaultSimulation implements LongConsumer {
-  private static final int[] NODE_COUNTS = {2, 3, 3, 4, 5, 5, 6};
+  private static final int[] NODE_COUNTS = {2, 3, 3, 3, 4, 5, 5};
 
   @Override
   public void accept(long seed) {

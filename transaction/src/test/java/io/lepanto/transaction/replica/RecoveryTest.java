@@ -114,6 +114,19 @@ class RecoveryTest {
   }
 
   @Test
+  void deposedPrimaryDoesNotMakeSnapshotStale() {
+    cluster.getNetwork().isolateNode(0);
+    cluster.awaitResult(cluster.startCommit(2, createAppend(PREPARED, 1)));
+
+    Transaction query = cluster.beginTransaction(0);
+    CompletableFuture<?> snapshot = query.getSnapshot();
+    cluster.runFor(Duration.ofMillis(1));
+    cluster.getNetwork().healPartitions();
+    cluster.awaitResult(snapshot);
+    assertThat(cluster.readSnapshotWriters(query, PREPARED)).containsExactly(1);
+  }
+
+  @Test
   void exportedSnapshotOutlivesItsGatewayAndThenExpires() {
     cluster.awaitResult(cluster.startCommit(1, createAppend(PREPARED, 1)));
     String identifier = cluster.awaitResult(cluster.beginTransaction(4).exportSnapshot());

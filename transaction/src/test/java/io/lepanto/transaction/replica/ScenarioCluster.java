@@ -3,6 +3,7 @@ package io.lepanto.transaction.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.simulation.SimulatedNetwork;
 import io.lepanto.simulation.SimulatedNode;
 import io.lepanto.transaction.ProcedureCall;
 import io.lepanto.transaction.ProcedureResult;
@@ -40,6 +41,10 @@ final class ScenarioCluster {
 
   SimulatedNode getNode(int nodeId) {
     return cluster.getSimulation().getNode(nodeId);
+  }
+
+  SimulatedNetwork getNetwork() {
+    return cluster.getSimulation().getNetwork();
   }
 
   /** Begins a transaction that is younger than all earlier ones. */
