@@ -48,8 +48,8 @@ class SqlBehaviorTest {
   static List<Arguments> listScriptRuns() throws IOException {
     List<Arguments> runs = new ArrayList<>();
     for (Path script : ScriptRunner.listScripts()) {
-      runs.add(Arguments.of(script, Placement.REPLICATED, "auto"));
-      runs.add(Arguments.of(script, Placement.DECLUSTERED, "auto"));
+      runs.add(Arguments.of(script, Placement.REPLICATED, "automatic"));
+      runs.add(Arguments.of(script, Placement.DECLUSTERED, "automatic"));
       runs.add(Arguments.of(script, Placement.DECLUSTERED, "repartition"));
     }
     return runs;

@@ -39,6 +39,7 @@ final class CardinalityEstimator {
   private static final double DEFAULT_TABLE_ROW_COUNT = 100_000;
   private static final double DEFAULT_SMALL_ROW_COUNT = 1_000;
 
+  private static final double MAX_ROWS_PER_RARE_VALUE = 10;
   private static final double LATERAL_ROWS_PER_CALL = 10;
 
   private final StatisticsProvider statistics;
@@ -131,7 +132,18 @@ final class CardinalityEstimator {
 
   private static Estimate applyFilter(Estimate input, @Nullable Expression condition) {
     List<Expression> conjuncts = Expressions.splitConjuncts(condition);
+    double fraction = Selectivity.estimateConjunction(conjuncts, input);
     Map<Column, ColumnEstimate> columns = new HashMap<>(input.columns());
+    // A value that has only a few rows tends to keep or lose them together.
+    columns.replaceAll(
+        (_, column) ->
+            column.distinctCount() * MAX_ROWS_PER_RARE_VALUE < input.rowCount()
+                ? column
+                : new ColumnEstimate(
+                    column.distinctCount() * fraction,
+                    column.nullFraction(),
+                    column.minimum(),
+                    column.maximum()));
     for (Expression conjunct : conjuncts) {
       Column column = PredicateInference.findRestrictedColumn(conjunct);
       if (column != null) {
@@ -140,20 +152,17 @@ final class CardinalityEstimator {
             conjunct instanceof Comparison comparison
                 && comparison.operator() == ComparisonOperator.EQUAL;
         double remaining =
-            before.distinctCount() == 0
-                ? 0
-                : Math.max(
-                    1, before.distinctCount() * Selectivity.estimateFraction(conjunct, input));
+            Math.min(
+                before.distinctCount(),
+                input.getColumn(column).distinctCount()
+                    * Selectivity.estimateFraction(conjunct, input));
         columns.put(
             column,
             new ColumnEstimate(isPinned ? 1 : remaining, 0, before.minimum(), before.maximum()));
       }
     }
     return new Estimate(
-        input.rowCount() * Selectivity.estimateConjunction(conjuncts, input),
-        columns,
-        input.distribution(),
-        input.isReplicated());
+        input.rowCount() * fraction, columns, input.distribution(), input.isReplicated());
   }
 
   private static Estimate applyProjection(Estimate input, Map<Column, Expression> definitions) {
@@ -235,7 +244,6 @@ final class CardinalityEstimator {
     for (Equality key : keys) {
       double known =
           Math.max(left.getDistinctCount(key.left()), right.getDistinctCount(key.right()));
-      // Inputs that are both smaller than the domain were probably filtered on related columns.
       double domain =
           known > 0
               ? Math.min(known, Math.max(left.rowCount(), right.rowCount()))

@@ -11,7 +11,7 @@ import java.util.Map;
  * The predicted size and placement of the rows of a plan.
  *
  * @param columns what is known about the outputs. A distinct count is the size of the domain that
- *     the values are drawn from, so a filter on another column does not reduce it.
+ *     the values are drawn from, so it can exceed the row count.
  * @param distribution the columns whose hash places the rows, or an empty list if there are none
  */
 record Estimate(

@@ -32,6 +32,9 @@ final class JoinEnumerator {
   /** Repeated build keys cost more: they form chains, and a hot one overloads a single node. */
   private static final double REPEATED_BUILD_COST = 6;
 
+  /** What a probe row costs if the build side's runtime filter drops it in the scan. */
+  private static final double SCAN_COST = 0.3;
+
   private static final double OUTPUT_COST = 1;
   private static final double REPARTITION_COST = 4;
   private static final double BROADCAST_COST = 64;
@@ -117,7 +120,8 @@ final class JoinEnumerator {
         probe.cost()
             + build.cost()
             + movement.cost()
-            + left.rowCount()
+            + SCAN_COST * left.rowCount()
+            + Math.min(left.rowCount(), rowCount)
             + (hasUniqueKey(build, keys) ? UNIQUE_BUILD_COST : REPEATED_BUILD_COST)
                 * right.rowCount()
             + OUTPUT_COST * rowCount

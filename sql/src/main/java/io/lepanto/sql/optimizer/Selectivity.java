@@ -26,8 +26,12 @@ final class Selectivity {
   private static final double RANGE = 1.0 / 3;
   private static final double ARRAY_LENGTH = 10;
 
-  /** A predicate on computed values is usually a search for rare rows. */
-  private static final double OPAQUE = 0.1;
+  /**
+   * A predicate on computed values is usually a search for rare rows. Erring low also makes its
+   * input a build side, whose size the executor measures and whose keys filter the other side's
+   * scan.
+   */
+  private static final double OPAQUE = 0.03;
 
   private Selectivity() {}
 
