@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  * from the methods of {@link PlacementMap}, it runs on the event loop.
  */
 final class PlacementTracker implements PlacementMap {
-  private static final int TICKS_PER_REPETITION = 2;
+  private static final int TICKS_PER_REPETITION = 3;
 
   record Announcement(List<FragmentConfiguration> configurations) {}
 

@@ -23,7 +23,7 @@ public record ReplicationOptions(
 
   public static final ReplicationOptions DEFAULTS =
       new ReplicationOptions(
-          Duration.ofMillis(65),
+          Duration.ofMillis(60),
           Duration.ofSeconds(1),
           Duration.ofMinutes(2),
           16 << 20,

@@ -2,8 +2,12 @@ package io.lepanto.server;
 
 import io.lepanto.common.error.DatabaseException;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.slf4j.LoggerFactory;
 
 /** Runs one node in the foreground until the process receives SIGTERM or SIGINT. */
@@ -11,6 +15,15 @@ public final class NodeMain {
   private static final int EXIT_START_FAILED = 1;
   private static final int EXIT_USAGE = 2;
   private static final int EXIT_FATAL_ERROR = 3;
+
+  /**
+   * The JVM option {@code -Dlepanto.warmUpMillis=0} trades first-request latency for a quick start.
+   */
+  private static final Duration WARM_UP_DURATION =
+      Duration.ofMillis(Long.getLong("lepanto.warmUpMillis", 2_000));
+
+  /** A smaller heap has no room for the scratch cluster, and suggests many nodes on one machine. */
+  private static final long MIN_WARM_UP_HEAP_BYTES = 500 << 20;
 
   private NodeMain() {}
 
@@ -32,9 +45,29 @@ public final class NodeMain {
 
   /** Starts a node, and returns once the JVM's shutdown has closed it. */
   public static void runNode(NodeConfiguration configuration) throws IOException {
+    warmUp(configuration);
     Node node = Node.startNode(configuration, NodeMain::haltProcess);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     node.awaitClose();
+  }
+
+  /** Hides the scratch cluster's log, which would read like that of the real one. */
+  private static void warmUp(NodeConfiguration configuration) {
+    if (WARM_UP_DURATION.isZero() || Runtime.getRuntime().maxMemory() < MIN_WARM_UP_HEAP_BYTES) {
+      return;
+    }
+    PrintStream log = System.err;
+    System.setErr(new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8));
+    String outcome;
+    try {
+      long count = WarmUp.runTransactions(configuration.dataDirectory(), WARM_UP_DURATION);
+      outcome = "transactionCount=" + count;
+    } catch (IOException | RuntimeException e) {
+      outcome = "failure=" + e;
+    } finally {
+      System.setErr(log);
+    }
+    LoggerFactory.getLogger(NodeMain.class).info("Warm-up ended: {}", outcome);
   }
 
   /** Stops as a crash would, since the node's state can no longer be trusted. */

@@ -28,13 +28,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class FailureDetector {
   /** The period of heartbeats between partners, and of {@link Host#onTick}. */
-  public static final Duration TICK_INTERVAL = Duration.ofMillis(15);
+  public static final Duration TICK_INTERVAL = Duration.ofMillis(10);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FailureDetector.class);
   private static final long TICK_NANOS = TICK_INTERVAL.toNanos();
-  private static final long NEARBY_INTERVAL_NANOS = 7 * TICK_NANOS;
+  private static final long NEARBY_INTERVAL_NANOS = 10 * TICK_NANOS;
   private static final int NEARBY_DISTANCE = 4;
-  private static final int LIVENESS_TIMEOUT_FACTOR = 6;
+  private static final int LIVENESS_TIMEOUT_FACTOR = 7;
 
   /** The node that this detector serves. */
   public interface Host {

@@ -9,7 +9,7 @@ import java.time.Duration;
  * effects decay.
  */
 final class SuspicionTimeout {
-  private static final double MAX_DELAY_FACTOR = 1.75;
+  private static final double MAX_DELAY_FACTOR = 1.5;
   private static final double DELAY_MARGIN = 2;
   private static final double FALSE_ALARM_FACTOR = 1.5;
   private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
