@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -349,6 +350,27 @@ final class FragmentStoreTest {
     assertThat(fixture.store.needsCheckpoint()).isTrue();
     fixture.checkpoint();
     assertThat(fixture.store.getMetrics().segmentCount()).isLessThan(4);
+  }
+
+  @Test
+  void keepsDeletionsThatAreCheckpointedDuringCompaction() {
+    for (long part = 0; part < 4; part++) {
+      fixture.loadRows(
+          SCHEMA, createRows(part * 120_000, part * 120_000 + 120_000, 1, 0), 2 + part);
+    }
+    deleteRows(createRows(0, 100, 1, 0), 6);
+    fixture.await(fixture.store.createCheckpoint(1, new byte[0])).releaseAction().run();
+    assertThat(fixture.store.getMetrics().segmentCount())
+        .as("compaction is still running")
+        .isEqualTo(4);
+    fixture.simulation.runUntil(
+        () -> fixture.store.getMetrics().segmentCount() == 1, StoreFixture.TIMEOUT);
+    Supplier<ReadResult> readDeleted =
+        () -> fixture.store.readKey(TABLE_ID, encodeKey(50), LATEST, null);
+    assertThat(fixture.awaitRows(readDeleted).rows()).isEmpty();
+    fixture.checkpoint();
+    fixture.restart();
+    assertThat(fixture.awaitRows(readDeleted).rows()).isEmpty();
   }
 
   @Test
