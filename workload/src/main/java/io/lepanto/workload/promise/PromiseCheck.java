@@ -73,7 +73,8 @@ public final class PromiseCheck {
     seeds = new Random(seed);
     fragments = new FragmentWorkload(endpoints.getNodeCount());
     if (dialect == Dialect.LEPANTO) {
-      workloads.add(fragments);
+      // PostgreSQL has no fragments, and its DDL does not respect snapshots.
+      workloads.addAll(List.of(fragments, new SchemaWorkload()));
     }
   }
 
@@ -116,13 +117,7 @@ public final class PromiseCheck {
         endpoints.openConnection(0, RESPONSE_TIMEOUT, FINAL_READ_TIMEOUT)) {
       for (Workload workload : workloads) {
         for (Workload.Table table : workload.getTables()) {
-          String distribution =
-              dialect == Dialect.LEPANTO ? " DISTRIBUTED " + table.distribution() : "";
-          Database.executeStatements(
-              connection,
-              List.of(
-                  "DROP TABLE IF EXISTS " + table.name(),
-                  "CREATE TABLE %s (%s)%s".formatted(table.name(), table.columns(), distribution)));
+          Database.executeStatements(connection, table.buildDefinitions(dialect));
         }
         workload.loadRows(connection);
       }

@@ -1,5 +1,6 @@
 package io.lepanto.workload.promise;
 
+import io.lepanto.workload.sql.Dialect;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -28,7 +29,15 @@ interface Workload {
    *
    * @param distribution what follows {@code DISTRIBUTED} in Lepanto's dialect
    */
-  record Table(String name, String columns, String distribution) {}
+  record Table(String name, String columns, String distribution) {
+    /** Returns the statements that create the table, or replace it with an empty one. */
+    List<String> buildDefinitions(Dialect dialect) {
+      String suffix = dialect == Dialect.LEPANTO ? " DISTRIBUTED " + distribution : "";
+      return List.of(
+          "DROP TABLE IF EXISTS " + name,
+          "CREATE TABLE %s (%s)%s".formatted(name, columns, suffix));
+    }
+  }
 
   /** Sends the next transaction or few transactions. */
   @FunctionalInterface
