@@ -21,6 +21,13 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>io.lepanto</groupId>
+      <artifactId>lepanto-client</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>net.hydromatic</groupId>
       <artifactId>sql-logic-test</artifactId>
       <scope>test</scope>

@@ -77,6 +77,11 @@ public final class CopyReader implements RowSource {
     byte[] bytes = scanner.input.bytes;
     int start = scanner.starts[columnIndex];
     int length = scanner.lengths[columnIndex];
+    if (length == RecordScanner.MISSING_LENGTH) {
+      throw RecordScanner.createFormatError(
+              "missing data for column \"%s\"".formatted(format.columnNames().get(columnIndex)))
+          .withField(ErrorField.CONTEXT, describeLine());
+    }
     try {
       if (length == RecordScanner.NULL_LENGTH) {
         column.appendNull();

@@ -106,8 +106,8 @@ abstract sealed class LineScanner extends RecordScanner permits CsvScanner, Text
     int offset = lineStart;
     for (int fieldIndex = 0; fieldIndex < starts.length; fieldIndex++) {
       if (offset > lineEnd) {
-        throw createFormatError(
-            "missing data for column \"%s\"".formatted(columnNames.get(fieldIndex)));
+        Arrays.fill(lengths, fieldIndex, lengths.length, MISSING_LENGTH);
+        return;
       }
       offset = scanField(fieldIndex, offset, lineEnd) + 1;
     }
@@ -120,7 +120,7 @@ abstract sealed class LineScanner extends RecordScanner permits CsvScanner, Text
     splitLine();
     for (int fieldIndex = 0; fieldIndex < starts.length; fieldIndex++) {
       String actualName =
-          lengths[fieldIndex] == NULL_LENGTH
+          lengths[fieldIndex] < 0
               ? options.nullText()
               : new String(
                   input.bytes, starts[fieldIndex], lengths[fieldIndex], StandardCharsets.UTF_8);

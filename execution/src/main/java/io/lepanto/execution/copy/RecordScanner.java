@@ -11,6 +11,9 @@ import io.lepanto.common.error.SqlState;
 abstract sealed class RecordScanner permits BinaryScanner, LineScanner {
   static final int NULL_LENGTH = -1;
 
+  /** Marks the fields that a short line lacks. An invalid value before them is reported first. */
+  static final int MISSING_LENGTH = -2;
+
   final InputBuffer input;
   final int[] starts;
   final int[] lengths;
@@ -24,7 +27,7 @@ abstract sealed class RecordScanner permits BinaryScanner, LineScanner {
     lengths = new int[columnCount];
   }
 
-  /** Scans the next record, which has one field for each column, or returns false at the end. */
+  /** Scans the next record, or returns false at the end. */
   abstract boolean scanRecord();
 
   static DatabaseException createFormatError(String message) {

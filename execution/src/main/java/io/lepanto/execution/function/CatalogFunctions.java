@@ -4,6 +4,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeOids;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
@@ -23,6 +24,7 @@ public final class CatalogFunctions {
           "pg_table_is_visible",
           "to_regclass");
 
+  private static final List<String> SIZE_UNITS = List.of("bytes", "kB", "MB", "GB", "TB", "PB");
   private static final Pattern NAME_PART = Pattern.compile("\"((?:[^\"]|\"\")*+)\"|[^\"]+");
 
   private CatalogFunctions() {}
@@ -58,6 +60,9 @@ public final class CatalogFunctions {
             call -> findText(call, kind + "." + call.getLong(0)));
       }
     }
+    // Sizes on disk are not tracked for each table, so they are NULL, as for an unknown OID.
+    functions.define("pg_table_size(int8) int8", _ -> null);
+    functions.define("pg_size_pretty(int8) text", call -> formatSize(call.getLong(0)));
     // No object has a comment or extended statistics.
     functions.define("obj_description shobj_description(int8, text) text", _ -> null);
     functions.define("obj_description pg_get_statisticsobjdef_columns(int8) text", _ -> null);
@@ -71,6 +76,17 @@ public final class CatalogFunctions {
     DataType type = TypeOids.findType((int) call.getLong(0));
     int modifier = call.isNull(1) ? -1 : call.getInt(1);
     return type == null ? "???" : applyModifier(type, modifier).toString();
+  }
+
+  /** Uses the largest unit in which the size is at least ten. */
+  private static String formatSize(long byteCount) {
+    int unitIndex = 0;
+    double size = (double) byteCount;
+    while (Math.round(Math.abs(size)) >= 10 * 1024 && unitIndex < SIZE_UNITS.size() - 1) {
+      size /= 1024;
+      unitIndex++;
+    }
+    return Long.signum(byteCount) * Math.round(Math.abs(size)) + " " + SIZE_UNITS.get(unitIndex);
   }
 
   /** Inverts {@link TypeOids#getModifier}. */

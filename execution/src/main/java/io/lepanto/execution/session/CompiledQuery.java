@@ -34,11 +34,9 @@ record CompiledQuery(
         locksRows && !isWrite() ? "SELECT FOR UPDATE" : command.name(), isWrite() || locksRows);
   }
 
+  /** Returns the command tag. If the statement returns rows, its portal appends their number. */
   String formatTag(long writtenRowCount) {
-    return switch (command) {
-      case SELECT -> PortalOutput.SELECT_TAG;
-      case INSERT -> "INSERT 0 " + writtenRowCount;
-      case UPDATE, DELETE -> command + " " + writtenRowCount;
-    };
+    String prefix = command == Command.INSERT ? "INSERT 0" : command.name();
+    return shape.returnsRows() ? prefix : prefix + " " + writtenRowCount;
   }
 }

@@ -2,6 +2,7 @@ package io.lepanto.execution.session;
 
 import io.lepanto.execution.catalog.system.SystemTables;
 import io.lepanto.execution.function.CatalogFunctions;
+import io.lepanto.execution.function.FunctionRegistry;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.ExpressionTrees;
 import io.lepanto.sql.plan.Plan;
@@ -14,8 +15,6 @@ import java.util.Set;
 /** What an optimized plan needs from its session. */
 final class PlanFeatures {
   private static final String EXPORT_SNAPSHOT = "pg_export_snapshot";
-  private static final Set<String> SETTING_FUNCTIONS =
-      Set.of(EXPORT_SNAPSHOT, "current_setting", "pg_backend_pid", "version");
 
   private final Set<String> systemTableNames = new HashSet<>();
   private boolean readsSettings;
@@ -60,7 +59,7 @@ final class PlanFeatures {
 
   private void visitExpression(Expression expression) {
     if (expression instanceof Expression.Call call) {
-      readsSettings |= SETTING_FUNCTIONS.contains(call.function().name());
+      readsSettings |= FunctionRegistry.readsSettings(call.function());
       readsDescriptions |= CatalogFunctions.DESCRIPTION_READERS.contains(call.function().name());
       exportsSnapshot |= call.function().name().equals(EXPORT_SNAPSHOT);
     }

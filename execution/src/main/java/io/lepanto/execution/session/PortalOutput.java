@@ -17,12 +17,11 @@ import org.jspecify.annotations.Nullable;
  * portal pauses the query.
  */
 final class PortalOutput {
-  /** The tag of a query, to which an Execute adds the number of rows that it has fetched. */
-  static final String SELECT_TAG = "SELECT";
-
   private static final int WINDOW_SIZE = 4;
   private static final long MAX_MATERIALIZED_BYTES = 64 << 20;
 
+  private final boolean returnsRows;
+  private final boolean countsRows;
   private final Deque<Response> queue = new ArrayDeque<>(1);
   private boolean isStarted;
   private @Nullable String commandTag;
@@ -38,13 +37,19 @@ final class PortalOutput {
   private boolean isMaterializing;
   private long materializedBytes;
 
+  /** If {@code countsRows}, each Execute appends the number of its rows to the command tag. */
+  PortalOutput(boolean returnsRows, boolean countsRows) {
+    this.returnsRows = returnsRows;
+    this.countsRows = countsRows;
+  }
+
   /** Begins an Execute. Returns true for the first one, whose caller must start the statement. */
   boolean beginFetch(int maxRowCount) {
-    if (isExhausted && !SELECT_TAG.equals(commandTag)) {
+    if (isExhausted && !returnsRows) {
       throw new DatabaseException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run again");
     }
-    rowLimit = maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE;
+    rowLimit = returnsRows && maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE;
     fetchedRowCount = 0;
     boolean isFirst = !isStarted;
     isStarted = true;
@@ -146,7 +151,7 @@ final class PortalOutput {
       isExhausted = true;
       responses.addResponse(
           new Response.CommandComplete(
-              commandTag.equals(SELECT_TAG) ? SELECT_TAG + " " + fetchedRowCount : commandTag));
+              countsRows ? commandTag + " " + fetchedRowCount : commandTag));
     }
     return fetchedRowCount == rowLimit || commandTag != null;
   }

@@ -36,8 +36,7 @@ final class PortalRunner {
       return Session.DONE;
     }
     boolean isKeyed = isKeyed(portal);
-    int rowLimit = portal.prepared().shape().returnsRows() ? execute.rowLimit() : 0;
-    if (!portal.output().beginFetch(rowLimit)) {
+    if (!portal.output().beginFetch(execute.rowLimit())) {
       return deliverOutput(portal);
     } else if (isKeyed) {
       portal.getQuery().beginStatement(state.getTransaction());

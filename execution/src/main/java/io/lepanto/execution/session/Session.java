@@ -231,13 +231,24 @@ public final class Session {
     future.whenComplete(
         (_, failure) -> {
           // A cancellation completes the future from within stopWork, which must return first.
-          Runnable resume = () -> resumeSteps(step, transaction, failure);
+          Runnable resume = () -> runGuarded(() -> resumeSteps(step, transaction, failure));
           if (cancellation == null) {
             state.getEventLoop().dispatch(resume);
           } else {
             state.getEventLoop().execute(resume);
           }
         });
+  }
+
+  /** Ends the session after a defect, which a future's callback would otherwise swallow. */
+  private void runGuarded(Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException | Error e) {
+      LOGGER.error("Closing a session after an internal error", e);
+      close();
+      connection.close();
+    }
   }
 
   private void resumeSteps(

@@ -51,7 +51,8 @@ final class StatementBinder {
           }
           PreparedStatement prepared = new PreparedStatement(statement, shape);
           state.portals.addPortal(
-              UNNAMED, new Portal(prepared, query, List.of(), 0, Formats.TEXT, new PortalOutput()));
+              UNNAMED,
+              new Portal(prepared, query, List.of(), 0, Formats.TEXT, prepared.createOutput()));
           if (shape.returnsRows()) {
             state.responses.addResponse(shape.describeRows(Formats.TEXT));
           }
@@ -99,7 +100,7 @@ final class StatementBinder {
                   parameters,
                   bind.getPayloadBytes(),
                   bind.resultFormats(),
-                  new PortalOutput()));
+                  prepared.createOutput()));
           state.responses.addResponse(Response.Signal.BIND_COMPLETE);
         });
   }

@@ -19,6 +19,7 @@ import io.lepanto.execution.operator.OperatorFunctions;
 import io.lepanto.sql.analyzer.AnalyzedStatement;
 import io.lepanto.sql.analyzer.Analyzer;
 import io.lepanto.sql.ast.Statement;
+import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.optimizer.Optimizer;
 import io.lepanto.sql.optimizer.StatisticsProvider;
@@ -148,9 +149,9 @@ final class StatementCompiler {
     return transaction.viewCatalog(Futures.awaitResult(catalogCache.refreshCatalog()));
   }
 
-  /** Optimizes a statement for a dataflow. Blocks. */
-  CompiledQuery optimizeStatement(AnalyzedStatement analyzed) {
-    return createQuery(analyzed, describeShape(analyzed), false);
+  /** Optimizes a statement for a dataflow that checks the versions of {@code relations}. Blocks. */
+  CompiledQuery optimizeStatement(AnalyzedStatement analyzed, List<Relation> relations) {
+    return createQuery(analyzed, relations, describeShape(analyzed), false);
   }
 
   private CompiledQuery getOrCompile(ParsedStatement statement, CatalogSnapshot catalog) {
@@ -167,18 +168,21 @@ final class StatementCompiler {
           statement.getSyntax() instanceof Statement.Explain
               ? StatementShape.createText(analyzed.parameterTypes(), "QUERY PLAN")
               : describeShape(analyzed);
-      query = createQuery(analyzed, shape, true);
+      query = createQuery(analyzed, analyzed.relations(), shape, true);
       statement.setLastQuery(query);
       return query;
     }
   }
 
   private CompiledQuery createQuery(
-      AnalyzedStatement analyzed, StatementShape shape, boolean mayBeKeyed) {
+      AnalyzedStatement analyzed,
+      List<Relation> checkedRelations,
+      StatementShape shape,
+      boolean mayBeKeyed) {
     metrics.countEvent(SessionMetrics.Event.PLANS_COMPILED);
     Plan plan = optimizer.optimizeStatement(analyzed);
     PlanFeatures features = new PlanFeatures(plan);
-    List<RelationVersion> relations = RelationVersion.listVersions(analyzed.relations());
+    List<RelationVersion> relations = RelationVersion.listVersions(checkedRelations);
     KeyedStatement keyed =
         mayBeKeyed && !features.readsSettings() && !relations.isEmpty()
             ? KeyedStatement.compile(plan, relations, analyzed.locksRows())

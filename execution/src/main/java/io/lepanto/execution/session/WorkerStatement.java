@@ -24,6 +24,7 @@ import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.ast.RelationName;
 import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.catalog.Catalog;
+import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.explain.PlanPrinter;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.transaction.Transaction;
@@ -123,13 +124,15 @@ final class WorkerStatement {
             requireNonNull(copy.table()).name(),
             format,
             input.createSource(describeCopy(copy, format)));
-    return "COPY " + runWrite(analyzed.statement(), Map.of(AnalyzedCopy.INPUT_NAME, reader));
+    AnalyzedStatement insert = analyzed.statement();
+    return "COPY " + runWrite(insert, insert.relations(), Map.of(AnalyzedCopy.INPUT_NAME, reader));
   }
 
   String copyToClient(Statement.Copy copy) {
     AnalyzedCopy analyzed = compiler.getAnalyzer().analyzeCopy(copy, readCatalog());
     CopyFormat format = createFormat(copy, analyzed);
-    CompiledQuery query = compiler.optimizeStatement(analyzed.statement());
+    CompiledQuery query =
+        compiler.optimizeStatement(analyzed.statement(), analyzed.statement().relations());
     sink.accept(describeCopy(copy, format));
     RowChunkBuilder rows =
         new RowChunkBuilder(
@@ -156,10 +159,11 @@ final class WorkerStatement {
     CatalogWriter.checkDefinition(definition, catalog, readCatalog());
     inputs.session().addCatalogChanges(definition.changes());
     AnalyzedStatement load = definition.load();
-    long rowCount = load == null ? 0 : runWrite(load, Map.of());
+    // The load needs no version check: its relations are locked, and some already replaced.
+    long rowCount = load == null ? 0 : runWrite(load, List.of(), Map.of());
     writer.finishDefinition(transaction, definition);
     String tag = definition.commandTag();
-    return tag.equals(PortalOutput.SELECT_TAG) ? tag + " " + rowCount : tag;
+    return tag.equals("SELECT") ? tag + " " + rowCount : tag;
   }
 
   /** Checks the names only, because compaction and statistics need no command. */
@@ -175,8 +179,9 @@ final class WorkerStatement {
     return maintenance.isVacuum() ? "VACUUM" : "ANALYZE";
   }
 
-  private long runWrite(AnalyzedStatement statement, Map<String, RowSource> sources) {
-    CompiledQuery query = compiler.optimizeStatement(statement);
+  private long runWrite(
+      AnalyzedStatement statement, List<Relation> relations, Map<String, RowSource> sources) {
+    CompiledQuery query = compiler.optimizeStatement(statement, relations);
     return runDataflow(query, sources, false, statement.returnsRows(), _ -> {}).writtenRowCount();
   }
 

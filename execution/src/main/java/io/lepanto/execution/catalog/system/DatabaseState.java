@@ -18,8 +18,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The catalog as PostgreSQL's objects. OIDs are the catalog's own ids: a table has its table id,
- * its primary key the table's version, and a unique constraint the id of its hidden table.
+ * The catalog as PostgreSQL's objects. OIDs derive from the catalog's own ids: a table has its
+ * table id, a view its version, and a unique constraint the id of its hidden table.
  */
 record DatabaseState(Catalog catalog, Map<String, String> settings) {
   static final String OWNER_NAME = "lepanto";
@@ -28,6 +28,7 @@ record DatabaseState(Catalog catalog, Map<String, String> settings) {
       Map.of(Catalog.SYSTEM_SCHEMA, 11L, Catalog.USER_SCHEMA, 2200L, "information_schema", 13_000L);
 
   private static final long FIRST_SYSTEM_TABLE_OID = 12_000;
+  private static final long PRIMARY_KEY_OID_OFFSET = 1L << 30;
   private static final int CHECK_INDEX_BITS = 32;
 
   /** A row of pg_class. {@code kind} is r for a table, v for a view and i for an index. */
@@ -154,7 +155,14 @@ record DatabaseState(Catalog catalog, Map<String, String> settings) {
     List<Constraint> keys = new ArrayList<>();
     if (table.hasPrimaryKey()) {
       List<Integer> columns = table.schema().keyColumns();
-      keys.add(new Constraint(table.version(), table, table.primaryKeyName(), "p", columns, ""));
+      keys.add(
+          new Constraint(
+              PRIMARY_KEY_OID_OFFSET + table.version(),
+              table,
+              table.primaryKeyName(),
+              "p",
+              columns,
+              ""));
     }
     for (TableDescriptor.UniqueIndex index : table.uniqueIndexes()) {
       long oid = index.table().schema().tableId();

@@ -13,6 +13,7 @@ import io.lepanto.execution.catalog.system.DatabaseState.Constraint;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.ViewDescriptor;
+import io.lepanto.sql.parser.SyntaxLimits;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,16 @@ final class PgCatalogTables {
   private static final DataType SMALLINT_ARRAY = DataType.createArray(DataType.SMALLINT);
   private static final DataType OID_ARRAY = DataType.createArray(DataType.BIGINT);
   private static final DataType TEXT_ARRAY = DataType.createArray(DataType.TEXT);
+
+  /** An alias of text, from whose length drivers learn the longest identifier. */
+  private static final TypeEntry NAME_TYPE =
+      new TypeEntry(DataType.TEXT, 19, "name", SyntaxLimits.MAX_IDENTIFIER_BYTES + 1);
+
+  private record TypeEntry(DataType type, int oid, String name, int length) {
+    TypeEntry(DataType type) {
+      this(type, TypeOids.getOid(type), TypeOids.getCatalogName(type), TypeOids.getLength(type));
+    }
+  }
 
   private PgCatalogTables() {}
 
@@ -103,20 +114,22 @@ final class PgCatalogTables {
         .addText("adbin", attribute -> attribute.column().defaultSql());
   }
 
-  private static VirtualTable.Builder<DataType> defineTypes() {
-    return defineTable("pg_type", _ -> DatabaseState.listTypes())
-        .addOid("oid", TypeOids::getOid)
-        .addText("typname", TypeOids::getCatalogName)
+  private static VirtualTable.Builder<TypeEntry> defineTypes() {
+    return defineTable(
+            "pg_type",
+            _ -> Stream.concat(DatabaseState.listTypes().map(TypeEntry::new), Stream.of(NAME_TYPE)))
+        .addOid("oid", TypeEntry::oid)
+        .addText("typname", TypeEntry::name)
         .addOid("typnamespace", _ -> NAMESPACE_OIDS.get(Catalog.SYSTEM_SCHEMA))
         .addOid("typowner", _ -> OWNER_OID)
-        .addSmallint("typlen", TypeOids::getLength)
+        .addSmallint("typlen", TypeEntry::length)
         .addText("typtype", _ -> "b")
         .addText("typdelim", _ -> ",")
         .addOid("typrelid typbasetype", _ -> 0)
-        .addOid("typelem", PgCatalogTables::getElementOid)
-        .addOid("typarray", type -> isArray(type) ? 0 : TypeOids.getOid(DataType.createArray(type)))
-        .addOid("typinput", type -> isArray(type) ? ARRAY_INPUT_OID : 0)
-        .addOid("typcollation", PgCatalogTables::getCollation)
+        .addOid("typelem", entry -> getElementOid(entry.type()))
+        .addOid("typarray", entry -> getArrayOid(entry.type()))
+        .addOid("typinput", entry -> entry.type().elementType() == null ? 0 : ARRAY_INPUT_OID)
+        .addOid("typcollation", entry -> getCollation(entry.type()))
         .addInteger("typtypmod", _ -> -1)
         .addBoolean("typnotnull", _ -> false);
   }
@@ -273,7 +286,7 @@ final class PgCatalogTables {
     return elementType == null ? 0 : TypeOids.getOid(elementType);
   }
 
-  private static boolean isArray(DataType type) {
-    return type.kind() == TypeKind.ARRAY;
+  private static int getArrayOid(DataType type) {
+    return type.kind() == TypeKind.ARRAY ? 0 : TypeOids.getOid(DataType.createArray(type));
   }
 }

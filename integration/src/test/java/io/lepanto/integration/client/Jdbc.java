@@ -1,0 +1,44 @@
+package io.lepanto.integration.client;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+
+/** Shorthands for JDBC. */
+final class Jdbc {
+  private Jdbc() {}
+
+  static void executeSql(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /** Returns the first column of the first row. */
+  static String queryValue(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(sql)) {
+      rows.next();
+      return rows.getString(1);
+    }
+  }
+
+  /** Returns each row as the values of {@code columnNames}, separated by spaces. */
+  static List<String> readRows(ResultSet rows, String... columnNames) throws SQLException {
+    try (rows) {
+      List<String> lines = new ArrayList<>();
+      while (rows.next()) {
+        StringJoiner line = new StringJoiner(" ");
+        for (String columnName : columnNames) {
+          line.add(rows.getString(columnName));
+        }
+        lines.add(line.toString());
+      }
+      return lines;
+    }
+  }
+}

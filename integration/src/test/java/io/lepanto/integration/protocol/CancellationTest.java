@@ -1,0 +1,121 @@
+package io.lepanto.integration.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lepanto.cli.cluster.LocalCluster;
+import io.lepanto.integration.SharedServers;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(SharedServers.class)
+final class CancellationTest {
+  private static final String ENDLESS_ROWS = "generate_series(1, 1000000000000000) value";
+
+  private final LocalCluster cluster;
+  private final WireClient client;
+
+  CancellationTest(LocalCluster cluster) throws IOException {
+    this.cluster = cluster;
+    client = WireClient.connect(cluster, 0);
+    client.runQuery(
+        """
+        DROP TABLE IF EXISTS cancelled;
+        CREATE TABLE cancelled (id bigint PRIMARY KEY, amount integer);
+        INSERT INTO cancelled VALUES (0, 0)
+        """);
+  }
+
+  @AfterEach
+  void closeClient() throws IOException {
+    client.close();
+  }
+
+  @Test
+  void cancelsStreamingQueryThroughAnotherNode() throws IOException {
+    client.sendMessage(Message.createQuery("SELECT * FROM " + ENDLESS_ROWS));
+    assertThat(client.readReply().type()).isEqualTo('T');
+    client.sendCancelRequest(cluster.getClientPort(2), true);
+    assertThat(client.readUntilReady()).endsWith("E ERROR 57014", "Z I");
+    assertThat(client.runQuery("SELECT 1")).contains("D[1]");
+  }
+
+  @Test
+  void ignoresCancelRequestWithWrongSecretOrWhileIdle() throws IOException {
+    client.sendCancelRequest(cluster.getClientPort(0), true);
+    beginCopy();
+    client.sendCancelRequest(cluster.getClientPort(0), false);
+    client.sendMessage(new Message('c'));
+    assertThat(client.readUntilReady()).containsExactly("C COPY 1", "Z I");
+  }
+
+  @Test
+  void cancelsCopyThatAwaitsData() throws IOException {
+    beginCopy();
+    client.sendCancelRequest(cluster.getClientPort(1), true);
+    assertThat(client.readUntilReady()).containsExactly("E ERROR 57014", "Z I");
+    assertThat(client.runQuery("SELECT count(*) FROM cancelled")).contains("D[1]");
+  }
+
+  @Test
+  void timesOutQueryAndWriteWithoutEffect() throws IOException {
+    client.runQuery("SET statement_timeout = 200");
+    for (String statement :
+        List.of("SELECT sum(value) FROM ", "INSERT INTO cancelled SELECT value, 1 FROM ")) {
+      assertThat(client.runQuery(statement + ENDLESS_ROWS)).endsWith("E ERROR 57014", "Z I");
+    }
+    client.runQuery("RESET statement_timeout");
+    assertThat(client.runQuery("SELECT count(*) FROM cancelled")).contains("D[1]");
+  }
+
+  @Test
+  void timesOutLockWait() throws IOException {
+    client.runQuery("BEGIN; UPDATE cancelled SET amount = 1 WHERE id = 0");
+    try (WireClient waiter = WireClient.connect(cluster, 1)) {
+      waiter.runQuery("SET statement_timeout = 100");
+      for (String prefix : List.of("", "BEGIN; ")) {
+        assertThat(waiter.runQuery(prefix + "UPDATE cancelled SET amount = 2 WHERE id = 0"))
+            .contains("E ERROR 57014");
+      }
+    }
+    assertThat(client.runQuery("COMMIT; SELECT amount FROM cancelled")).contains("D[1]");
+  }
+
+  @Test
+  void releasesLocksOfIdleAndDisconnectedSessions() throws IOException {
+    try (WireClient idle = WireClient.connect(cluster, 1)) {
+      idle.runQuery("SET idle_in_transaction_session_timeout = 100");
+      idle.runQuery("BEGIN; UPDATE cancelled SET amount = amount + 10 WHERE id = 0");
+      assertThat(idle.readUntilClosed()).containsExactly("E FATAL 25P03");
+    }
+    try (WireClient disconnected = WireClient.connect(cluster, 2)) {
+      disconnected.runQuery("BEGIN; UPDATE cancelled SET amount = amount + 100 WHERE id = 0");
+    }
+    assertThat(
+            client.runQuery(
+                "UPDATE cancelled SET amount = amount + 1 WHERE id = 0 RETURNING amount"))
+        .contains("D[1]");
+  }
+
+  @Test
+  void disconnectsClientThatStopsReading() throws IOException {
+    try (WireClient stalled = WireClient.connect(cluster, 1)) {
+      stalled.runQuery("SET idle_in_transaction_session_timeout = 100");
+      stalled.sendMessage(
+          Message.createQuery(
+              "UPDATE cancelled SET amount = 5 WHERE id = 0; SELECT * FROM " + ENDLESS_ROWS));
+      assertThat(stalled.readReply()).hasToString("C UPDATE 1");
+      // The stalled transaction is older, so this waits until the node has ended it.
+      assertThat(client.runQuery("DELETE FROM cancelled WHERE id = 0 RETURNING amount"))
+          .contains("D[0]");
+    }
+  }
+
+  private void beginCopy() throws IOException {
+    client.sendMessage(Message.createQuery("COPY cancelled FROM STDIN"));
+    assertThat(client.readReply().type()).isEqualTo('G');
+    client.sendMessage(new Message('d').addText("1\t1\n"));
+  }
+}

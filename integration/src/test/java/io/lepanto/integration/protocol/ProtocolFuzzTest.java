@@ -1,0 +1,123 @@
+package io.lepanto.integration.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lepanto.cli.cluster.LocalCluster;
+import io.lepanto.client.PostgresServer;
+import io.lepanto.integration.SharedServers;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Seeded random input. The system property {@code fuzz.seeds} sets the number of seeds. */
+@ExtendWith(SharedServers.class)
+final class ProtocolFuzzTest {
+  private static final int SEED_COUNT = Integer.getInteger("fuzz.seeds", 20);
+  private static final List<String> STATEMENTS =
+      List.of(
+          "INSERT INTO item VALUES ($1, 'new') RETURNING id",
+          "INSERT INTO item VALUES ($1, 'new')",
+          "UPDATE item SET label = label || '+' WHERE id = $1",
+          "DELETE FROM item WHERE id = $1 RETURNING label",
+          "SELECT label FROM item WHERE id = $1",
+          "SELECT id FROM item WHERE id <> $1 ORDER BY id",
+          "UPDATE item SET label = 'many' WHERE id % 3 = $1",
+          "SELECT missing FROM item WHERE id = $1");
+
+  private final LocalCluster cluster;
+
+  ProtocolFuzzTest(LocalCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  static LongStream generateSeeds() {
+    return LongStream.range(0, SEED_COUNT);
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void answersRandomMessagesAsPostgreSql(long seed, PostgresServer postgres) throws IOException {
+    ConversationTest.assertSameReplies(generateMessages(seed), cluster, postgres);
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void readsRandomCopyDataAsPostgreSql(long seed, PostgresServer postgres) throws IOException {
+    Random random = new Random(seed);
+    List<String> lines = new ArrayList<>();
+    for (int copyIndex = 1; copyIndex <= 8; copyIndex++) {
+      String options = choose(random, "", "CSV", "CSV ESCAPE '\\' NULL 'N'", "DELIMITER ','");
+      StringBuilder data = new StringBuilder();
+      for (int rowIndex = random.nextInt(3); rowIndex >= 0; rowIndex--) {
+        data.append(10 * copyIndex + rowIndex).append(options.isEmpty() ? "\\t" : ",");
+        for (int length = random.nextInt(6); length > 0; length--) {
+          data.append(choose(random, "a", "N", "x4", "1", "\"", "\"\"", "\\\\", "é", ",", "\\nz"));
+        }
+        data.append("\\n");
+      }
+      lines.addAll(
+          List.of("Query COPY item FROM STDIN " + options, "CopyData " + data, "CopyDone"));
+      lines.add("Query COPY (SELECT * FROM item ORDER BY id) TO STDOUT " + options);
+    }
+    ConversationTest.assertSameReplies(new Conversation("seed " + seed, lines), cluster, postgres);
+  }
+
+  @Test
+  void keepsServingAfterCorruptedMessages() throws IOException {
+    List<Conversation> conversations = ConversationTest.readConversations().toList();
+    try (WireClient observer = WireClient.connect(cluster, 0)) {
+      observer.runQuery(ConversationTest.SET_UP);
+      for (int seed = 0; seed < 5 * SEED_COUNT; seed++) {
+        Random random = new Random(seed);
+        byte[] bytes = conversations.get(random.nextInt(conversations.size())).encode();
+        for (int remaining = 1 + random.nextInt(4); remaining > 0; remaining--) {
+          bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+        }
+        try (WireClient client = WireClient.connect(cluster, 0)) {
+          client.sendBytes(bytes);
+          client.closeOutput();
+          assertThat(client.readUntilClosed())
+              .as("seed %d", seed)
+              .noneMatch(reply -> reply.contains("XX000"));
+        }
+      }
+      assertThat(observer.runQuery(ConversationTest.SET_UP)).contains("C INSERT 0 3");
+    }
+  }
+
+  private static Conversation generateMessages(long seed) {
+    Random random = new Random(seed);
+    List<String> lines = new ArrayList<>();
+    for (String name : List.of("s", "t")) {
+      lines.add("Parse " + name + " " + STATEMENTS.get(random.nextInt(STATEMENTS.size() - 1)));
+    }
+    while (lines.size() < 80) {
+      String statement = choose(random, "-", "s", "s", "t", "t");
+      String portal = choose(random, "-", "-", "-", "p");
+      String parse = "Parse " + statement + " " + STATEMENTS.get(random.nextInt(STATEMENTS.size()));
+      String bind = "Bind " + portal + " " + statement + " " + random.nextInt(9);
+      String execute = "Execute " + portal + " " + choose(random, "0", "0", "0", "2");
+      lines.addAll(
+          switch (random.nextInt(16)) {
+            case 0, 1 -> List.of("Close S " + statement, parse, bind, execute);
+            case 2, 3, 4, 5, 6 -> List.of(bind, execute);
+            case 7 -> List.of(bind, "Describe P " + portal, execute, "Execute " + portal);
+            case 8 -> List.of(choose(random, "Flush", "Close P p", parse, "Bind - s x"));
+            case 9 -> List.of("Sync", "Query " + choose(random, "BEGIN", "COMMIT", "ROLLBACK"));
+            case 10 -> List.of("Sync", "Query ROLLBACK");
+            default -> List.of("Sync");
+          });
+    }
+    return new Conversation("seed " + seed, lines);
+  }
+
+  private static String choose(Random random, String... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+}
