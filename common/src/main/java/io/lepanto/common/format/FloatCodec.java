@@ -1,5 +1,6 @@
 package io.lepanto.common.format;
 
+import java.math.MathContext;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
@@ -59,7 +60,12 @@ final class FloatCodec extends LongCodec {
       return;
     }
     BigDecimal decimal = new BigDecimal(javaText).stripTrailingZeros();
-    int exponent = decimal.precision() - decimal.scale() - 1;
+    if (decimal.precision() == 2) {
+// The JDK prints at least two digits, although one may identify a subnormal value.
+BigDecimal digit = decimal.round(new MathContext(1));
+decimal = (isReal ? digit.floatValue() : digit.doubleValue()) == value ? digit : decimal;
+}
+int exponent = decimal.precision() - decimal.scale() - 1;
     if (exponent >= MIN_FIXED_EXPONENT && exponent < (isReal ? 6 : 15)) {
       Formats.writeAscii(decimal.toPlainString(), output);
     } else {

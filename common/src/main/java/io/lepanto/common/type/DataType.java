@@ -59,6 +59,7 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
     if (precision == UNSPECIFIED) {
       return kind.getSqlName();
     }
-    return kind.getSqlName() + "(" + precision + (scale == UNSPECIFIED ? "" : "," + scale) + ")";
+    String modifiers = "(" + precision + (scale == UNSPECIFIED ? "" : "," + scale) + ")";
+return kind.getSqlName().replaceFirst("(?= with)|$", modifiers);
   }
 }

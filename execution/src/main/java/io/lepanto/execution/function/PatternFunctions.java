@@ -23,10 +23,10 @@ final class PatternFunctions {
     for (String arguments : List.of("(text) text", "(text, text) text")) {
       functions.define(
           "similar_to_escape" + arguments,
-          call -> RegularExpression.convertSimilarPattern(call.getText(0), call.getText(1, "\\")));
+          call -> RegularExpression.convertSimilarPattern(call.getText(0), checkEscape(call.getText(1, "\\"))));
     }
     functions.define(
-        "like_escape(text, text) text", call -> replaceEscape(call.getText(0), call.getText(1)));
+        "like_escape(text, text) text", call -> replaceEscape(call.getText(0), checkEscape(call.getText(1))));
   }
 
   /** Defines an operator and its negation. */
@@ -43,13 +43,17 @@ final class PatternFunctions {
         .matches(text, 0, text.length);
   }
 
-  /** Rewrites {@code pattern} so that its escape character is the backslash. */
-  private static String replaceEscape(String pattern, String escape) {
+  private static String checkEscape(String escape) {
     if (escape.codePointCount(0, escape.length()) > 1) {
       throw new DatabaseException(SqlState.INVALID_ESCAPE_SEQUENCE, "invalid escape string")
           .withField(ErrorField.HINT, "Escape string must be empty or one character.");
     }
-    int escapeCharacter = escape.isEmpty() ? -1 : escape.codePointAt(0);
+    return escape;
+}
+
+/** Rewrites {@code pattern} so that its escape character is the backslash. */
+  private static String replaceEscape(String pattern, String escape) {
+int escapeCharacter = escape.isEmpty() ? -1 : escape.codePointAt(0);
     StringBuilder result = new StringBuilder();
     boolean isEscaped = false;
     for (int character : pattern.codePoints().toArray()) {

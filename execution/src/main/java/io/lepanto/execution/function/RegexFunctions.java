@@ -25,7 +25,7 @@ final class RegexFunctions {
         call -> search(call, "", match -> match.find() ? match.group() : null));
     functions.define(
         "regexp_count(text, text) int4",
-        call -> search(call, "", match -> match.results().count()));
+        call -> search(call, "", match -> countMatches(call.getText(0), match)));
     for (String flags : List.of("", ", text")) {
       functions.define(
           "regexp_like(text, text%s) bool".formatted(flags),
@@ -64,7 +64,21 @@ final class RegexFunctions {
     return flags;
   }
 
-  private static List<?> listGroups(Matcher match) {
+  /** Finds the next match, skipping an empty one between the halves of a surrogate pair. */
+private static boolean findNext(String text, Matcher match) {
+while (match.find()) {
+if (match.start() == text.length() || !Character.isLowSurrogate(text.charAt(match.start()))) { return true; }
+}
+return false;
+}
+
+private static int countMatches(String text, Matcher match) {
+int count = 0;
+while (findNext(text, match)) { count++; }
+return count;
+}
+
+private static List<?> listGroups(Matcher match) {
     return IntStream.rangeClosed(Math.min(1, match.groupCount()), match.groupCount())
         .mapToObj(match::group)
         .toList();
@@ -74,7 +88,7 @@ final class RegexFunctions {
   private static List<String> split(String text, Matcher match) {
     List<String> parts = new ArrayList<>();
     int start = 0;
-    while (match.find()) {
+    while (findNext(text, match)) {
       if (match.start() < text.length() && match.end() > start) {
         parts.add(text.substring(start, match.start()));
         start = match.end();
@@ -90,7 +104,7 @@ final class RegexFunctions {
     boolean isGlobal = call.getText(3, "").contains("g");
     StringBuilder result = new StringBuilder();
     int start = 0;
-    for (boolean isFound = match.find(); isFound; isFound = isGlobal && match.find()) {
+    for (boolean isFound = match.find(); isFound; isFound = isGlobal && findNext(text, match)) {
       result.append(text, start, match.start());
       appendReplacement(replacement, match, result);
       start = match.end();

@@ -40,8 +40,8 @@ final class RegularExpression {
     boolean isInBrackets = false;
     for (int index = 0; index < pattern.length(); index++) {
       char next = pattern.charAt(index);
-      if (!escape.isEmpty() && next == escape.charAt(0) && index + 1 < pattern.length()) {
-        result.append('\\').append(pattern.charAt(++index));
+      if (!escape.isEmpty() && next == escape.charAt(0)) {
+        result.append(++index < pattern.length() ? "\\" + pattern.charAt(index) : "");
         continue;
       }
       isInBrackets = next == '[' || (isInBrackets && next != ']');
