@@ -1,6 +1,7 @@
 package io.lepanto.cli;
 
 import io.lepanto.cli.cluster.ClusterException;
+import io.lepanto.cli.spreadsheet.ImportException;
 import io.lepanto.server.ConfigurationException;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -19,6 +20,8 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
+      SqlCommand.class,
+      ImportCommand.class,
       BenchCommand.class,
       CheckCommand.class
     })
@@ -43,6 +46,10 @@ public final class LepantoCommand {
         .setExecutionExceptionHandler(LepantoCommand::reportFailure);
   }
 
+  static String describeError(SQLException error) {
+    return "%s (SQLSTATE %s)".formatted(error.getMessage(), error.getSQLState());
+  }
+
   /** Prints an expected failure as one message. Anything else is a defect and keeps its trace. */
   private static int reportFailure(Exception error, CommandLine command, ParseResult arguments)
       throws Exception {
@@ -50,10 +57,12 @@ public final class LepantoCommand {
         error instanceof ConfigurationException || error instanceof IllegalArgumentException;
     String message =
         switch (error) {
-          case ClusterException _, ConfigurationException _, IllegalArgumentException _ ->
+          case ClusterException _,
+              ImportException _,
+              ConfigurationException _,
+              IllegalArgumentException _ ->
               error.getMessage();
-          case SQLException sqlError ->
-              "%s (SQLSTATE %s)".formatted(sqlError.getMessage(), sqlError.getSQLState());
+          case SQLException sqlError -> describeError(sqlError);
           case IOException _ -> error.getClass().getSimpleName() + ": " + error.getMessage();
           default -> throw error;
         };

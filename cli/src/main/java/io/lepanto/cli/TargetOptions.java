@@ -9,7 +9,6 @@ import io.lepanto.workload.sql.Dialect;
 import io.lepanto.workload.sql.DuckDbDatabase;
 import io.lepanto.workload.sql.ServerDatabase;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -28,28 +27,10 @@ final class TargetOptions {
   @Nullable Integer nodeCount;
 
   @Option(
-      names = "--dir",
-      paramLabel = "D",
-      description = "Use the running local cluster in this directory.")
-  @Nullable Path clusterDirectory;
-
-  @Option(
-      names = "--url",
-      paramLabel = "JDBC_URL",
-      description = "Use running servers. List every node: jdbc:postgresql://h0:p0,h1:p1/lepanto")
-  @Nullable String url;
-
-  @Option(
       names = "--dialect",
       paramLabel = "NAME",
       description = "The system at --url: lepanto (default), postgresql, citus or duckdb.")
   Dialect dialect = Dialect.LEPANTO;
-
-  @Option(
-      names = "--password-file",
-      paramLabel = "FILE",
-      description = "Holds the password for --url. Default: PGPASSWORD, then ~/.pgpass.")
-  @Nullable Path passwordFile;
 
   @Option(
       names = "--work-dir",
@@ -70,11 +51,15 @@ final class TargetOptions {
       description = "Limit on a COPY or a settlement statement. Default: ${DEFAULT-VALUE}.")
   int statementTimeoutSeconds = 900;
 
+  @Mixin ConnectionOptions servers = new ConnectionOptions();
   @Mixin LimitOptions limits = new LimitOptions();
 
   /** Throws {@link IllegalArgumentException} unless the options name exactly one system. */
   void checkOptions() {
-    long targetCount = Stream.of(nodeCount, clusterDirectory, url).filter(Objects::nonNull).count();
+    long targetCount =
+        Stream.of(nodeCount, servers.clusterDirectory, servers.url)
+            .filter(Objects::nonNull)
+            .count();
     if (targetCount > 1 || (targetCount == 0 && dialect != Dialect.DUCKDB)) {
       throw new IllegalArgumentException("give exactly one of --nodes, --dir and --url");
     }
@@ -90,13 +75,15 @@ final class TargetOptions {
   }
 
   boolean isLocalCluster() {
-    return nodeCount != null || clusterDirectory != null;
+    return nodeCount != null || servers.clusterDirectory != null;
   }
 
   /** Returns the local cluster, or null for {@code --url}. Closing it removes a temporary one. */
   @Nullable LocalCluster openCluster() throws IOException, InterruptedException {
     if (nodeCount == null) {
-      return clusterDirectory == null ? null : LocalCluster.openCluster(clusterDirectory);
+      return servers.clusterDirectory == null
+          ? null
+          : LocalCluster.openCluster(servers.clusterDirectory);
     }
     ResourceLimits nodeLimits = limits.overrideLimits(ResourceLimits.DEFAULT);
     ClusterSettings settings =
@@ -109,23 +96,16 @@ final class TargetOptions {
 
   Database openDatabase(@Nullable LocalCluster cluster) throws IOException, SQLException {
     if (dialect == Dialect.DUCKDB) {
-      return new DuckDbDatabase(Objects.requireNonNullElse(url, DuckDbDatabase.IN_MEMORY_URL));
+      return new DuckDbDatabase(
+          Objects.requireNonNullElse(servers.url, DuckDbDatabase.IN_MEMORY_URL));
     }
     return new ServerDatabase(
         dialect, getEndpoints(cluster), Duration.ofSeconds(statementTimeoutSeconds));
   }
 
   ClusterEndpoints getEndpoints(@Nullable LocalCluster cluster) throws IOException {
-    return cluster == null ? parseEndpoints() : cluster.getEndpoints();
-  }
-
-  private ClusterEndpoints parseEndpoints() throws IOException {
-    ClusterEndpoints endpoints = ClusterEndpoints.parseUrl(Objects.requireNonNullElse(url, ""));
     String userName =
         dialect == Dialect.LEPANTO ? LocalCluster.USER_NAME : System.getProperty("user.name");
-    endpoints = endpoints.withProperty("user", System.getenv().getOrDefault("PGUSER", userName));
-    String password =
-        passwordFile == null ? System.getenv("PGPASSWORD") : Files.readString(passwordFile).strip();
-    return password == null ? endpoints : endpoints.withProperty("password", password);
+    return cluster == null ? servers.parseEndpoints(userName) : cluster.getEndpoints();
   }
 }

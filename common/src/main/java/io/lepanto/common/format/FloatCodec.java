@@ -1,6 +1,5 @@
 package io.lepanto.common.format;
 
-import java.math.MathContext;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
@@ -8,6 +7,7 @@ import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeKind;
 import io.lepanto.common.type.Values;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -61,11 +61,11 @@ final class FloatCodec extends LongCodec {
     }
     BigDecimal decimal = new BigDecimal(javaText).stripTrailingZeros();
     if (decimal.precision() == 2) {
-// The JDK prints at least two digits, although one may identify a subnormal value.
-BigDecimal digit = decimal.round(new MathContext(1));
-decimal = (isReal ? digit.floatValue() : digit.doubleValue()) == value ? digit : decimal;
-}
-int exponent = decimal.precision() - decimal.scale() - 1;
+      // The JDK prints at least two digits, although one may identify a subnormal value.
+      BigDecimal digit = decimal.round(new MathContext(1));
+      decimal = (isReal ? digit.floatValue() : digit.doubleValue()) == value ? digit : decimal;
+    }
+    int exponent = decimal.precision() - decimal.scale() - 1;
     if (exponent >= MIN_FIXED_EXPONENT && exponent < (isReal ? 6 : 15)) {
       Formats.writeAscii(decimal.toPlainString(), output);
     } else {

@@ -60,6 +60,6 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
       return kind.getSqlName();
     }
     String modifiers = "(" + precision + (scale == UNSPECIFIED ? "" : "," + scale) + ")";
-return kind.getSqlName().replaceFirst("(?= with)|$", modifiers);
+    return kind.getSqlName().replaceFirst("(?= with)|$", modifiers);
   }
 }

@@ -19,7 +19,11 @@ final class MathFunctions {
     defineUnary(functions, "exp", MathFunctions::computeExponential);
     defineUnary(functions, "ln", value -> StrictMath.log(checkLogarithmArgument(value)));
     defineUnary(functions, "log log10", value -> StrictMath.log10(checkLogarithmArgument(value)));
-    defineUnary(functions, "degrees", value -> FloatArithmetic.checkResult(value / (Math.PI / 180), Double.isInfinite(value), true));
+    defineUnary(
+        functions,
+        "degrees",
+        value ->
+            FloatArithmetic.checkResult(value / (Math.PI / 180), Double.isInfinite(value), true));
     defineUnary(functions, "radians", value -> value * (Math.PI / 180));
     defineTrigonometric(functions, "sin", StrictMath::sin);
     defineTrigonometric(functions, "cos", StrictMath::cos);

@@ -23,10 +23,13 @@ final class PatternFunctions {
     for (String arguments : List.of("(text) text", "(text, text) text")) {
       functions.define(
           "similar_to_escape" + arguments,
-          call -> RegularExpression.convertSimilarPattern(call.getText(0), checkEscape(call.getText(1, "\\"))));
+          call ->
+              RegularExpression.convertSimilarPattern(
+                  call.getText(0), checkEscape(call.getText(1, "\\"))));
     }
     functions.define(
-        "like_escape(text, text) text", call -> replaceEscape(call.getText(0), checkEscape(call.getText(1))));
+        "like_escape(text, text) text",
+        call -> replaceEscape(call.getText(0), checkEscape(call.getText(1))));
   }
 
   /** Defines an operator and its negation. */
@@ -49,11 +52,11 @@ final class PatternFunctions {
           .withField(ErrorField.HINT, "Escape string must be empty or one character.");
     }
     return escape;
-}
+  }
 
-/** Rewrites {@code pattern} so that its escape character is the backslash. */
+  /** Rewrites {@code pattern} so that its escape character is the backslash. */
   private static String replaceEscape(String pattern, String escape) {
-int escapeCharacter = escape.isEmpty() ? -1 : escape.codePointAt(0);
+    int escapeCharacter = escape.isEmpty() ? -1 : escape.codePointAt(0);
     StringBuilder result = new StringBuilder();
     boolean isEscaped = false;
     for (int character : pattern.codePoints().toArray()) {

@@ -65,20 +65,24 @@ final class RegexFunctions {
   }
 
   /** Finds the next match, skipping an empty one between the halves of a surrogate pair. */
-private static boolean findNext(String text, Matcher match) {
-while (match.find()) {
-if (match.start() == text.length() || !Character.isLowSurrogate(text.charAt(match.start()))) { return true; }
-}
-return false;
-}
+  private static boolean findNext(String text, Matcher match) {
+    while (match.find()) {
+      if (match.start() == text.length() || !Character.isLowSurrogate(text.charAt(match.start()))) {
+        return true;
+      }
+    }
+    return false;
+  }
 
-private static int countMatches(String text, Matcher match) {
-int count = 0;
-while (findNext(text, match)) { count++; }
-return count;
-}
+  private static int countMatches(String text, Matcher match) {
+    int count = 0;
+    while (findNext(text, match)) {
+      count++;
+    }
+    return count;
+  }
 
-private static List<?> listGroups(Matcher match) {
+  private static List<?> listGroups(Matcher match) {
     return IntStream.rangeClosed(Math.min(1, match.groupCount()), match.groupCount())
         .mapToObj(match::group)
         .toList();

@@ -54,11 +54,17 @@ final class StringFunctions {
     functions.defineKernel("||(text, text) text", StringFunctions::concatenate);
     functions.defineKernel("||(bytea, bytea) bytea", StringFunctions::concatenate);
     // A polymorphic operand would also match an array, which has its own operator.
-for (String type : "bool int2 int4 int8 numeric float4 float8 bytea uuid date timestamp timestamptz interval".split(" ", -1)) {
-String result = type.equals("timestamptz") ? " text stable" : " text";
-functions.define("||(text, " + type + ")" + result, call -> call.getText(0) + Casts.convertToText(call, 1));
-functions.define("||(" + type + ", text)" + result, call -> Casts.convertToText(call, 0) + call.getText(1));
-}
+    for (String type :
+        "bool int2 int4 int8 numeric float4 float8 bytea uuid date timestamp timestamptz interval"
+            .split(" ", -1)) {
+      String result = type.equals("timestamptz") ? " text stable" : " text";
+      functions.define(
+          "||(text, " + type + ")" + result,
+          call -> call.getText(0) + Casts.convertToText(call, 1));
+      functions.define(
+          "||(" + type + ", text)" + result,
+          call -> Casts.convertToText(call, 0) + call.getText(1));
+    }
     functions.defineNullable("concat(any...) text", call -> joinArguments(call, 0, ""));
     functions.defineNullable(
         "concat_ws(text, any...) text",

@@ -119,7 +119,8 @@ final class KeyedPlanner {
       return false;
     }
     return switch (node) {
-      case PlanNode.Values values -> addValues(values);
+      case PlanNode.Values _, PlanNode.UnionAll _ ->
+          addValues(node.getOutputs(), listLiteralRows(node));
       case PlanNode.Scan scan -> addScan(scan);
       case PlanNode.Join join -> addJoin(join);
       case PlanNode.Write write -> addWrite(write);
@@ -155,8 +156,17 @@ final class KeyedPlanner {
     columns.forEach(column -> fragmentExpressions.add(new Expression.ColumnReference(column)));
   }
 
-  private boolean addValues(PlanNode.Values values) {
-    List<List<Expression>> rows = values.rows();
+  /** Returns the rows of a VALUES list or a union of such lists, and none for any other node. */
+  private static List<List<Expression>> listLiteralRows(PlanNode node) {
+    if (node instanceof PlanNode.Values values) {
+      return values.rows();
+    }
+    return node.getInputs().stream().allMatch(PlanNode.Values.class::isInstance)
+        ? node.getInputs().stream().flatMap(input -> listLiteralRows(input).stream()).toList()
+        : List.of();
+  }
+
+  private boolean addValues(List<Column> columns, List<List<Expression>> rows) {
     if (rows.isEmpty() || rows.size() > (isRoot ? Program.MAX_ROW_COUNT : 1)) {
       return false;
     }
@@ -164,10 +174,10 @@ final class KeyedPlanner {
     if (isRoot) {
       input.setRowCount(rows.size());
     }
-    for (int index = 0; index < values.columns().size(); index++) {
+    for (int index = 0; index < columns.size(); index++) {
       int columnIndex = index;
       List<Expression> cells = rows.stream().map(row -> row.get(columnIndex)).toList();
-      Column column = values.columns().get(index);
+      Column column = columns.get(index);
       if (cells.size() == 1) {
         addColumn(column, cells.getFirst());
       } else if (cells.stream().allMatch(input::canEvaluate)) {
@@ -184,7 +194,8 @@ final class KeyedPlanner {
   private void addGatewayColumn(Column column, List<Expression> cells) {
     input.addColumn(column, cells);
     layout.add(column);
-    origins.put(column, new Expression.ColumnReference(column));
+    Expression origin = cells.size() == 1 ? findOrigin(cells.getFirst()) : null;
+    origins.put(column, origin == null ? new Expression.ColumnReference(column) : origin);
   }
 
   private void addColumn(Column column, Expression expression) {

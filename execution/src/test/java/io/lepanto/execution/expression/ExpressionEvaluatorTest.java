@@ -1,5 +1,8 @@
 package io.lepanto.execution.expression;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.format.TypeCodec;
@@ -24,8 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
 /** Checks evaluation on batches against evaluation of each row as constants. */
 class ExpressionEvaluatorTest {
   private static final int ROW_COUNT = 200;
@@ -41,16 +43,42 @@ class ExpressionEvaluatorTest {
 
   private static final List<String> ATOMS =
       List.of(
-          "a = 2", "a <> 3", "a < 1", "2 <= a", "a > 9223372036854775807", "a < -9223372036854775808",
-          "a <> 9223372036854775807", "a >= b", "b IS NULL", "b IS DISTINCT FROM 1", "b IS NOT DISTINCT FROM NULL",
-          "a IS DISTINCT FROM b", "a IN (1, 5, 1)", "b IN (0, NULL)", "a IN (b, 3)", "b = ANY ('{3,1}')",
-          "b = ANY ('{}')", "b < ANY ('{1,NULL}')", "b BETWEEN 0 AND 2", "b = NULL", "n > 1.5", "n = 3", "n <= -2.251",
-          "n < b", "n IN (1.5, 0)", "s = 'ab'", "s > 'a'", "s IN ('', 'é')", "s LIKE 'a%'", "f");
+          "a = 2",
+          "a <> 3",
+          "a < 1",
+          "2 <= a",
+          "a > 9223372036854775807",
+          "a < -9223372036854775808",
+          "a <> 9223372036854775807",
+          "a >= b",
+          "b IS NULL",
+          "b IS DISTINCT FROM 1",
+          "b IS NOT DISTINCT FROM NULL",
+          "a IS DISTINCT FROM b",
+          "a IN (1, 5, 1)",
+          "b IN (0, NULL)",
+          "a IN (b, 3)",
+          "b = ANY ('{3,1}')",
+          "b = ANY ('{}')",
+          "b < ANY ('{1,NULL}')",
+          "b BETWEEN 0 AND 2",
+          "b = NULL",
+          "n > 1.5",
+          "n = 3",
+          "n <= -2.251",
+          "n < b",
+          "n IN (1.5, 0)",
+          "s = 'ab'",
+          "s > 'a'",
+          "s IN ('', 'é')",
+          "s LIKE 'a%'",
+          "f");
 
   private final TestPlanner planner = new TestPlanner();
   private final Random random = new Random(1);
   private final TableDescriptor table =
-      planner.createTable("CREATE TABLE t (a bigint, b integer, n numeric(20,2), s text, f boolean, id integer PRIMARY KEY)");
+      planner.createTable(
+          "CREATE TABLE t (a bigint, b integer, n numeric(20,2), s text, f boolean, id integer PRIMARY KEY)");
 
   @ParameterizedTest
   @ValueSource(
@@ -73,7 +101,7 @@ class ExpressionEvaluatorTest {
       })
   void evaluatesEachRowIndependently(String sql) {
     PlanNode.Project project = analyzeExpression(sql);
-    Expression expression = project.expressions().getFirst();
+    Expression expression = project.expressions().getLast();
     List<Column> layout = project.input().getOutputs();
     ExpressionEvaluator evaluator = ExpressionEvaluator.compile(expression, layout);
     for (boolean hasNulls : new boolean[] {true, false, true}) {
@@ -81,7 +109,8 @@ class ExpressionEvaluatorTest {
       ColumnVector actual = evaluator.evaluate(batch, CONTEXT);
       assertThat(actual.getSize()).isEqualTo(ROW_COUNT);
       for (int row = 0; row < ROW_COUNT; row++) {
-        assertThat(actual.getValue(row)).isEqualTo(evaluateAsConstant(expression, layout, batch.getRow(row)));
+        assertThat(actual.getValue(row))
+            .isEqualTo(evaluateAsConstant(expression, layout, batch.getRow(row)));
       }
     }
   }
@@ -89,13 +118,14 @@ class ExpressionEvaluatorTest {
   @Test
   void selectsExactlyTheTrueRowsAndDerivesConstraintsThatAllowThem() {
     for (int iteration = 0; iteration < 500; iteration++) {
-      String sql = generateCondition(3);
+      String sql = "(" + generateCondition(3) + ") AND true";
       PlanNode.Project project = analyzeExpression(sql);
-      Expression condition = project.expressions().getFirst();
+      Expression condition = project.expressions().getLast();
       List<Column> layout = project.input().getOutputs();
       RowBatch batch = generateBatch(iteration % 4 != 0);
       ColumnVector values = ExpressionEvaluator.compile(condition, layout).evaluate(batch, CONTEXT);
-      ScanConstraint constraint = ScanConstraints.derive(new PlanNode.Scan(table, layout, layout, condition), CONTEXT);
+      ScanConstraint constraint =
+          ScanConstraints.derive(new PlanNode.Scan(table, layout, layout, condition), CONTEXT);
       List<Integer> expectedRows = new ArrayList<>();
       for (int row = 0; row < ROW_COUNT; row += 2) {
         Object expected = evaluateAsConstant(condition, layout, batch.getRow(row));
@@ -106,8 +136,12 @@ class ExpressionEvaluatorTest {
         }
       }
       int[] selection = IntStream.range(0, ROW_COUNT / 2).map(index -> 2 * index).toArray();
-      int count = RowFilter.compile(condition, layout).narrowSelection(batch, CONTEXT, selection, selection.length);
-      assertThat(IntStream.of(selection).limit(count).boxed().toList()).as(sql).isEqualTo(expectedRows);
+      int count =
+          RowFilter.compile(condition, layout)
+              .narrowSelection(batch, CONTEXT, selection, selection.length);
+      assertThat(IntStream.of(selection).limit(count).boxed().toList())
+          .as(sql)
+          .isEqualTo(expectedRows);
     }
   }
 
@@ -115,56 +149,90 @@ class ExpressionEvaluatorTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "NULL AND false|0", "NULL AND true|", "NULL OR true|1", "NULL OR false|", "NOT NULL|", "1 IN (2, NULL)|",
-        "1 IN (1, NULL)|1", "NULL::int IS DISTINCT FROM NULL|0", "CASE WHEN NULL THEN 1 ELSE 2 END|2"
+        "NULL AND false|0",
+        "NULL AND true|",
+        "NULL OR true|1",
+        "NULL OR false|",
+        "NOT NULL|",
+        "1 IN (2, NULL)|",
+        "1 IN (1, NULL)|1",
+        "NULL::int IS DISTINCT FROM NULL|0",
+        "CASE WHEN NULL THEN 1 ELSE 2 END|2"
       })
   void followsThreeValuedLogic(String sql, Long expected) {
-    Expression expression = analyzeExpression(sql).expressions().getFirst();
+    Expression expression = analyzeExpression(sql).expressions().getLast();
     assertThat(ExpressionEvaluator.evaluateConstant(expression, CONTEXT)).isEqualTo(expected);
   }
 
   @ParameterizedTest
-  @CsvSource({"10 / b, 22012", "a + 1, 22003", "a::integer, 22003", "n::numeric(5), 22003", "s::integer, 22P02"})
+  @CsvSource({
+    "10 / b, 22012",
+    "a + 1, 22003",
+    "a::integer, 22003",
+    "n::numeric(5), 22003",
+    "s::integer, 22P02"
+  })
   void reportsErrorsOfRowsThatAreNotNull(String sql, String expectedCode) {
     PlanNode.Project project = analyzeExpression(sql);
     Projection projection = Projection.compile(project.expressions(), project.input().getOutputs());
     DatabaseException failure =
-        catchThrowableOfType(DatabaseException.class, () -> projection.project(generateBatch(true), CONTEXT));
+        catchThrowableOfType(
+            DatabaseException.class, () -> projection.project(generateBatch(true), CONTEXT));
     assertThat(failure.getSqlState().getCode()).isEqualTo(expectedCode);
   }
 
   @Test
   void derivesMergedRangesFromEachContext() {
-    PlanNode.Project project = analyzeExpression("(a IN (1, $1) OR a > 4) AND NOT a >= 9 AND length(s) = 1");
+    PlanNode.Project project =
+        analyzeExpression("(a IN (1, $1) OR a > 4) AND NOT a >= 9 AND length(s) = 1");
     List<Column> layout = project.input().getOutputs();
     ScanConstraints constraints =
-        ScanConstraints.compile(new PlanNode.Scan(table, layout, layout, project.expressions().getFirst()));
+        ScanConstraints.compile(
+            new PlanNode.Scan(table, layout, layout, project.expressions().getLast()));
     ValueRange upperRange = new ValueRange(4L, false, 9L, false);
     assertThat(constraints.derive(CONTEXT.withParameters(List.of(3L))).columns())
-        .containsExactly(new ColumnConstraint(0, List.of(ValueRange.createPoint(1L), ValueRange.createPoint(3L), upperRange), false));
+        .containsExactly(
+            new ColumnConstraint(
+                0,
+                List.of(ValueRange.createPoint(1L), ValueRange.createPoint(3L), upperRange),
+                false));
     assertThat(constraints.derive(CONTEXT.withParameters(List.of(6L))).columns())
-        .containsExactly(new ColumnConstraint(0, List.of(ValueRange.createPoint(1L), upperRange), false));
+        .containsExactly(
+            new ColumnConstraint(0, List.of(ValueRange.createPoint(1L), upperRange), false));
   }
 
   @Test
   void callsVolatileFunctionsForEachRow() {
     PlanNode.Project project = analyzeExpression("gen_random_uuid()");
     ColumnVector values =
-        ExpressionEvaluator.compile(project.expressions().getFirst(), List.of()).evaluate(generateBatch(false), CONTEXT);
+        ExpressionEvaluator.compile(project.expressions().getLast(), List.of())
+            .evaluate(generateBatch(false), CONTEXT);
     assertThat(IntStream.range(0, ROW_COUNT).mapToObj(values::getValue)).doesNotHaveDuplicates();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"repeat('ab', 2000000000)", "lpad('', 2000000000)", "repeat('a', 60) ~ '(.*){20}b'"})
+  @ValueSource(
+      strings = {
+        "repeat('ab', 2000000000)",
+        "lpad('', 2000000000)",
+        "repeat('a', 60) ~ '(.*){20}b'"
+      })
   void refusesUnboundedWork(String sql) {
-    Expression expression = analyzeExpression(sql).expressions().getFirst();
+    Expression expression = analyzeExpression(sql).expressions().getLast();
     DatabaseException failure =
-        catchThrowableOfType(DatabaseException.class, () -> ExpressionEvaluator.evaluateConstant(expression, CONTEXT));
+        catchThrowableOfType(
+            DatabaseException.class,
+            () -> ExpressionEvaluator.evaluateConstant(expression, CONTEXT));
     assertThat(failure.getSqlState()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 
   private PlanNode.Project analyzeExpression(String sql) {
-    return (PlanNode.Project) planner.analyzeStatement("SELECT " + sql + " FROM t").root();
+    PlanNode node = planner.analyzeStatement("SELECT " + sql + " FROM t").root();
+    // The outer projection only selects the column that the inner one appends.
+    while (node.getInputs().getFirst() instanceof PlanNode.Project input) {
+      node = input;
+    }
+    return (PlanNode.Project) node;
   }
 
   private String generateCondition(int depth) {
@@ -183,7 +251,9 @@ class ExpressionEvaluatorTest {
       TypeCodec codec = TypeCodec.of(table.columns().get(index).type(), ZoneOffset.UTC);
       List<String> samples = SAMPLES.get(index);
       for (int row = 0; row < ROW_COUNT; row++) {
-        batch.getColumn(index).appendValue(codec.parseText(samples.get(random.nextInt(samples.size()))));
+        batch
+            .getColumn(index)
+            .appendValue(codec.parseText(samples.get(random.nextInt(samples.size()))));
         if (hasNulls && random.nextInt(5) == 0) {
           batch.getColumn(index).setNull(row);
         }
@@ -194,11 +264,13 @@ class ExpressionEvaluatorTest {
     return batch;
   }
 
-  private static Object evaluateAsConstant(Expression expression, List<Column> layout, List<Object> row) {
+  private static Object evaluateAsConstant(
+      Expression expression, List<Column> layout, List<Object> row) {
     return ExpressionEvaluator.evaluateConstant(substituteRow(expression, layout, row), CONTEXT);
   }
 
-  private static Expression substituteRow(Expression expression, List<Column> layout, List<Object> row) {
+  private static Expression substituteRow(
+      Expression expression, List<Column> layout, List<Object> row) {
     return expression instanceof Expression.ColumnReference(Column column)
         ? new Expression.Constant(column.type(), row.get(layout.indexOf(column)))
         : ExpressionTrees.mapOperands(expression, operand -> substituteRow(operand, layout, row));

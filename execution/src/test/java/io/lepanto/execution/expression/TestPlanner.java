@@ -5,6 +5,8 @@ import io.lepanto.execution.function.StatementContext;
 import io.lepanto.execution.operator.aggregate.AggregateFunctions;
 import io.lepanto.sql.analyzer.AnalyzedStatement;
 import io.lepanto.sql.analyzer.Analyzer;
+import io.lepanto.sql.ast.DataStatement;
+import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.TableDescriptor;
@@ -18,13 +20,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import io.lepanto.sql.ast.DataStatement;
-import io.lepanto.sql.ast.DefinitionStatement;
 
 /** Turns SQL text into plans, against a catalog in memory. */
 public final class TestPlanner implements Catalog {
   private static final List<FunctionSignature> SIGNATURES =
-      Stream.concat(FunctionRegistry.getSignatures().stream(), AggregateFunctions.getSignatures().stream()).toList();
+      Stream.concat(
+              FunctionRegistry.getSignatures().stream(),
+              AggregateFunctions.getSignatures().stream())
+          .toList();
   private static final Analyzer ANALYZER = new Analyzer(SIGNATURES);
   private static final Optimizer OPTIMIZER =
       new Optimizer(
@@ -37,13 +40,15 @@ public final class TestPlanner implements Catalog {
 
   public TableDescriptor createTable(String sql) {
     DefinitionStatement statement = (DefinitionStatement) Parser.parseStatements(sql).getFirst();
-    Relation table = ANALYZER.analyzeDefinition(statement, this, () -> ++lastId).changes().getFirst().after();
+    Relation table =
+        ANALYZER.analyzeDefinition(statement, this, () -> ++lastId).changes().getFirst().after();
     relations.put(table.name(), table);
     return (TableDescriptor) table;
   }
 
   public AnalyzedStatement analyzeStatement(String sql) {
-    return ANALYZER.analyzeStatement((DataStatement) Parser.parseStatements(sql).getFirst(), this, List.of());
+    return ANALYZER.analyzeStatement(
+        (DataStatement) Parser.parseStatements(sql).getFirst(), this, List.of());
   }
 
   public Plan optimizeStatement(AnalyzedStatement statement) {

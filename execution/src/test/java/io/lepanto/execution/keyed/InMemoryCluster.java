@@ -1,5 +1,7 @@
 package io.lepanto.execution.keyed;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lepanto.common.table.ScanConstraint;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
@@ -22,7 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import static java.util.Objects.requireNonNull;
+
 /** Runs procedures on sorted maps, one transaction at a time, and records what it was asked. */
 final class InMemoryCluster implements TransactionManager {
   static final int FRAGMENT_COUNT = 4;
@@ -38,7 +40,9 @@ final class InMemoryCluster implements TransactionManager {
 
   private TreeMap<RowAddress, List<Object>> committedRows =
       new TreeMap<>(
-          Comparator.comparing(RowAddress::fragmentId).thenComparing(RowAddress::tableId).thenComparing(RowAddress::key));
+          Comparator.comparing(RowAddress::fragmentId)
+              .thenComparing(RowAddress::tableId)
+              .thenComparing(RowAddress::key));
   private KeyedProcedures procedures = new KeyedProcedures();
 
   void setVersion(String name, long version) {
@@ -55,7 +59,10 @@ final class InMemoryCluster implements TransactionManager {
 
   List<List<Object>> listRows(int fragmentId, TableDescriptor table) {
     return committedRows.entrySet().stream()
-        .filter(row -> row.getKey().fragmentId() == fragmentId && row.getKey().tableId() == table.schema().tableId())
+        .filter(
+            row ->
+                row.getKey().fragmentId() == fragmentId
+                    && row.getKey().tableId() == table.schema().tableId())
         .map(Map.Entry::getValue)
         .toList();
   }
@@ -92,7 +99,12 @@ final class InMemoryCluster implements TransactionManager {
       calls.add(kind + batch.stream().map(ProcedureCall::fragmentId).toList());
       requestBytes = batch.stream().mapToInt(call -> call.request().length).sum();
       return CompletableFuture.completedFuture(
-          batch.stream().map(call -> procedures.runProcedure(new Fragment(call.fragmentId(), rows), call.request())).toList());
+          batch.stream()
+              .map(
+                  call ->
+                      procedures.runProcedure(
+                          new Fragment(call.fragmentId(), rows), call.request()))
+              .toList());
     }
 
     @Override
@@ -106,7 +118,8 @@ final class InMemoryCluster implements TransactionManager {
     }
 
     @Override
-    public void recordScan(long tableId, ScanConstraint constraint, Collection<Integer> fragmentIds) {
+    public void recordScan(
+        long tableId, ScanConstraint constraint, Collection<Integer> fragmentIds) {
       recordedScans.computeIfAbsent(tableId, _ -> new ArrayList<>()).add(constraint);
     }
 
@@ -166,9 +179,16 @@ final class InMemoryCluster implements TransactionManager {
     }
 
     @Override
-    public List<List<Object>> getRows(long tableId, KeyRange range, LockMode mode, int maxRowCount) {
-      return rows.subMap(new RowAddress(fragmentId, tableId, range.low()), new RowAddress(fragmentId, tableId, range.high()))
-          .values().stream().limit(maxRowCount).toList();
+    public List<List<Object>> getRows(
+        long tableId, KeyRange range, LockMode mode, int maxRowCount) {
+      return rows
+          .subMap(
+              new RowAddress(fragmentId, tableId, range.low()),
+              new RowAddress(fragmentId, tableId, range.high()))
+          .values()
+          .stream()
+          .limit(maxRowCount)
+          .toList();
     }
 
     @Override

@@ -1,5 +1,8 @@
 package io.lepanto.execution.keyed;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.ErrorReport;
 import io.lepanto.common.error.SqlState;
@@ -25,8 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class KeyedExecutorTest {
   private final TestPlanner planner = new TestPlanner();
   private final InMemoryCluster cluster = new InMemoryCluster();
@@ -35,16 +37,19 @@ class KeyedExecutorTest {
   private final TableDescriptor shops =
       createTable("CREATE TABLE shops (id integer PRIMARY KEY, state text) DISTRIBUTED REPLICATED");
   private final TableDescriptor orders =
-      createTable("CREATE TABLE orders (id bigint PRIMARY KEY, shop integer NOT NULL, total integer CHECK (total >= 0))");
+      createTable(
+          "CREATE TABLE orders (id bigint PRIMARY KEY, shop integer NOT NULL, total integer CHECK (total >= 0))");
   private final TableDescriptor items =
-      createTable("CREATE TABLE items (id bigint, line integer, code text, PRIMARY KEY (id, line), UNIQUE (id, code))");
+      createTable(
+          "CREATE TABLE items (id bigint, line integer, code text, PRIMARY KEY (id, line), UNIQUE (id, code))");
   private final TableDescriptor events = createTable("CREATE TABLE events (amount integer)");
 
   @BeforeEach
   void insertRows() {
     run("INSERT INTO shops VALUES (1, 'open'), (2, 'closed')");
     run("INSERT INTO orders VALUES (1, 1, 10), (2, 1, 20), (3, 2, NULL)");
-    run("INSERT INTO items VALUES (1, 1, 'a'), (1, 2, 'b'), (1, 3, NULL), (1, 4, NULL), (2, 1, 'a')");
+    run(
+        "INSERT INTO items VALUES (1, 1, 'a'), (1, 2, 'b'), (1, 3, NULL), (1, 4, NULL), (2, 1, 'a')");
     cluster.calls.clear();
   }
 
@@ -112,11 +117,14 @@ class KeyedExecutorTest {
     for (int fragmentId = 0; fragmentId < InMemoryCluster.FRAGMENT_COUNT; fragmentId++) {
       for (TableDescriptor table : List.of(orders, items, events)) {
         for (List<Object> row : cluster.listRows(fragmentId, table)) {
-          assertThat(findFragment(row.get(table.schema().distributionColumns().getFirst()))).isEqualTo(fragmentId);
+          assertThat(findFragment(row.get(table.schema().distributionColumns().getFirst())))
+              .isEqualTo(fragmentId);
         }
       }
       eventCount += cluster.listRows(fragmentId, events).size();
-      assertThat(cluster.listRows(fragmentId, shops)).hasSize(3).isEqualTo(cluster.listRows(0, shops));
+      assertThat(cluster.listRows(fragmentId, shops))
+          .hasSize(3)
+          .isEqualTo(cluster.listRows(0, shops));
     }
     assertThat(eventCount).isEqualTo(100);
   }
@@ -128,7 +136,8 @@ class KeyedExecutorTest {
         "UPDATE orders SET total = 0 WHERE id = 1",
         "INSERT INTO orders VALUES (%d, (SELECT id FROM shops WHERE id = 1))".formatted(otherId),
         "INSERT INTO items VALUES (%d, 1)".formatted(otherId));
-    assertThat(cluster.calls).containsExactly("commit" + List.of(findFragment(otherId), findFragment(1L)));
+    assertThat(cluster.calls)
+        .containsExactly("commit" + List.of(findFragment(otherId), findFragment(1L)));
   }
 
   @Test
@@ -144,7 +153,12 @@ class KeyedExecutorTest {
 
   @Test
   void namesTheConstraintAndKeyOfADuplicate() {
-    ErrorReport report = executor.executeAndCommit(createBatch("INSERT INTO items VALUES (1, 9, 'b')")).join().error().getReport();
+    ErrorReport report =
+        executor
+            .executeAndCommit(createBatch("INSERT INTO items VALUES (1, 9, 'b')"))
+            .join()
+            .error()
+            .getReport();
     assertThat(report.fields())
         .containsEntry(ErrorField.CONSTRAINT, "items_id_code_key")
         .containsEntry(ErrorField.DETAIL, "Key (id, code)=(1, b) already exists.");
@@ -152,7 +166,8 @@ class KeyedExecutorTest {
 
   @Test
   void sendsAProgramOnlyFirstAndWhenANodeLacksIt() {
-    KeyedStatement statement = compile("UPDATE orders SET total = total + $2 WHERE id = $1 RETURNING total");
+    KeyedStatement statement =
+        compile("UPDATE orders SET total = total + $2 WHERE id = $1 RETURNING total");
     List<Invocation> batch = List.of(new Invocation(statement, createContext(1L, 5L)));
     executor.executeAndCommit(batch);
     executor.executeAndCommit(batch);
@@ -167,8 +182,10 @@ class KeyedExecutorTest {
   @Test
   void refusesAStalePlan() {
     cluster.setVersion("shops", shops.version() + 100);
-    List<Invocation> batch = createBatch("INSERT INTO orders VALUES (7, (SELECT id FROM shops WHERE id = 1))");
-    assertThat(executor.executeAndCommit(batch).join().error().getSqlState()).isEqualTo(SqlState.STALE_PLAN);
+    List<Invocation> batch =
+        createBatch("INSERT INTO orders VALUES (7, (SELECT id FROM shops WHERE id = 1))");
+    assertThat(executor.executeAndCommit(batch).join().error().getSqlState())
+        .isEqualTo(SqlState.STALE_PLAN);
   }
 
   @Test
@@ -176,7 +193,8 @@ class KeyedExecutorTest {
     long otherId = findOtherKey(1);
     String query = "SELECT total FROM orders WHERE id IN (1, %d)".formatted(otherId);
     assertThat(run(query)).isEqualTo("declined");
-    assertThat(describe(executor.execute(cluster.beginTransaction(), createBatch(query)))).isEqualTo("1 [[10]]");
+    assertThat(describe(executor.execute(cluster.beginTransaction(), createBatch(query))))
+        .isEqualTo("1 [[10]]");
     assertThat(cluster.calls).singleElement().asString().startsWith("snapshot");
     assertThat(cluster.recordedScans.get(orders.schema().tableId()))
         .extracting(constraint -> constraint.columns().getFirst().ranges().getFirst().getPoint())
@@ -185,7 +203,9 @@ class KeyedExecutorTest {
 
   @Test
   void locksRowsForUpdate() {
-    executor.execute(cluster.beginTransaction(), createBatch("SELECT total FROM orders WHERE id = 1 FOR UPDATE"));
+    executor.execute(
+        cluster.beginTransaction(),
+        createBatch("SELECT total FROM orders WHERE id = 1 FOR UPDATE"));
     assertThat(cluster.calls).containsExactly("execute[" + findFragment(1L) + "]");
     assertThat(cluster.locks).endsWith(orders.schema().tableId() + " EXCLUSIVE");
   }
@@ -193,23 +213,33 @@ class KeyedExecutorTest {
   @Test
   void declinesALargeRangeWithoutRunningLaterStatements() {
     for (int part = 0; part < 2; part++) {
-      String rows = IntStream.range(part * 600, part * 600 + 600).mapToObj("(5, %d)"::formatted).collect(Collectors.joining(", "));
+      String rows =
+          IntStream.range(part * 600, part * 600 + 600)
+              .mapToObj("(5, %d)"::formatted)
+              .collect(Collectors.joining(", "));
       run("INSERT INTO items VALUES " + rows);
     }
-    String[] statements = {"DELETE FROM orders WHERE id = 1", "DELETE FROM items WHERE id = 5", "DELETE FROM orders WHERE id = 2"};
+    String[] statements = {
+      "DELETE FROM orders WHERE id = 1",
+      "DELETE FROM items WHERE id = 5",
+      "DELETE FROM orders WHERE id = 2"
+    };
     assertThat(run(statements)).isEqualTo("declined");
     Transaction transaction = cluster.beginTransaction();
-    assertThat(describe(executor.execute(transaction, createBatch(statements)))).isEqualTo("1 [], declined");
+    assertThat(describe(executor.execute(transaction, createBatch(statements))))
+        .isEqualTo("1 [], declined");
     transaction.commit();
     assertThat(run("SELECT id FROM orders WHERE id = 1")).isEqualTo("0 []");
     assertThat(run("SELECT id FROM orders WHERE id = 2")).isEqualTo("1 [[2]]");
-    assertThat(run("SELECT count(*) FROM items WHERE id = 5 AND line < 1000")).isEqualTo("1 [[1000]]");
+    assertThat(run("SELECT count(*) FROM items WHERE id = 5 AND line < 1000"))
+        .isEqualTo("1 [[1000]]");
   }
 
   @Test
   void splitsALongBatchInATransaction() {
     KeyedStatement statement = compile("INSERT INTO events VALUES ($1)");
-    List<Invocation> batch = Collections.nCopies(5000, new Invocation(statement, createContext(1L)));
+    List<Invocation> batch =
+        Collections.nCopies(5000, new Invocation(statement, createContext(1L)));
     assertThat(executor.executeAndCommit(batch).join().isDeclined()).isTrue();
     assertThat(executor.execute(cluster.beginTransaction(), batch).join().results()).hasSize(5000);
     assertThat(cluster.calls).hasSizeGreaterThan(1);
@@ -224,15 +254,20 @@ class KeyedExecutorTest {
   private KeyedStatement compile(String sql) {
     AnalyzedStatement statement = planner.analyzeStatement(sql);
     return KeyedStatement.compile(
-        planner.optimizeStatement(statement), RelationVersion.listVersions(statement.relations()), statement.locksRows());
+        planner.optimizeStatement(statement),
+        RelationVersion.listVersions(statement.relations()),
+        statement.locksRows());
   }
 
   private static StatementContext createContext(Object... parameters) {
-    return new StatementContext(List.of(parameters), 0, 0, "UTC", InMemoryCluster.FRAGMENT_COUNT, Map.of());
+    return new StatementContext(
+        List.of(parameters), 0, 0, "UTC", InMemoryCluster.FRAGMENT_COUNT, Map.of());
   }
 
   private List<Invocation> createBatch(String... statements) {
-    return Stream.of(statements).map(sql -> new Invocation(requireNonNull(compile(sql), sql), createContext())).toList();
+    return Stream.of(statements)
+        .map(sql -> new Invocation(requireNonNull(compile(sql), sql), createContext()))
+        .toList();
   }
 
   private String run(String... statements) {
@@ -250,11 +285,15 @@ class KeyedExecutorTest {
   }
 
   private static int findFragment(Object key) {
-    return Partitioning.getFragment(Hashing.absorbValue(Hashing.SEED, key), InMemoryCluster.FRAGMENT_COUNT);
+    return Partitioning.getFragment(
+        Hashing.absorbValue(Hashing.SEED, key), InMemoryCluster.FRAGMENT_COUNT);
   }
 
   /** Returns an unused key on another fragment than {@code key}. */
   private static long findOtherKey(long key) {
-    return LongStream.iterate(100, id -> id + 1).filter(id -> findFragment(id) != findFragment(key)).findFirst().orElseThrow();
+    return LongStream.iterate(100, id -> id + 1)
+        .filter(id -> findFragment(id) != findFragment(key))
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -1,5 +1,9 @@
 package io.lepanto.integration.function;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lepanto.client.PostgresServer;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.format.TypeCodec;
@@ -9,6 +13,7 @@ import io.lepanto.execution.expression.ExpressionEvaluator;
 import io.lepanto.execution.function.FunctionRegistry;
 import io.lepanto.execution.function.StatementContext;
 import io.lepanto.sql.analyzer.Analyzer;
+import io.lepanto.sql.ast.Query;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.function.FunctionSignature;
@@ -17,6 +22,11 @@ import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.PlanNode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -33,29 +43,22 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.lepanto.client.PostgresServer;
-import io.lepanto.sql.ast.Query;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 
 /** Compares the type, value or SQLSTATE of expressions with those of a real PostgreSQL. */
 class FunctionConformanceTest {
   private static final String TIME_ZONE = "Europe/Berlin";
   private static final int CALLS_PER_SIGNATURE = 150;
-  private static final StatementContext CONTEXT = new StatementContext(List.of(), 0, 0, TIME_ZONE, 1, Map.of());
+  private static final StatementContext CONTEXT =
+      new StatementContext(List.of(), 0, 0, TIME_ZONE, 1, Map.of());
   private static final Analyzer ANALYZER = new Analyzer(FunctionRegistry.getSignatures());
 
   /** Functions that PostgreSQL lacks under that name, or whose result depends on the session. */
   private static final Pattern INCOMPARABLE_SIGNATURE =
-      Pattern.compile("(array_constructor|array_subscript|lepanto_fragment|raise_error|current_\\w+|pg_\\w+|format_type|has_\\w+)\\(.*|bit_count\\(int8\\)|age\\(\\w+\\)");
+      Pattern.compile(
+          "(array_constructor|array_subscript|to_reg\\w+|lepanto_\\w+|\\w+_description|raise_error|current_\\w+|pg_\\w+|format_type|has_\\w+)\\(.*|bit_count\\(int8\\)|age\\(\\w+\\)");
 
   /** Calls in which PostgreSQL 15 overflows silently or leaves an argument unchecked. */
   private static final Pattern UNCHECKED_CALL =
@@ -85,17 +88,24 @@ class FunctionConformanceTest {
   @BeforeAll
   static void startServer() throws Exception {
     server = PostgresServer.startServer();
-    server.executeSql("CREATE DATABASE conformance TEMPLATE template0 ENCODING 'UTF8' LOCALE 'C.UTF-8'");
+    server.executeSql(
+        "CREATE DATABASE conformance TEMPLATE template0 ENCODING 'UTF8' LOCALE 'C.UTF-8'");
     connection =
         DriverManager.getConnection(
-            PostgresServer.buildUrl(server.getPort()).replaceFirst("(:\\d+/)\\w*", "$1conformance"));
+            PostgresServer.buildUrl(server.getPort())
+                .replaceFirst("(:\\d+/)\\w*", "$1conformance"));
     try (Statement statement = connection.createStatement()) {
       statement.execute("SET TIME ZONE '" + TIME_ZONE + "'");
     }
     for (String line : readLines("values.txt")) {
       String[] parts = line.split(": ", 2);
-      Stream<String> literals = Stream.of(parts[1].split("\\|", -1)).map(text -> "'" + text.replace("'", "''") + "'");
-      SAMPLES.put(parts[0], Stream.concat(literals, Stream.of("NULL")).map(literal -> literal + "::" + parts[0]).toList());
+      Stream<String> literals =
+          Stream.of(parts[1].split("\\|", -1)).map(text -> "'" + text.replace("'", "''") + "'");
+      SAMPLES.put(
+          parts[0],
+          Stream.concat(literals, Stream.of("NULL"))
+              .map(literal -> literal + "::" + parts[0])
+              .toList());
     }
   }
 
@@ -122,9 +132,14 @@ class FunctionConformanceTest {
     Random random = new Random(1);
     Set<String> calls = new LinkedHashSet<>();
     for (FunctionSignature signature : FunctionRegistry.getSignatures()) {
-      String types = signature.argumentTypes().stream().map(TypeOids::getCatalogName).collect(Collectors.joining(","));
-      if (!types.isEmpty() && !INCOMPARABLE_SIGNATURE.matcher(signature.name() + "(" + types + ")").matches()) {
-        IntStream.range(0, CALLS_PER_SIGNATURE).forEach(_ -> calls.add(generateCall(signature, random)));
+      String types =
+          signature.argumentTypes().stream()
+              .map(TypeOids::getCatalogName)
+              .collect(Collectors.joining(","));
+      if (!types.isEmpty()
+          && !INCOMPARABLE_SIGNATURE.matcher(signature.name() + "(" + types + ")").matches()) {
+        IntStream.range(0, CALLS_PER_SIGNATURE)
+            .forEach(_ -> calls.add(generateCall(signature, random)));
       }
     }
     calls.removeIf(UNCHECKED_CALL.asMatchPredicate());
@@ -139,7 +154,8 @@ class FunctionConformanceTest {
     for (List<String> values : SAMPLES.values()) {
       for (String value : values) {
         targets.forEach(target -> expressions.add("(" + value + ")::" + target));
-        values.forEach(other -> expressions.addAll(List.of(value + " = " + other, value + " < " + other)));
+        values.forEach(
+            other -> expressions.addAll(List.of(value + " = " + other, value + " < " + other)));
       }
     }
     assertThat(findDifferences(expressions, true)).isEmpty();
@@ -151,8 +167,14 @@ class FunctionConformanceTest {
       for (String literal : literals.subList(0, literals.size() - 1)) {
         Expression expression = analyzeExpression(literal);
         Object value = ExpressionEvaluator.evaluateConstant(expression, CONTEXT);
-        String function = queryText("(SELECT typsend FROM pg_type WHERE oid = " + TypeOids.getOid(expression.type()) + ")");
-        byte[] expected = HexFormat.of().parseHex(queryText("encode(%s(%s), 'hex')".formatted(function, literal)));
+        String function =
+            queryText(
+                "(SELECT typsend FROM pg_type WHERE oid = "
+                    + TypeOids.getOid(expression.type())
+                    + ")");
+        byte[] expected =
+            HexFormat.of()
+                .parseHex(queryText("encode(%s(%s), 'hex')".formatted(function, literal)));
         TypeCodec codec = TypeCodec.of(expression.type(), ZoneOffset.UTC);
         BinaryWriter output = new BinaryWriter();
         codec.formatBinary(value, output);
@@ -170,7 +192,10 @@ class FunctionConformanceTest {
     }
     List<String> arguments = new ArrayList<>();
     for (DataType type : types) {
-      String name = TypeOids.getCatalogName(type).replace("unknown", elementType).replaceFirst("_(.*)", "$1[]");
+      String name =
+          TypeOids.getCatalogName(type)
+              .replace("unknown", elementType)
+              .replaceFirst("_(.*)", "$1[]");
       List<String> values = SAMPLES.get(name);
       arguments.add("(" + values.get(random.nextInt(values.size())) + ")");
     }
@@ -179,7 +204,11 @@ class FunctionConformanceTest {
       boolean isKeywordOnly = name.equals("greatest") || name.equals("least");
       return (isKeywordOnly ? name : '"' + name + '"') + "(" + String.join(", ", arguments) + ")";
     }
-    return (arguments.size() == 1 ? "" : arguments.getFirst()) + " " + name + " " + arguments.getLast();
+    return (arguments.size() == 1 ? "" : arguments.getFirst())
+        + " "
+        + name
+        + " "
+        + arguments.getLast();
   }
 
   /**
@@ -194,9 +223,11 @@ class FunctionConformanceTest {
         continue;
       }
       String expected = evaluateInPostgresql(expression);
-      boolean failsAlike = isGenerated && actual.startsWith("error 22") && expected.startsWith("error 22");
+      boolean failsAlike =
+          isGenerated && actual.startsWith("error 22") && expected.startsWith("error 22");
       if (!actual.equals(expected) && !failsAlike && !isSameDouble(actual, expected)) {
-        differences.add("%n%s: expected %.120s, actual %.120s".formatted(expression, expected, actual));
+        differences.add(
+            "%n%s: expected %.120s, actual %.120s".formatted(expression, expected, actual));
       }
     }
     return differences;
@@ -207,7 +238,9 @@ class FunctionConformanceTest {
     Pattern number = Pattern.compile("float\\d (-?\\d.*)");
     Matcher actualMatch = number.matcher(actual);
     Matcher expectedMatch = number.matcher(expected);
-    if (!actualMatch.matches() || !expectedMatch.matches() || !actual.regionMatches(0, expected, 0, 6)) {
+    if (!actualMatch.matches()
+        || !expectedMatch.matches()
+        || !actual.regionMatches(0, expected, 0, 6)) {
       return false;
     }
     double actualValue = Double.parseDouble(actualMatch.group(1));
@@ -226,7 +259,9 @@ class FunctionConformanceTest {
       Expression expression = analyzeExpression(sql);
       Object value = ExpressionEvaluator.evaluateConstant(expression, CONTEXT);
       TypeCodec codec = TypeCodec.of(expression.type(), ZoneId.of(TIME_ZONE));
-      return TypeOids.getCatalogName(expression.type()) + " " + (value == null ? null : codec.formatText(value));
+      return TypeOids.getCatalogName(expression.type())
+          + " "
+          + (value == null ? null : codec.formatText(value));
     } catch (DatabaseException failure) {
       return "error " + failure.getSqlState().getCode();
     } catch (RuntimeException failure) {
@@ -250,8 +285,12 @@ class FunctionConformanceTest {
   }
 
   private static List<String> readLines(String name) throws IOException {
-    try (InputStream input = FunctionConformanceTest.class.getResourceAsStream("/functions/" + name)) {
-      return new String(input.readAllBytes(), UTF_8).lines().filter(line -> !line.startsWith("#")).toList();
+    try (InputStream input =
+        FunctionConformanceTest.class.getResourceAsStream("/functions/" + name)) {
+      return new String(input.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> !line.startsWith("#"))
+          .toList();
     }
   }
 }

@@ -14,9 +14,13 @@ public final class Progress {
   private Progress() {}
 
   @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again when there is no terminal.
-  public static ProgressBar startBar(String taskName, long total) {
+  public static boolean isTerminal() {
     Console console = System.console();
-    boolean isTerminal = console != null && console.isTerminal();
+    return console != null && console.isTerminal();
+  }
+
+  public static ProgressBar startBar(String taskName, long total) {
+    boolean isTerminal = isTerminal();
     return new ProgressBarBuilder()
         .setTaskName(taskName)
         .setInitialMax(total)
