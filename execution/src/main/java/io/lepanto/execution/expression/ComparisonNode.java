@@ -1,6 +1,7 @@
 package io.lepanto.execution.expression;
 
 import io.lepanto.common.type.DataType;
+import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.DecimalVector;
 import io.lepanto.common.vector.LongVector;
@@ -73,6 +74,10 @@ final class ComparisonNode extends Node {
     int orderMask = Comparisons.getOrderMask(operator);
     if (leftValues instanceof LongVector longs) {
       compareLongs(longs.getValues(), ((LongVector) rightValues).getValues(), orderMask);
+    } else if (leftValues instanceof BytesVector strings
+        && ValueOrder.isNatural(type)
+        && Comparisons.testOrder(orderMask, -1) == Comparisons.testOrder(orderMask, 1)) {
+      testEquality(strings, (BytesVector) rightValues, orderMask);
     } else {
       compareObjects(leftValues, rightValues, orderMask);
     }
@@ -98,6 +103,21 @@ final class ComparisonNode extends Node {
               + isAtMost(rightValues[index], leftValues[index])
               - isAtMost(leftValues[index], rightValues[index]);
       output[index] = (orderMask >> bitIndex) & 1;
+    }
+  }
+
+  /** Decides equality, or inequality, without reading the bytes of values whose lengths differ. */
+  private void testEquality(BytesVector leftValues, BytesVector rightValues, int orderMask) {
+    long[] output = result.getValues();
+    int[] leftLengths = leftValues.getLengths();
+    int[] rightLengths = rightValues.getLengths();
+    for (int index = 0; index < result.getSize(); index++) {
+      boolean isEqual =
+          leftLengths[index] == rightLengths[index]
+              && !leftValues.isNull(index)
+              && !rightValues.isNull(index)
+              && leftValues.compareValues(index, rightValues, index) == 0;
+      output[index] = Comparisons.testOrder(orderMask, isEqual ? 0 : 1);
     }
   }
 

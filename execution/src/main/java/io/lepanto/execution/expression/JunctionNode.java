@@ -12,6 +12,11 @@ final class JunctionNode extends Node {
   private final LongVector result = new LongVector();
   private final RowSubset pending = new RowSubset();
   private final RowSubset decided = new RowSubset();
+  private int[] unmatchedRows = new int[0];
+  private int[] matchedRows = new int[0];
+
+  /** For each row of the batch, 1 once an operand of OR has selected it, and otherwise 0. */
+  private byte[] marks = new byte[0];
 
   JunctionNode(List<Node> operands, boolean isConjunction) {
     this.operands = operands.toArray(Node[]::new);
@@ -47,13 +52,48 @@ final class JunctionNode extends Node {
 
   @Override
   int selectRows(Frame frame, int[] rows, int count, int[] output) {
-    if (!isConjunction || operands.length == 0) {
+    if (operands.length == 0) {
       return super.selectRows(frame, rows, count, output);
+    } else if (!isConjunction) {
+      return selectUnion(frame, rows, count, output);
     }
     int selectedCount = operands[0].selectRows(frame, rows, count, output);
     for (int index = 1; index < operands.length && selectedCount > 0; index++) {
       selectedCount = operands[index].selectRows(frame, output, selectedCount, output);
     }
     return selectedCount;
+  }
+
+  private int selectUnion(Frame frame, int[] rows, int count, int[] output) {
+    int rowCount = frame.batch().getRowCount();
+    if (marks.length < rowCount) {
+      marks = new byte[rowCount];
+      unmatchedRows = new int[rowCount];
+      matchedRows = new int[rowCount];
+    }
+    Arrays.fill(marks, 0, rowCount, (byte) 0);
+    int[] candidates = rows;
+    int candidateCount = count;
+    for (int index = 0; index < operands.length && candidateCount > 0; index++) {
+      int matchedCount = operands[index].selectRows(frame, candidates, candidateCount, matchedRows);
+      for (int position = 0; position < matchedCount; position++) {
+        marks[matchedRows[position]] = 1;
+      }
+      if (matchedCount > 0 && index < operands.length - 1) {
+        candidateCount = selectByMark(candidates, candidateCount, 0, unmatchedRows);
+        candidates = unmatchedRows;
+      }
+    }
+    return selectByMark(rows, count, 1, output);
+  }
+
+  private int selectByMark(int[] rows, int count, int mark, int[] output) {
+    int outputCount = 0;
+    for (int index = 0; index < count; index++) {
+      int row = rows[index];
+      output[outputCount] = row;
+      outputCount += marks[row] ^ mark ^ 1;
+    }
+    return outputCount;
   }
 }

@@ -6,6 +6,7 @@ import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
 import io.lepanto.execution.function.Kernel;
 import io.lepanto.execution.function.StatementContext;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ final class MembershipKernel implements Kernel {
   interface Source {
     @Nullable List<@Nullable Object> getCandidates(StatementContext context);
   }
+
+  /** Up to this many longs are tested in one vectorizable pass each. */
+  private static final int MAX_LINEAR_CANDIDATES = 16;
 
   private final Source source;
   private final ColumnVector sortedCandidates;
@@ -32,6 +36,14 @@ final class MembershipKernel implements Kernel {
   public void apply(ColumnVector[] arguments, ColumnVector result, StatementContext context) {
     loadCandidates(context);
     ColumnVector operand = arguments[0];
+    if (operand instanceof LongVector longs
+        && !hasNullCandidate
+        && sortedCandidates.getSize() > 0
+        && sortedCandidates.getSize() <= MAX_LINEAR_CANDIDATES) {
+      compareWithEach(longs.getValues(), (LongVector) result);
+      Node.addNulls(operand, result);
+      return;
+    }
     long[] output = ((LongVector) result).getValues();
     boolean hasCandidates = hasNullCandidate || sortedCandidates.getSize() > 0;
     for (int row = 0; row < result.getSize(); row++) {
@@ -40,6 +52,19 @@ final class MembershipKernel implements Kernel {
       output[row] = isFound ? 1 : 0;
       if (operand.isNull(row) ? hasCandidates : hasNullCandidate && !isFound) {
         result.setNull(row);
+      }
+    }
+  }
+
+  private void compareWithEach(long[] values, LongVector result) {
+    long[] output = result.getValues();
+    int rowCount = result.getSize();
+    Arrays.fill(output, 0, rowCount, 0);
+    for (int index = 0; index < sortedCandidates.getSize(); index++) {
+      long candidate = ((LongVector) sortedCandidates).getValues()[index];
+      for (int row = 0; row < rowCount; row++) {
+        long difference = values[row] ^ candidate;
+        output[row] |= (~difference & (difference - 1)) >>> 63;
       }
     }
   }

@@ -7,6 +7,7 @@ import io.lepanto.common.type.TypeKind;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
@@ -17,6 +18,10 @@ import java.util.stream.LongStream;
  * has.
  */
 final class DecimalMath {
+  /** The functions that can compute thousands of digits from short arguments. */
+  static final Set<String> SLOW_FUNCTIONS =
+      Set.of("sqrt", "exp", "ln", "log", "log10", "^", "pow", "power", "factorial");
+
   private static final int GUARD_DIGITS = 24;
   private static final double LOG10_OF_E = 0.434294481903252;
   private static final int MAX_EXPONENTIAL_ARGUMENT = 6000;

@@ -1,6 +1,7 @@
 package io.lepanto.execution.function;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.type.DataType;
 import io.lepanto.sql.function.FunctionSignature;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,12 @@ public final class FunctionRegistry {
   /** Returns whether a function may read {@link StatementContext#settings}. */
   public static boolean readsSettings(FunctionSignature signature) {
     return SystemFunctions.SETTING_READERS.contains(signature.name());
+  }
+
+  /** Returns whether one call with small arguments can take too long for an event loop. */
+  public static boolean isSlow(FunctionSignature signature) {
+    return signature.resultType().equals(DataType.NUMERIC)
+        && DecimalMath.SLOW_FUNCTIONS.contains(signature.name());
   }
 
   private static Map<FunctionSignature, ScalarFunction> defineFunctions() {

@@ -60,7 +60,7 @@ final class LikePattern {
         retryIndex = index;
       } else if (retryTokenIndex >= 0) {
         tokenIndex = retryTokenIndex;
-        retryIndex = Utf8.skipCharacters(text, retryIndex, end, 1);
+        retryIndex = findNextStart(tokens[tokenIndex], text, retryIndex, end);
         index = retryIndex;
       } else {
         return false;
@@ -70,5 +70,17 @@ final class LikePattern {
       tokenIndex++;
     }
     return tokenIndex == tokens.length;
+  }
+
+  /** Returns the first index after the character at {@code index} where {@code token} can match. */
+  private static int findNextStart(int token, byte[] text, int index, int end) {
+    if (token >= ANY_CHARACTER) {
+      return Utf8.skipCharacters(text, index, end, 1);
+    }
+    int next = index + 1;
+    while (next < end && text[next] != token) {
+      next++;
+    }
+    return next;
   }
 }

@@ -21,22 +21,29 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a procedure: its access to the fragment, and its current statement's state. */
 final class FragmentRun {
-  /** Ends a statement that reads more than {@link Program#MAX_ROW_COUNT} rows by ranges. */
+  /** Ends a statement that reads too many rows or bytes for a procedure. */
   static final class RowLimitException extends RuntimeException {
     RowLimitException() {
       super(null, null, false, false);
     }
   }
 
+  /**
+   * The bytes that one run may read, which bounds its response unless it reads single keys under
+   * locks.
+   */
+  private static final int MAX_READ_BYTES = 8 << 20;
+
   private final ProcedureContext fragment;
-  private final boolean recordsReads;
+  private final Messages.Mode mode;
   private final Set<Messages.Read> reads = new LinkedHashSet<>();
   private StatementContext context = StatementContext.DEFAULT;
   private int remainingRowCount;
+  private long remainingBytes = MAX_READ_BYTES;
 
-  FragmentRun(ProcedureContext fragment, boolean recordsReads) {
+  FragmentRun(ProcedureContext fragment, Messages.Mode mode) {
     this.fragment = fragment;
-    this.recordsReads = recordsReads;
+    this.mode = mode;
   }
 
   ProcedureContext getFragment() {
@@ -61,7 +68,7 @@ final class FragmentRun {
     List<@Nullable Object> row =
         fragment.getRow(CatalogTable.SCHEMA.tableId(), relation.key(), LockMode.SHARED);
     relation.checkVersion(row == null ? null : row.get(CatalogTable.VERSION_COLUMN));
-    if (recordsReads) {
+    if (mode == Messages.Mode.SNAPSHOT) {
       recordRead(CatalogTable.SCHEMA, List.of(ByteString.encodeUtf8(relation.name())), null);
     }
   }
@@ -73,13 +80,17 @@ final class FragmentRun {
   List<List<@Nullable Object>> readRows(
       Program.Lookup lookup, List<Object> prefix, @Nullable ValueRange range) {
     TableSchema schema = lookup.schema();
-    if (recordsReads) {
+    if (mode == Messages.Mode.SNAPSHOT) {
       recordRead(schema, prefix, range);
     }
     if (range == null) {
       List<@Nullable Object> row =
           fragment.getRow(schema.tableId(), RowKeys.encodeKey(schema, prefix), lookup.lockMode());
-      return row == null ? List.of() : List.of(row);
+      if (row == null) {
+        return List.of();
+      }
+      // Under locks, later statements may already be writing elsewhere, so this one must go on.
+      return mode == Messages.Mode.LOCKED ? List.of(row) : chargeBytes(List.of(row));
     }
     ByteString low =
         encodeBound(schema, prefix, range.low(), range.low() != null && !range.includesLow());
@@ -93,6 +104,16 @@ final class FragmentRun {
             schema.tableId(), new KeyRange(low, high), lookup.lockMode(), remainingRowCount + 1);
     remainingRowCount -= rows.size();
     if (remainingRowCount < 0) {
+      throw new RowLimitException();
+    }
+    return chargeBytes(rows);
+  }
+
+  private List<List<@Nullable Object>> chargeBytes(List<List<@Nullable Object>> rows) {
+    for (List<@Nullable Object> row : rows) {
+      remainingBytes -= Rows.countBytes(row);
+    }
+    if (remainingBytes < 0) {
       throw new RowLimitException();
     }
     return rows;

@@ -31,7 +31,7 @@ public final class KeyedProcedures implements ProcedureHandler {
     BinaryReader request = new BinaryReader(requestBytes);
     Messages.Mode mode = Messages.MODES.get(request.readByte());
     List<CompiledProgram> statements = readPrograms(request);
-    FragmentRun run = new FragmentRun(fragment, mode == Messages.Mode.SNAPSHOT);
+    FragmentRun run = new FragmentRun(fragment, mode);
     BinaryWriter response = new BinaryWriter(32);
     response.writeByte(0);
     response.writeInt(0);

@@ -1,6 +1,5 @@
 package io.lepanto.execution.keyed;
 
-import io.lepanto.common.type.ByteString;
 import io.lepanto.execution.function.StatementContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,10 +30,10 @@ record RoutedStatement(
     List<List<@Nullable Object>> rows = input.computeRows(context);
     long byteCount = 0;
     for (List<@Nullable Object> row : rows) {
-      byteCount += countBytes(row);
+      byteCount += Rows.countBytes(row);
     }
     long cost =
-        rows.size() + Math.max(byteCount, countBytes(context.parameters())) / BYTES_PER_COST;
+        rows.size() + Math.max(byteCount, Rows.countBytes(context.parameters())) / BYTES_PER_COST;
     if (rows.isEmpty() || rows.size() > Program.MAX_ROW_COUNT || cost > MAX_COST) {
       return null;
     }
@@ -62,13 +61,5 @@ record RoutedStatement(
 
   KeyedStatement getStatement() {
     return invocation.statement();
-  }
-
-  private static long countBytes(List<@Nullable Object> values) {
-    long byteCount = 0;
-    for (int index = 0; index < values.size(); index++) {
-      byteCount += values.get(index) instanceof ByteString bytes ? bytes.getLength() : Long.BYTES;
-    }
-    return byteCount;
   }
 }

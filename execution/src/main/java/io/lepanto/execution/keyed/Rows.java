@@ -45,6 +45,15 @@ final class Rows {
     return Arrays.<@Nullable Object>asList(values);
   }
 
+  /** Returns the approximate encoded size of {@code values}. */
+  static long countBytes(List<@Nullable Object> values) {
+    long byteCount = 0;
+    for (int index = 0; index < values.size(); index++) {
+      byteCount += values.get(index) instanceof ByteString bytes ? bytes.getLength() : Long.BYTES;
+    }
+    return byteCount;
+  }
+
   /** Returns the order of rows by {@code keys}. */
   static Comparator<List<@Nullable Object>> createOrder(List<Column> layout, List<SortKey> keys) {
     int[] indexes = findIndexes(layout, keys.stream().map(SortKey::column).toList());

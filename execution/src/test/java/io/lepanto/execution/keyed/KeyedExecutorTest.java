@@ -98,6 +98,7 @@ class KeyedExecutorTest {
   @ValueSource(
       strings = {
         "SELECT 1",
+        "SELECT factorial(total) FROM orders WHERE id = 1",
         "SELECT * FROM orders WHERE id > 1",
         "SELECT * FROM items WHERE line = 1",
         "UPDATE orders SET id = id + 1 WHERE id = 1",
@@ -233,6 +234,16 @@ class KeyedExecutorTest {
     assertThat(run("SELECT id FROM orders WHERE id = 2")).isEqualTo("1 [[2]]");
     assertThat(run("SELECT count(*) FROM items WHERE id = 5 AND line < 1000"))
         .isEqualTo("1 [[1000]]");
+  }
+
+  @Test
+  void declinesAReadOfTooManyBytes() {
+    createTable("CREATE TABLE notes (id bigint, line integer, body text, PRIMARY KEY (id, line))");
+    for (int line = 1; line <= 9; line++) {
+      run("INSERT INTO notes VALUES (5, %d, repeat('x', 1000000))".formatted(line));
+    }
+    assertThat(run("SELECT count(body) FROM notes WHERE id = 5 AND line < 9")).isEqualTo("1 [[8]]");
+    assertThat(run("SELECT body FROM notes WHERE id = 5")).isEqualTo("declined");
   }
 
   @Test
