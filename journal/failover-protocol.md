@@ -31,8 +31,10 @@ recovery asks everyone and follows whichever log continues its own.
 | Reading the code | A primary that had proposed the next epoch still confirmed reads with its old backup. | A fenced primary confirms nothing. |
 | Reading the code | A rebuild from a damaged sole copy replaced an old but intact state. | A checkpoint is verified before it is installed. |
 | Spin | A recovered acceptor accepted a ballot below the one that it had recovered with. The guess that "three others have promised, so a lower ballot cannot win" was wrong: their votes for it may already have been cast. | It promises its recovery ballot. |
+| Transaction simulator | A rebuild finished during a recovery's probes and moved the log past the position being fetched. | The recovery checks the position again. |
+| Simulator, 2 of the first 4,000 seeds | Damage left a backup only a tail that the crashed primary had never synced. The gap before it caused a permanent refusal. | A replica reports that it is damaged, and an unreachable damaged log counts as empty. |
 
-The simulator had passed 1,500 seeds with the last defect present. It needs two proposers, a disk loss and a message that is
+The simulator had passed 1,500 seeds with the defect that Spin found. It needs two proposers, a disk loss and a message that is
 delayed across a whole recovery.
 
 ## Model sizes

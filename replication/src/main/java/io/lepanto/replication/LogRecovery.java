@@ -106,19 +106,18 @@ final class LogRecovery {
     if (reports.values().stream().anyMatch(r -> r.verifiedEpoch() == configuration.epoch())) {
       return true;
     }
-    ReplicaReport primary = reports.get(configuration.primary().nodeId());
+
     ReplicaReport backup = reports.get(configuration.backup().nodeId());
     if (backup == null) {
       return false;
     }
     // A backup that has run throughout and is not verified has acknowledged nothing in this epoch.
     boolean isEpochUnused = backup.identity().equals(configuration.backup());
-    boolean hasOriginalDisk =
-        primary != null
-            && (configuration.epoch() == 0
-                || primary.identity().diskId() == configuration.primary().diskId()
-                || backup.identity().diskId() == configuration.backup().diskId());
-    if (!isEpochUnused && !hasOriginalDisk) {
+    boolean hasBothMembers =
+        reports.containsKey(configuration.primary().nodeId())
+            && (hasOriginalDisk(configuration.primary())
+                || hasOriginalDisk(configuration.backup()));
+    if (!isEpochUnused && !hasBothMembers) {
       return false;
     }
     LogPosition latest = getLatestPosition();
@@ -153,7 +152,11 @@ final class LogRecovery {
             .filter(report -> findCommonIndex(report) >= context.store().getCommitIndex())
             .max(Comparator.comparing(report -> report.log().getLastPosition()));
     if (source.isEmpty()) {
-      listener.onRecoveryFailed("no reachable log continues " + outline.getLastPosition());
+      if (ignoreDamagedLog() && provesCompleteness()) {
+        extendLog();
+      } else {
+        listener.onRecoveryFailed("no reachable log continues " + outline.getLastPosition());
+      }
       return;
     }
     LogPosition previous = outline.getPosition(findCommonIndex(source.get()));
@@ -163,6 +166,32 @@ final class LogRecovery {
         new FetchRequest(context.getFragmentId(), previous),
         FETCH_TIMEOUT,
         response -> handleEntries(previous, response));
+  }
+
+  /**
+   * Counts one damaged log as empty, if the other members have their original disks. What it holds
+   * beyond their logs was never synced there, and so was never committed.
+   */
+  private boolean ignoreDamagedLog() {
+    List<ReplicaReport> damaged =
+        reports.values().stream().filter(ReplicaReport::isDamaged).toList();
+    if (damaged.size() != 1
+        || !hasOriginalDisk(configuration.primary())
+        || !hasOriginalDisk(configuration.backup())) {
+      return false;
+    }
+    NodeIdentity identity = damaged.getFirst().identity();
+    LogOutline emptyLog = LogOutline.createEmpty(LogPosition.ORIGIN);
+    reports.put(
+        identity.nodeId(),
+        new ReplicaReport(identity, emptyLog, false, damaged.getFirst().verifiedEpoch(), false));
+    return damaged.getFirst().verifiedEpoch() != configuration.epoch();
+  }
+
+  private boolean hasOriginalDisk(NodeIdentity member) {
+    ReplicaReport report = reports.get(member.nodeId());
+    return report != null
+        && (configuration.epoch() == 0 || report.identity().diskId() == member.diskId());
   }
 
   private long findCommonIndex(ReplicaReport report) {

@@ -231,7 +231,8 @@ final class Replica implements LogRecovery.Listener {
     if (configuration.hasMemberOnNode(self.nodeId())) {
       fenceEpoch();
     }
-    return new ReplicaReport(self, log.getOutline(), store.hasState(), verifiedEpoch);
+    boolean isDamaged = !store.hasState() && !store.isChangingState() && log.hasLostPrefix();
+    return new ReplicaReport(self, log.getOutline(), store.hasState(), verifiedEpoch, isDamaged);
   }
 
   CompletableFuture<FetchResponse> fetchEntries(LogPosition previous) {

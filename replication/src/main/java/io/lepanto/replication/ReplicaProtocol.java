@@ -102,9 +102,14 @@ final class ReplicaProtocol {
    * A replica's answer to a probe. A member that answers has fenced the epoch for good.
    *
    * @param verifiedEpoch the log ends with or after every entry committed up to this epoch
+   * @param isDamaged whether it has lost the start of its data, and has only the end of its log
    */
   record ReplicaReport(
-      NodeIdentity identity, LogOutline log, boolean hasState, long verifiedEpoch) {}
+      NodeIdentity identity,
+      LogOutline log,
+      boolean hasState,
+      long verifiedEpoch,
+      boolean isDamaged) {}
 
   record FetchRequest(int fragmentId, LogPosition previous) {}
 

@@ -3,6 +3,7 @@ package io.lepanto.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.common.error.SqlState;
+import io.lepanto.simulation.SimulatedDisk;
 import io.lepanto.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -105,6 +106,23 @@ class FailoverTest {
     cluster.getNode(2).getDisk().corruptFile("fragment-1/state-0/values-0");
     cluster.recordDiskFault();
     cluster.getSimulation().runFor(Duration.ofSeconds(5));
+    cluster.startStoppedNodes();
+    cluster.waitUntilRecovered();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void recoversWhenDamageLeavesBackupOnlyEntriesThatPrimaryNeverSynced(int fileIndex) {
+    SimulatedCluster cluster = new SimulatedCluster(1, 2);
+    cluster.getNode(0).stallDisk(Duration.ofSeconds(3));
+    cluster.getSimulation().runFor(Duration.ofSeconds(2));
+    cluster.getSimulation().getNodes().forEach(SimulatedNode::losePower);
+    SimulatedDisk disk = cluster.getNode(1).getDisk();
+    disk.corruptFile(
+        disk.listFiles().stream()
+            .filter(path -> path.startsWith("fragment-0/log/"))
+            .toList()
+            .get(fileIndex));
     cluster.startStoppedNodes();
     cluster.waitUntilRecovered();
   }

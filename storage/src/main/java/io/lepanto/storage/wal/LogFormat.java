@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * segment = header record* garbage
- * header  = magic:4 version:4 sequence:8 salt:8 previousEpoch:8 previousIndex:8 checksum:4
+ * header  = magic:4 version:4 sequence:8 salt:8 previousEpoch:8 previousIndex:8 isReset:1 checksum:4
  * record  = payloadLength:4 epoch:8 payload checksum:4
  * </pre>
  *
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogFormat {
   static final int CHECKSUM_BYTES = Integer.BYTES;
-  static final int HEADER_BYTES = 2 * Integer.BYTES + 4 * Long.BYTES + CHECKSUM_BYTES;
+  static final int HEADER_BYTES = 2 * Integer.BYTES + 4 * Long.BYTES + 1 + CHECKSUM_BYTES;
 
   private static final int RECORD_OVERHEAD_BYTES = Integer.BYTES + Long.BYTES + CHECKSUM_BYTES;
   private static final int MAGIC = 0x4C45504C;
@@ -31,8 +31,9 @@ final class LogFormat {
    *
    * @param previous the position before its first entry. The segment supersedes whatever segments
    *     with a lower {@code sequence} hold after that position.
+   * @param isReset whether the log was told to start at {@code previous}
    */
-  record Header(long sequence, long salt, LogPosition previous) {}
+  record Header(long sequence, long salt, LogPosition previous, boolean isReset) {}
 
   private LogFormat() {}
 
@@ -44,6 +45,7 @@ final class LogFormat {
     int start = output.position();
     output.putInt(MAGIC).putInt(VERSION).putLong(header.sequence()).putLong(header.salt());
     output.putLong(header.previous().epoch()).putLong(header.previous().index());
+    output.put((byte) (header.isReset() ? 1 : 0));
     output.putInt(computeChecksum(output, start, output.position()));
   }
 
@@ -62,7 +64,10 @@ final class LogFormat {
     }
     Header header =
         new Header(
-            input.getLong(), input.getLong(), new LogPosition(input.getLong(), input.getLong()));
+            input.getLong(),
+            input.getLong(),
+            new LogPosition(input.getLong(), input.getLong()),
+            input.get() != 0);
     input.position(HEADER_BYTES);
     return header;
   }

@@ -43,6 +43,10 @@ final class LogSegment {
     return header.previous();
   }
 
+  boolean isReset() {
+    return header.isReset();
+  }
+
   long getLastIndex() {
     return header.previous().index() + entryCount;
   }

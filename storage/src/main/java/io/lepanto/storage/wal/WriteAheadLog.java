@@ -36,6 +36,9 @@ public final class WriteAheadLog {
   /** Omits entries of the last epoch, so that an append does not rebuild it. */
   private LogOutline outline;
 
+  /** The position at which the log was last told to start. */
+  private LogPosition resetPosition = LogPosition.ORIGIN;
+
   private LogPosition lastPosition;
   private long durableIndex;
 
@@ -64,6 +67,9 @@ public final class WriteAheadLog {
     durableIndex = lastPosition.index();
     writtenIndex = durableIndex;
     durableSequence = getLastSequence();
+    segments.stream()
+        .filter(LogSegment::isReset)
+        .forEach(segment -> resetPosition = segment.getPreviousPosition());
   }
 
   /** Recovers the log in {@code directory}, which need not exist. Blocks. */
@@ -88,6 +94,11 @@ public final class WriteAheadLog {
   /** Returns the index just before the first entry that can be read. */
   public long getBaseIndex() {
     return outline.base().index();
+  }
+
+  /** Returns whether entries since the last reset are gone, through discarding or damage. */
+  public boolean hasLostPrefix() {
+    return getBaseIndex() > resetPosition.index();
   }
 
   public LogPosition getLastPosition() {
@@ -150,6 +161,7 @@ public final class WriteAheadLog {
   public void resetLog(LogPosition base) {
     outline = LogOutline.createEmpty(base);
     lastPosition = base;
+    resetPosition = base;
     cache.truncateAfter(0);
     pool.shrinkFiles();
     restartWritingAfter(base.index());
@@ -282,11 +294,13 @@ public final class WriteAheadLog {
     boolean startsSegment =
         !canContinueSegment || !segments.getLast().hasRoomFor(entries.getFirst());
     if (startsSegment) {
+      LogPosition previous = getOutline().getPosition(writtenIndex);
       LogFormat.Header header =
           new LogFormat.Header(
               getLastSequence() + 1,
               environment.random().nextLong(),
-              getOutline().getPosition(writtenIndex));
+              previous,
+              previous.equals(resetPosition));
       segments.add(new LogSegment(pool.takeFile(canContinueSegment), header));
       canContinueSegment = true;
       isTruncationPending = false;
