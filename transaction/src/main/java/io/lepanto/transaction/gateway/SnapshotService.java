@@ -2,6 +2,7 @@ package io.lepanto.transaction.gateway;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.EventLoop;
 import io.lepanto.transaction.Snapshot;
 import io.lepanto.transaction.Snapshot.PreparedWrite;
 import io.lepanto.transaction.protocol.Futures;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotService {
   /** Replicas keep recent versions unasked, so a short query never sends a pin. */
   private static final Duration PIN_INTERVAL = Duration.ofSeconds(2);
+
+  /** How long a round, which a failover may hold up, delays the next. */
+  private static final Duration MAX_ROUND_WAIT = Duration.ofMillis(20);
 
   private final NodeContext node;
   private final TreeMap<Long, Integer> useCounts = new TreeMap<>();
@@ -84,17 +88,20 @@ final class SnapshotService {
     for (int fragmentId = 0; fragmentId < node.environment().nodeCount(); fragmentId++) {
       reports.add(requestReport(fragmentId));
     }
+    CompletableFuture<Boolean> turnEnded = new CompletableFuture<>();
+    EventLoop.Timer timer =
+        node.scheduler().schedule(MAX_ROUND_WAIT, () -> turnEnded.complete(true));
     node.scheduler()
         .addCallbacks(
             Futures.collectAll(reports),
-            all -> {
-              round.complete(combineReports(all));
-              startNextRound();
-            },
-            error -> {
-              round.completeExceptionally(error);
-              startNextRound();
-            });
+            all -> round.complete(combineReports(all)),
+            round::completeExceptionally);
+    round.whenComplete((_, _) -> turnEnded.complete(true));
+    turnEnded.thenRun(
+        () -> {
+          timer.cancel();
+          startNextRound();
+        });
   }
 
   /** Returns the fragment's report, or none if it is unavailable. */

@@ -4,10 +4,10 @@ import io.lepanto.common.table.RowKeys;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.storage.DuplicateKey;
 import io.lepanto.storage.StagedChunk;
+import io.lepanto.storage.WriteSet;
 import io.lepanto.transaction.LockMode;
 import io.lepanto.transaction.TransactionHandle;
 import io.lepanto.transaction.TransactionId;
-import io.lepanto.transaction.protocol.Futures;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -46,13 +46,15 @@ final class BulkWriteService {
 
   private final Term term;
   private final ParticipantTable participants;
+  private final SnapshotReader snapshots;
   private final LockingRunner runner;
   private final Queue<Upload> uploads = new ArrayDeque<>();
   private int inFlightChunkCount;
   private boolean isRetryScheduled;
 
-  BulkWriteService(Term term, ParticipantTable participants) {
+  BulkWriteService(Term term, ParticipantTable participants, SnapshotReader snapshots) {
     this.term = term;
+    this.snapshots = snapshots;
     this.participants = participants;
     runner = new LockingRunner(term, participants);
   }
@@ -113,19 +115,27 @@ final class BulkWriteService {
     return upload.result;
   }
 
-  /** Ends a large statement by adding its staged segments to the transaction's writes. */
+  /**
+   * Ends a large statement by adding its staged segments to the transaction's writes. Its keys are
+   * compared with the snapshot now and with later commits at validation, so the snapshot must be
+   * final here, even if the transaction reads nothing.
+   */
   CompletableFuture<Optional<List<Object>>> writeSegments(
-      TransactionId id, long tableId, List<Long> stagedIds) {
-    Participant participant = participants.getOpenParticipant(id);
+      TransactionHandle handle, long tableId, List<Long> stagedIds) {
+    Participant participant = participants.getOpenParticipant(handle.id());
     CompletableFuture<Optional<List<Object>>> result = participant.beginOperation();
-    // Rows that were committed after the snapshot are compared when the transaction is validated.
-    participant.writes.addStagedSegments(tableId, stagedIds);
     CompletableFuture<Optional<DuplicateKey>> check =
-        Futures.startOperation(
-            () ->
-                participants.checkInBackground(
-                    term.getStore().createView(participant.snapshotTimestamp, participant.writes),
-                    view -> Optional.ofNullable(view.findDuplicateKey(stagedIds))));
+        snapshots
+            .awaitSnapshot(handle.snapshot())
+            .thenCompose(
+                inDoubt -> {
+                  inDoubt.checkTable(tableId);
+                  WriteSet writes = participants.getOpenParticipant(handle.id()).writes;
+                  writes.addStagedSegments(tableId, stagedIds);
+                  return participants.checkInBackground(
+                      term.getStore().createView(handle.snapshot().timestamp(), writes),
+                      view -> Optional.ofNullable(view.findDuplicateKey(stagedIds)));
+                });
     participants.continueAfter(
         participant,
         check,

@@ -33,19 +33,24 @@ record InDoubtWrites(List<Entry> entries) {
     }
   }
 
-  /** Returns a view that fails with 57P03 to plan a scan of an affected table. */
-  ReadView guardView(ReadView view) {
-    return entries.isEmpty() ? view : new GuardedView(view, entries);
+  /** Fails with 57P03 if the table is affected. */
+  void checkTable(long tableId) {
+    for (Entry entry : entries) {
+      if (entry.writes().findTable(tableId) != null) {
+        throw TransactionErrors.translateRefusal(entry.refusal());
+      }
+    }
   }
 
-  private record GuardedView(ReadView view, List<Entry> entries) implements ReadView {
+  /** Returns a view that fails with 57P03 to plan a scan of an affected table. */
+  ReadView guardView(ReadView view) {
+    return entries.isEmpty() ? view : new GuardedView(view, this);
+  }
+
+  private record GuardedView(ReadView view, InDoubtWrites inDoubt) implements ReadView {
     @Override
     public List<Morsel> planScan(long tableId, int sliceMask, ScanConstraint constraint) {
-      for (Entry entry : entries) {
-        if (entry.writes().findTable(tableId) != null) {
-          throw TransactionErrors.translateRefusal(entry.refusal());
-        }
-      }
+      inDoubt.checkTable(tableId);
       return view.planScan(tableId, sliceMask, constraint);
     }
 

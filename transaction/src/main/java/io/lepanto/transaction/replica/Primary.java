@@ -30,7 +30,7 @@ record Primary(
         commits,
         new BarrierService(term, commits),
         new ReadService(term, participants, snapshots, handler),
-        new BulkWriteService(term, participants),
+        new BulkWriteService(term, participants, snapshots),
         supervisor);
   }
 

@@ -109,8 +109,7 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
                   return service
                       .openTable(handle, tableId)
                       .thenApply(
-                          schema ->
-                              new StatementWriter(node.scheduler(), service, handle.id(), schema));
+                          schema -> new StatementWriter(node.scheduler(), service, handle, schema));
                 }));
   }
 

@@ -5,7 +5,7 @@ import io.lepanto.common.vector.RowBatch;
 import io.lepanto.storage.StagedChunk;
 import io.lepanto.storage.segment.StagedSegmentBuilder;
 import io.lepanto.transaction.BulkWriter;
-import io.lepanto.transaction.TransactionId;
+import io.lepanto.transaction.TransactionHandle;
 import io.lepanto.transaction.protocol.Futures;
 import io.lepanto.transaction.protocol.Scheduler;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ final class StatementWriter implements BulkWriter {
 
   private final Scheduler scheduler;
   private final BulkWriteService service;
-  private final TransactionId id;
+  private final TransactionHandle handle;
   private final TableSchema schema;
   private final List<RowBatch> bufferedInserts = new ArrayList<>();
   private final List<RowBatch> bufferedDeletes = new ArrayList<>();
@@ -40,10 +40,10 @@ final class StatementWriter implements BulkWriter {
   private @Nullable StagedSegmentBuilder builder;
 
   StatementWriter(
-      Scheduler scheduler, BulkWriteService service, TransactionId id, TableSchema schema) {
+      Scheduler scheduler, BulkWriteService service, TransactionHandle handle, TableSchema schema) {
     this.scheduler = scheduler;
     this.service = service;
-    this.id = id;
+    this.handle = handle;
     this.schema = schema;
   }
 
@@ -61,14 +61,16 @@ final class StatementWriter implements BulkWriter {
   public synchronized @Nullable List<Object> finishStatement() {
     if (builder != null) {
       stageSegments(builder);
-      return awaitOnLoop(() -> service.writeSegments(id, schema.tableId(), stagedIds)).orElse(null);
+      return awaitOnLoop(() -> service.writeSegments(handle, schema.tableId(), stagedIds))
+          .orElse(null);
     }
     List<List<Object>> deletedKeys = new ArrayList<>();
     for (List<@Nullable Object> key : listRows(bufferedDeletes)) {
       deletedKeys.add(key.stream().<Object>map(Objects::requireNonNull).toList());
     }
     List<List<@Nullable Object>> insertedRows = listRows(bufferedInserts);
-    return awaitOnLoop(() -> service.writeRows(id, schema, deletedKeys, insertedRows)).orElse(null);
+    return awaitOnLoop(() -> service.writeRows(handle.id(), schema, deletedKeys, insertedRows))
+        .orElse(null);
   }
 
   /** Buffers {@code batch}, and returns a builder that has become full, if any. */
@@ -103,7 +105,7 @@ final class StatementWriter implements BulkWriter {
     }
     for (byte[] segment : fullBuilder.buildSegments()) {
       List<StagedChunk> chunks = StagedChunk.splitSegment(segment);
-      long stagedId = awaitOnLoop(() -> service.stageSegment(id, chunks));
+      long stagedId = awaitOnLoop(() -> service.stageSegment(handle.id(), chunks));
       synchronized (this) {
         stagedIds.add(stagedId);
       }

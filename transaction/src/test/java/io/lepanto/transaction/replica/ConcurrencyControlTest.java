@@ -133,6 +133,17 @@ class ConcurrencyControlTest {
   }
 
   @Test
+  void stagedInsertSeesCommitThatItsFragmentHasNotAppliedYet() {
+    cluster.getNetwork().blockLink(3, 0);
+    cluster.awaitResult(cluster.startCommit(1, createAppend(FIRST, 1), createAppend(REMOTE, 1)));
+    Transaction load = cluster.beginTransaction(1);
+    cluster.awaitResult(load.getSnapshot());
+    cluster.runLater(Duration.ofMillis(30), cluster.getNetwork()::healPartitions);
+
+    assertThat(cluster.stageInsert(load, FIRST, 2)).contains(FIRST.getKeyValues());
+  }
+
+  @Test
   void concurrentLoadsCommitUnlessTheyShareKey() {
     Transaction first = cluster.beginTransaction(1);
     Transaction disjoint = cluster.beginTransaction(2);

@@ -114,6 +114,21 @@ class RecoveryTest {
   }
 
   @Test
+  void ordersUnrelatedCommitsInRealTimeOnceClocksHaveMet() {
+    cluster.getNode(3).jumpClock(Duration.ofMinutes(1));
+    cluster.awaitResult(cluster.startCommit(3, createAppend(NEIGHBOR, 1)));
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.awaitResult(cluster.startCommit(3, createAppend(new RowId(3, 1, 0), 2)));
+    Transaction query = cluster.beginTransaction(5);
+    cluster.awaitResult(query.getSnapshot());
+
+    cluster.awaitResult(cluster.startCommit(3, createAppend(DECIDING, 3)));
+    cluster.awaitResult(cluster.startCommit(0, createAppend(PREPARED, 4)));
+    assertThat(cluster.readSnapshotWriters(query, DECIDING)).isEmpty();
+    assertThat(cluster.readSnapshotWriters(query, PREPARED)).isEmpty();
+  }
+
+  @Test
   void deposedPrimaryDoesNotMakeSnapshotStale() {
     cluster.getNetwork().isolateNode(0);
     cluster.awaitResult(cluster.startCommit(2, createAppend(PREPARED, 1)));

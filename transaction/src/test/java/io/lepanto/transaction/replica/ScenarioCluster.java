@@ -69,6 +69,10 @@ final class ScenarioCluster {
     cluster.getSimulation().runFor(duration);
   }
 
+  void runLater(Duration delay, Runnable task) {
+    cluster.getSimulation().schedule(delay, task);
+  }
+
   <T> T awaitResult(CompletableFuture<T> future) {
     return cluster.awaitResult(future);
   }

@@ -186,7 +186,7 @@ final class TransactionCluster implements FaultInjector.Cluster {
             .map(segment -> service.stageSegment(handle.id(), StagedChunk.splitSegment(segment)))
             .toList();
     return Futures.collectAll(stagedIds)
-        .thenCompose(ids -> service.writeSegments(handle.id(), Ledger.TABLE_ID, ids));
+        .thenCompose(ids -> service.writeSegments(handle, Ledger.TABLE_ID, ids));
   }
 
   /** Stands for the dataflow's own messages. The result completes outside every node. */
