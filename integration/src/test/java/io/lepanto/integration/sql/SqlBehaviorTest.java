@@ -11,6 +11,8 @@ import io.lepanto.server.ResourceLimits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import io.lepanto.client.PostgresServer;
+import org.junit.jupiter.api.Test;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +66,18 @@ class SqlBehaviorTest {
       statement.execute("SET join_distribution = " + joinDistribution);
       assertThat(new ScriptRunner(connection, placement).findMismatches(script, "lepanto"))
           .isEmpty();
+    }
+  }
+
+  @Test
+  void expectsWhatPostgresqlGives() throws Exception {
+    PostgresServer server = PostgresServer.startServer();
+    try (Connection connection = server.openConnection()) {
+      for (Path script : ScriptRunner.listScripts()) {
+        assertThat(new ScriptRunner(connection, Placement.DECLUSTERED).findMismatches(script, "postgresql")).isEmpty();
+      }
+    } finally {
+      server.stopServer();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.lepanto.sql.analyzer;
 
+import io.lepanto.sql.ast.ValueExpression.RowConstructor;
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
 
 import io.lepanto.common.error.DatabaseException;
@@ -77,6 +78,10 @@ final class FunctionAnalyzer {
     if (special != null) {
       rejectAggregateClauses(call);
       return special;
+    }
+    if (call.name().equals("count") && call.isDistinct() && call.window() == null && call.arguments().size() == 1 && call.arguments().getFirst() instanceof RowConstructor row && !row.fields().isEmpty()) {
+      Call countRows = createCall("count", List.of(), call.position());
+      return addAggregate(call, new Call(countRows.function(), row.fields().stream().map(expressions::analyzeValue).toList(), countRows.type()));
     }
     Call resolved = resolveArguments(call);
     return switch (resolved.function().kind()) {

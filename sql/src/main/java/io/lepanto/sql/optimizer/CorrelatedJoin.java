@@ -82,7 +82,7 @@ final class CorrelatedJoin {
   CorrelatedJoin decorrelatePlan() {
     if (isCorrelated()) {
       PlanNode pulledUp = pullUpConjuncts(right);
-      if (Collections.disjoint(Plans.findFreeColumns(pulledUp), outerColumns)) {
+      if (Collections.disjoint(Plans.findFreeColumns(pulledUp), outerColumns) && Plans.listNodes(right).stream().noneMatch(Plans::isVolatile)) {
         right = pulledUp;
       } else {
         conjuncts.clear();

@@ -66,10 +66,8 @@ final class DomainBinder {
     this.domainFactory = domainFactory;
   }
 
-  private boolean isCorrelated(PlanNode plan) {
-    return Plans.listNodes(plan).stream()
-        .anyMatch(
-            node ->
+  /** Returns whether {@code plan} must be evaluated anew for each value of the domain. */
+  private boolean isCorrelated(PlanNode plan) { return Plans.listNodes(plan).stream() .anyMatch( node -> Plans.isVolatile(node) ||
                 (node instanceof CteScan scan && correlatedCteIds.contains(scan.cteId()))
                     || PlanTrees.getExpressions(node).stream()
                         .anyMatch(expression -> Expressions.usesAny(expression, outerColumns)));

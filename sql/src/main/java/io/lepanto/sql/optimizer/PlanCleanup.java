@@ -1,5 +1,9 @@
 package io.lepanto.sql.optimizer;
 
+import io.lepanto.common.type.DataType;
+import io.lepanto.sql.plan.Expressions;
+import io.lepanto.sql.plan.PlanNode.Join;
+import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.ColumnReference;
@@ -52,6 +56,22 @@ final class PlanCleanup {
           default -> false;
         };
     return PlanTrees.mapInputs(node, input -> removeSorts(input, observesInputOrder));
+  }
+
+  /** Drops the work that only duplicates would need, if the keys of the inputs exclude them. */
+  static PlanNode exploitUniqueKeys(PlanNode node) {
+    if (node instanceof Join join && join.type() == JoinType.SINGLE && PlanProperties.hasAtMostOneMatch(join.left(), join.right(), join.condition())) {
+      return new Join(JoinType.LEFT, join.left(), join.right(), join.keys(), join.condition(), null);
+    }
+    if (node instanceof Filter(Window window, Expression condition)
+        && window.calls().size() == 1
+        && window.calls().getFirst().function().name().equals("row_number")) {
+      Column rowNumber = window.calls().getFirst().output();
+      if (condition.equals(Expressions.createBigintEquality(rowNumber, 1)) && PlanProperties.isUnique(window.partitionBy(), window.input())) {
+        return Plans.appendColumns(window.input(), Map.of(rowNumber, new Constant(DataType.BIGINT, 1L)));
+      }
+    }
+    return node;
   }
 
   /** Merges {@code node} with its input if both are projections or both are unions. */

@@ -1,5 +1,10 @@
 package io.lepanto.sql.optimizer;
 
+import io.lepanto.sql.plan.Expression.ComparisonOperator;
+import java.util.HashSet;
+import io.lepanto.sql.plan.JoinType;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.And;
@@ -109,10 +114,10 @@ final class PlanProperties {
   /** Returns whether no two rows of {@code plan} agree on all of {@code columns}. */
   static boolean isUnique(Collection<Column> columns, PlanNode plan) {
     return switch (plan) {
-      case Scan scan ->
-          scan.table().schema().keyColumns().stream()
-              .map(scan.tableColumns()::get)
-              .allMatch(columns::contains);
+      case Scan scan -> {
+        Set<Column> fixed = addDeterminedColumns(columns, scan.filter());
+        yield scan.table().schema().keyColumns().stream().map(scan.tableColumns()::get).allMatch(fixed::contains);
+      }
       case Values values -> values.rows().size() <= 1;
       case Aggregate aggregate -> columns.containsAll(aggregate.groupColumns());
       case Project project -> {
@@ -124,9 +129,44 @@ final class PlanProperties {
                 .toList();
         yield isUnique(Expressions.listColumns(sources), project.input());
       }
-      case Join join -> !join.type().emitsRightColumns() && isUnique(columns, join.left());
+      case Join join -> isUniqueInJoin(columns, join);
       case Filter _, Sort _, Limit _, Window _ -> isUnique(columns, plan.getInputs().getFirst());
       default -> false;
     };
+  }
+
+  /** Returns whether no row of {@code probe} has two partners in {@code build}. */
+  static boolean hasAtMostOneMatch(PlanNode probe, PlanNode build, @Nullable Expression condition) {
+    return isUnique(addDeterminedColumns(probe.getOutputs(), condition), build);
+  }
+
+  private static boolean isUniqueInJoin(Collection<Column> columns, Join join) {
+    JoinType type = join.type();
+    if (!type.emitsRightColumns() || type == JoinType.SINGLE) {
+      return isUnique(columns, join.left());
+    }
+    return ((type == JoinType.INNER || type == JoinType.LEFT) && isUniqueThroughProbe(columns, join.left(), join.right(), join.condition()))
+        || (type == JoinType.INNER && isUniqueThroughProbe(columns, join.right(), join.left(), join.condition()));
+  }
+
+  private static boolean isUniqueThroughProbe(Collection<Column> columns, PlanNode probe, PlanNode build, @Nullable Expression condition) {
+    // Proving a join tree unique from both of its sides at every level would take exponential time.
+    return Plans.listNodes(build).stream().noneMatch(Join.class::isInstance) && hasAtMostOneMatch(probe, build, condition) && isUnique(columns, probe);
+  }
+
+  /** Adds the columns that {@code condition} equates with expressions over {@code columns}. */
+  private static Set<Column> addDeterminedColumns(Collection<Column> columns, @Nullable Expression condition) {
+    Set<Column> determined = new HashSet<>(columns);
+    for (Expression conjunct : Expressions.splitConjuncts(condition)) {
+      if (conjunct instanceof Comparison comparison && comparison.operator() == ComparisonOperator.EQUAL) {
+        List<Expression> operands = List.of(comparison.left(), comparison.right());
+        for (List<Expression> sides : List.of(operands, operands.reversed())) {
+          if (sides.getFirst() instanceof ColumnReference reference && PredicateInference.isEvaluableOn(sides.getLast(), columns)) {
+            determined.add(reference.column());
+          }
+        }
+      }
+    }
+    return determined;
   }
 }

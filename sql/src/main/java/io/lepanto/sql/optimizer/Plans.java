@@ -1,5 +1,6 @@
 package io.lepanto.sql.optimizer;
 
+import io.lepanto.sql.plan.PlanNode.Leaf;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.plan.AggregateCall;
 import io.lepanto.sql.plan.Column;
@@ -141,6 +142,11 @@ final class Plans {
     nodes.forEach(node -> free.addAll(Expressions.listColumns(PlanTrees.getExpressions(node))));
     nodes.forEach(node -> node.getOutputs().forEach(free::remove));
     return free;
+  }
+
+  /** Returns whether {@code node} computes a volatile expression for each row of its inputs. */
+  static boolean isVolatile(PlanNode node) {
+    return !(node instanceof Leaf) && PlanTrees.getExpressions(node).stream().anyMatch(Expressions::isVolatile);
   }
 
   /** Returns whether {@code expression} has one value throughout an execution of the plan. */

@@ -193,9 +193,27 @@ final class SubqueryAttacher {
     if (hasExactlyOneRow(query)) {
       attachRows(query);
     } else {
-      CorrelatedJoin join = prepareJoin(query);
-      plan = join.createJoin(JoinType.SINGLE, List.of(), null);
+      attachOptionalRow(query, context.createColumn("has_row", DataType.BOOLEAN));
     }
+  }
+
+  /** Evaluates the subquery's projections after the join, so that unmatched rows cannot fail. */
+  private void attachOptionalRow(PlanNode query, Column hasRow) {
+    if (!(query instanceof Project project)) {
+      plan = prepareJoin(Plans.appendColumns(query, Map.of(hasRow, Constant.TRUE))).createJoin(JoinType.SINGLE, List.of(), null);
+      return;
+    }
+    attachOptionalRow(project.input(), hasRow);
+    Map<Column, Expression> definitions = getNewDefinitions(project);
+    definitions.replaceAll(
+        (column, value) -> new Case(List.of(new When(new ColumnReference(hasRow), value)), new Constant(column.type(), null), column.type()));
+    plan = Plans.appendColumns(plan, definitions);
+  }
+
+  private static Map<Column, Expression> getNewDefinitions(Project project) {
+    Map<Column, Expression> definitions = Plans.getDefinitions(project);
+    project.input().getOutputs().forEach(definitions::remove);
+    return definitions;
   }
 
   static boolean hasExactlyOneRow(PlanNode query) {
@@ -228,8 +246,7 @@ final class SubqueryAttacher {
       plan = join.createJoin(JoinType.INNER, List.of(), null);
     } else if (query instanceof Project project) {
       attachRows(project.input());
-      definitions.putAll(Plans.getDefinitions(project));
-      project.input().getOutputs().forEach(definitions::remove);
+      definitions.putAll(getNewDefinitions(project));
     } else if (query instanceof Join lateral) {
       attachRows(lateral.left());
       plan = Plans.rebuildJoin(lateral, plan, lateral.right(), List.of());

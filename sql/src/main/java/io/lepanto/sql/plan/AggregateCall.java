@@ -8,7 +8,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An aggregate over columns of the input. {@code count(*)} has no arguments.
+ * An aggregate over columns of the input. {@code count(*)} has no arguments, except that with
+ * DISTINCT it has the fields of the rows that it counts.
  *
  * @param filter a boolean column; rows in which it is not true are skipped
  * @param orderBy the order in which an order-sensitive aggregate sees its rows; usually empty
@@ -50,7 +51,8 @@ public record AggregateCall(
   }
 
   public AggregateCall withDistinct(boolean newIsDistinct) {
-    return new AggregateCall(output, function, arguments, newIsDistinct, filter, orderBy);
+    boolean keepsArguments = newIsDistinct || !function.argumentTypes().isEmpty();
+    return new AggregateCall(output, function, keepsArguments ? arguments : List.of(), newIsDistinct, filter, orderBy);
   }
 
   /** Returns this call with {@code defaultFilter} as its filter, unless it already has one. */
