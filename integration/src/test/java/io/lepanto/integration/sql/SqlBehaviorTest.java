@@ -2,49 +2,32 @@ package io.lepanto.integration.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lepanto.cli.cluster.ClusterSettings;
 import io.lepanto.cli.cluster.LocalCluster;
+import io.lepanto.client.PostgresServer;
+import io.lepanto.integration.SharedServers;
 import io.lepanto.integration.sql.CorpusRunner.Report;
 import io.lepanto.integration.sql.CorpusRunner.Verdict;
 import io.lepanto.integration.sql.ScriptRunner.Placement;
-import io.lepanto.server.ResourceLimits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
-import io.lepanto.client.PostgresServer;
-import org.junit.jupiter.api.Test;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs the SQL scripts, and a sample of the public sqllogictest corpus, on a real cluster. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@ExtendWith(SharedServers.class)
 class SqlBehaviorTest {
-  private static final int NODE_COUNT = 3;
-  private static final int NODE_MEMORY_MEGABYTES = 768;
+  private final LocalCluster cluster;
 
-  private LocalCluster cluster;
-
-  @BeforeAll
-  void startCluster(@TempDir Path directory) throws Exception {
-    ResourceLimits limits =
-        new ResourceLimits(NODE_MEMORY_MEGABYTES, 0, 0, ResourceLimits.DEFAULT_MAX_CONNECTIONS);
-    cluster =
-        LocalCluster.startTemporaryCluster(
-            directory, ClusterSettings.createOnFreePorts(NODE_COUNT, limits));
-  }
-
-  @AfterAll
-  void stopCluster() {
-    cluster.close();
+  SqlBehaviorTest(LocalCluster cluster) {
+    this.cluster = cluster;
   }
 
   static List<Arguments> listScriptRuns() throws IOException {
@@ -70,14 +53,14 @@ class SqlBehaviorTest {
   }
 
   @Test
-  void expectsWhatPostgresqlGives() throws Exception {
-    PostgresServer server = PostgresServer.startServer();
+  void expectsWhatPostgresqlGives(PostgresServer server) throws Exception {
     try (Connection connection = server.openConnection()) {
       for (Path script : ScriptRunner.listScripts()) {
-        assertThat(new ScriptRunner(connection, Placement.DECLUSTERED).findMismatches(script, "postgresql")).isEmpty();
+        assertThat(
+                new ScriptRunner(connection, Placement.DECLUSTERED)
+                    .findMismatches(script, "postgresql"))
+            .isEmpty();
       }
-    } finally {
-      server.stopServer();
     }
   }
 
@@ -95,7 +78,7 @@ class SqlBehaviorTest {
   })
   void passesCorpusSample(String scriptName, int queryStride) throws Exception {
     try (CorpusRunner runner = new CorpusRunner();
-        Connection connection = cluster.openConnection(NODE_COUNT - 1)) {
+        Connection connection = cluster.openConnection(cluster.getNodeCount() - 1)) {
       Report report = runner.runScript(scriptName, queryStride, connection, null);
       assertThat(report.failures()).isEmpty();
       assertThat(report.getCount(Verdict.PASSED)).isPositive();

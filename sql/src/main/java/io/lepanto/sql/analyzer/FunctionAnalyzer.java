@@ -1,6 +1,5 @@
 package io.lepanto.sql.analyzer;
 
-import io.lepanto.sql.ast.ValueExpression.RowConstructor;
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
 
 import io.lepanto.common.error.DatabaseException;
@@ -14,6 +13,7 @@ import io.lepanto.sql.analyzer.QueryLevel.Origin;
 import io.lepanto.sql.ast.SortItem;
 import io.lepanto.sql.ast.ValueExpression;
 import io.lepanto.sql.ast.ValueExpression.FunctionCall;
+import io.lepanto.sql.ast.ValueExpression.RowConstructor;
 import io.lepanto.sql.ast.ValueExpression.Wildcard;
 import io.lepanto.sql.function.FunctionSignature.Kind;
 import io.lepanto.sql.plan.Column;
@@ -79,9 +79,19 @@ final class FunctionAnalyzer {
       rejectAggregateClauses(call);
       return special;
     }
-    if (call.name().equals("count") && call.isDistinct() && call.window() == null && call.arguments().size() == 1 && call.arguments().getFirst() instanceof RowConstructor row && !row.fields().isEmpty()) {
+    if (call.name().equals("count")
+        && call.isDistinct()
+        && call.window() == null
+        && call.arguments().size() == 1
+        && call.arguments().getFirst() instanceof RowConstructor row
+        && !row.fields().isEmpty()) {
       Call countRows = createCall("count", List.of(), call.position());
-      return addAggregate(call, new Call(countRows.function(), row.fields().stream().map(expressions::analyzeValue).toList(), countRows.type()));
+      return addAggregate(
+          call,
+          new Call(
+              countRows.function(),
+              row.fields().stream().map(expressions::analyzeValue).toList(),
+              countRows.type()));
     }
     Call resolved = resolveArguments(call);
     return switch (resolved.function().kind()) {

@@ -82,7 +82,8 @@ final class CorrelatedJoin {
   CorrelatedJoin decorrelatePlan() {
     if (isCorrelated()) {
       PlanNode pulledUp = pullUpConjuncts(right);
-      if (Collections.disjoint(Plans.findFreeColumns(pulledUp), outerColumns) && Plans.listNodes(right).stream().noneMatch(Plans::isVolatile)) {
+      if (Collections.disjoint(Plans.findFreeColumns(pulledUp), outerColumns)
+          && Plans.listNodes(right).stream().noneMatch(Plans::isVolatile)) {
         right = pulledUp;
       } else {
         conjuncts.clear();

@@ -67,8 +67,12 @@ final class DomainBinder {
   }
 
   /** Returns whether {@code plan} must be evaluated anew for each value of the domain. */
-  private boolean isCorrelated(PlanNode plan) { return Plans.listNodes(plan).stream() .anyMatch( node -> Plans.isVolatile(node) ||
-                (node instanceof CteScan scan && correlatedCteIds.contains(scan.cteId()))
+  private boolean isCorrelated(PlanNode plan) {
+    return Plans.listNodes(plan).stream()
+        .anyMatch(
+            node ->
+                Plans.isVolatile(node)
+                    || (node instanceof CteScan scan && correlatedCteIds.contains(scan.cteId()))
                     || PlanTrees.getExpressions(node).stream()
                         .anyMatch(expression -> Expressions.usesAny(expression, outerColumns)));
   }

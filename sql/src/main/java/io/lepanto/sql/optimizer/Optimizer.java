@@ -44,7 +44,7 @@ public final class Optimizer {
   private PlanNode optimizePlan(PlanningContext context, PlanNode original) {
     PlanNode plan = PlanCleanup.removeSorts(original, true);
     plan = new PredicatePushdown(simplifier).pushPredicates(plan);
- plan = Plans.rewriteBottomUp(plan, PlanCleanup::exploitUniqueKeys);
+    plan = Plans.rewriteBottomUp(plan, PlanCleanup::exploitUniqueKeys);
     plan =
         Plans.rewriteBottomUp(
             plan,

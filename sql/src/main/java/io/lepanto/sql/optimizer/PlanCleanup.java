@@ -1,18 +1,18 @@
 package io.lepanto.sql.optimizer;
 
 import io.lepanto.common.type.DataType;
-import io.lepanto.sql.plan.Expressions;
-import io.lepanto.sql.plan.PlanNode.Join;
-import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression.Constant;
 import io.lepanto.sql.plan.Expression.Parameter;
 import io.lepanto.sql.plan.ExpressionTrees;
+import io.lepanto.sql.plan.Expressions;
+import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.Aggregate;
 import io.lepanto.sql.plan.PlanNode.Filter;
+import io.lepanto.sql.plan.PlanNode.Join;
 import io.lepanto.sql.plan.PlanNode.Limit;
 import io.lepanto.sql.plan.PlanNode.Project;
 import io.lepanto.sql.plan.PlanNode.Sort;
@@ -60,15 +60,20 @@ final class PlanCleanup {
 
   /** Drops the work that only duplicates would need, if the keys of the inputs exclude them. */
   static PlanNode exploitUniqueKeys(PlanNode node) {
-    if (node instanceof Join join && join.type() == JoinType.SINGLE && PlanProperties.hasAtMostOneMatch(join.left(), join.right(), join.condition())) {
-      return new Join(JoinType.LEFT, join.left(), join.right(), join.keys(), join.condition(), null);
+    if (node instanceof Join join
+        && join.type() == JoinType.SINGLE
+        && PlanProperties.hasAtMostOneMatch(join.left(), join.right(), join.condition())) {
+      return new Join(
+          JoinType.LEFT, join.left(), join.right(), join.keys(), join.condition(), null);
     }
     if (node instanceof Filter(Window window, Expression condition)
         && window.calls().size() == 1
         && window.calls().getFirst().function().name().equals("row_number")) {
       Column rowNumber = window.calls().getFirst().output();
-      if (condition.equals(Expressions.createBigintEquality(rowNumber, 1)) && PlanProperties.isUnique(window.partitionBy(), window.input())) {
-        return Plans.appendColumns(window.input(), Map.of(rowNumber, new Constant(DataType.BIGINT, 1L)));
+      if (condition.equals(Expressions.createBigintEquality(rowNumber, 1))
+          && PlanProperties.isUnique(window.partitionBy(), window.input())) {
+        return Plans.appendColumns(
+            window.input(), Map.of(rowNumber, new Constant(DataType.BIGINT, 1L)));
       }
     }
     return node;

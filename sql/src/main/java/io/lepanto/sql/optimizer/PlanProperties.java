@@ -1,10 +1,5 @@
 package io.lepanto.sql.optimizer;
 
-import io.lepanto.sql.plan.Expression.ComparisonOperator;
-import java.util.HashSet;
-import io.lepanto.sql.plan.JoinType;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.And;
@@ -14,6 +9,7 @@ import io.lepanto.sql.plan.Expression.Cast;
 import io.lepanto.sql.plan.Expression.Coalesce;
 import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression.Comparison;
+import io.lepanto.sql.plan.Expression.ComparisonOperator;
 import io.lepanto.sql.plan.Expression.Constant;
 import io.lepanto.sql.plan.Expression.InList;
 import io.lepanto.sql.plan.Expression.IsNull;
@@ -21,6 +17,7 @@ import io.lepanto.sql.plan.Expression.Not;
 import io.lepanto.sql.plan.Expression.Or;
 import io.lepanto.sql.plan.ExpressionTrees;
 import io.lepanto.sql.plan.Expressions;
+import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.Aggregate;
 import io.lepanto.sql.plan.PlanNode.Filter;
@@ -32,9 +29,12 @@ import io.lepanto.sql.plan.PlanNode.Sort;
 import io.lepanto.sql.plan.PlanNode.Values;
 import io.lepanto.sql.plan.PlanNode.Window;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Proves facts about the rows of a plan. A false answer means only that there is no proof. */
 final class PlanProperties {
@@ -116,7 +116,9 @@ final class PlanProperties {
     return switch (plan) {
       case Scan scan -> {
         Set<Column> fixed = addDeterminedColumns(columns, scan.filter());
-        yield scan.table().schema().keyColumns().stream().map(scan.tableColumns()::get).allMatch(fixed::contains);
+        yield scan.table().schema().keyColumns().stream()
+            .map(scan.tableColumns()::get)
+            .allMatch(fixed::contains);
       }
       case Values values -> values.rows().size() <= 1;
       case Aggregate aggregate -> columns.containsAll(aggregate.groupColumns());
@@ -145,23 +147,31 @@ final class PlanProperties {
     if (!type.emitsRightColumns() || type == JoinType.SINGLE) {
       return isUnique(columns, join.left());
     }
-    return ((type == JoinType.INNER || type == JoinType.LEFT) && isUniqueThroughProbe(columns, join.left(), join.right(), join.condition()))
-        || (type == JoinType.INNER && isUniqueThroughProbe(columns, join.right(), join.left(), join.condition()));
+    return ((type == JoinType.INNER || type == JoinType.LEFT)
+            && isUniqueThroughProbe(columns, join.left(), join.right(), join.condition()))
+        || (type == JoinType.INNER
+            && isUniqueThroughProbe(columns, join.right(), join.left(), join.condition()));
   }
 
-  private static boolean isUniqueThroughProbe(Collection<Column> columns, PlanNode probe, PlanNode build, @Nullable Expression condition) {
+  private static boolean isUniqueThroughProbe(
+      Collection<Column> columns, PlanNode probe, PlanNode build, @Nullable Expression condition) {
     // Proving a join tree unique from both of its sides at every level would take exponential time.
-    return Plans.listNodes(build).stream().noneMatch(Join.class::isInstance) && hasAtMostOneMatch(probe, build, condition) && isUnique(columns, probe);
+    return Plans.listNodes(build).stream().noneMatch(Join.class::isInstance)
+        && hasAtMostOneMatch(probe, build, condition)
+        && isUnique(columns, probe);
   }
 
   /** Adds the columns that {@code condition} equates with expressions over {@code columns}. */
-  private static Set<Column> addDeterminedColumns(Collection<Column> columns, @Nullable Expression condition) {
+  private static Set<Column> addDeterminedColumns(
+      Collection<Column> columns, @Nullable Expression condition) {
     Set<Column> determined = new HashSet<>(columns);
     for (Expression conjunct : Expressions.splitConjuncts(condition)) {
-      if (conjunct instanceof Comparison comparison && comparison.operator() == ComparisonOperator.EQUAL) {
+      if (conjunct instanceof Comparison comparison
+          && comparison.operator() == ComparisonOperator.EQUAL) {
         List<Expression> operands = List.of(comparison.left(), comparison.right());
         for (List<Expression> sides : List.of(operands, operands.reversed())) {
-          if (sides.getFirst() instanceof ColumnReference reference && PredicateInference.isEvaluableOn(sides.getLast(), columns)) {
+          if (sides.getFirst() instanceof ColumnReference reference
+              && PredicateInference.isEvaluableOn(sides.getLast(), columns)) {
             determined.add(reference.column());
           }
         }

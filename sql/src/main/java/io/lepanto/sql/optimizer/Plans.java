@@ -1,6 +1,5 @@
 package io.lepanto.sql.optimizer;
 
-import io.lepanto.sql.plan.PlanNode.Leaf;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.plan.AggregateCall;
 import io.lepanto.sql.plan.Column;
@@ -16,6 +15,7 @@ import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.Filter;
 import io.lepanto.sql.plan.PlanNode.Join;
+import io.lepanto.sql.plan.PlanNode.Leaf;
 import io.lepanto.sql.plan.PlanNode.Project;
 import io.lepanto.sql.plan.PlanTrees;
 import java.util.ArrayList;
@@ -146,7 +146,8 @@ final class Plans {
 
   /** Returns whether {@code node} computes a volatile expression for each row of its inputs. */
   static boolean isVolatile(PlanNode node) {
-    return !(node instanceof Leaf) && PlanTrees.getExpressions(node).stream().anyMatch(Expressions::isVolatile);
+    return !(node instanceof Leaf)
+        && PlanTrees.getExpressions(node).stream().anyMatch(Expressions::isVolatile);
   }
 
   /** Returns whether {@code expression} has one value throughout an execution of the plan. */

@@ -200,13 +200,19 @@ final class SubqueryAttacher {
   /** Evaluates the subquery's projections after the join, so that unmatched rows cannot fail. */
   private void attachOptionalRow(PlanNode query, Column hasRow) {
     if (!(query instanceof Project project)) {
-      plan = prepareJoin(Plans.appendColumns(query, Map.of(hasRow, Constant.TRUE))).createJoin(JoinType.SINGLE, List.of(), null);
+      plan =
+          prepareJoin(Plans.appendColumns(query, Map.of(hasRow, Constant.TRUE)))
+              .createJoin(JoinType.SINGLE, List.of(), null);
       return;
     }
     attachOptionalRow(project.input(), hasRow);
     Map<Column, Expression> definitions = getNewDefinitions(project);
     definitions.replaceAll(
-        (column, value) -> new Case(List.of(new When(new ColumnReference(hasRow), value)), new Constant(column.type(), null), column.type()));
+        (column, value) ->
+            new Case(
+                List.of(new When(new ColumnReference(hasRow), value)),
+                new Constant(column.type(), null),
+                column.type()));
     plan = Plans.appendColumns(plan, definitions);
   }
 

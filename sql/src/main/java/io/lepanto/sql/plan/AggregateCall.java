@@ -52,7 +52,8 @@ public record AggregateCall(
 
   public AggregateCall withDistinct(boolean newIsDistinct) {
     boolean keepsArguments = newIsDistinct || !function.argumentTypes().isEmpty();
-    return new AggregateCall(output, function, keepsArguments ? arguments : List.of(), newIsDistinct, filter, orderBy);
+    return new AggregateCall(
+        output, function, keepsArguments ? arguments : List.of(), newIsDistinct, filter, orderBy);
   }
 
   /** Returns this call with {@code defaultFilter} as its filter, unless it already has one. */

@@ -146,8 +146,12 @@ class OptimizerTest {
 
   @Test
   void removesRepeatedTargetRowsOnlyIfAJoinCanProduceThem() {
-    assertThat(explainStatement("UPDATE orders SET total = region FROM customers c WHERE c.id = customer")).noneMatch(line -> line.startsWith("Window"));
-    assertThat(explainStatement("UPDATE orders o SET total = price FROM lines l WHERE l.id = o.id")).anyMatch(line -> line.startsWith("Window"));
+    assertThat(
+            explainStatement(
+                "UPDATE orders SET total = region FROM customers c WHERE c.id = customer"))
+        .noneMatch(line -> line.startsWith("Window"));
+    assertThat(explainStatement("UPDATE orders o SET total = price FROM lines l WHERE l.id = o.id"))
+        .anyMatch(line -> line.startsWith("Window"));
   }
 
   @Test
