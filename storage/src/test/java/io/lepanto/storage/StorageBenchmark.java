@@ -78,8 +78,8 @@ public final class StorageBenchmark {
     int rowCount = Integer.parseInt(arguments[1]);
     benchmark.measureLoad(rowCount);
     benchmark.measureScans();
-    for (int round = 0; round < 3; round++) {
-      benchmark.measurePointOperations();
+    for (int round = 0; round < 4; round++) {
+      benchmark.measurePointOperations(round == 3);
     }
   }
 
@@ -181,8 +181,12 @@ public final class StorageBenchmark {
     }
   }
 
-  private void measurePointOperations() {
-    List<List<Object>> rows = Stream.generate(this::generateRow).limit(200_000).toList();
+  private void measurePointOperations(boolean isShuffled) {
+    List<List<Object>> rows =
+        new ArrayList<>(Stream.generate(this::generateRow).limit(200_000).toList());
+    if (isShuffled) {
+      Collections.shuffle(rows, random);
+    }
     List<ByteString> keys = rows.stream().map(row -> StoreFixture.encodeKey(SCHEMA, row)).toList();
     long startNanos = System.nanoTime();
     for (int index = 0; index < rows.size(); index++) {
@@ -191,7 +195,10 @@ public final class StorageBenchmark {
       writes.insertRow(1, keys.get(index), rows.get(index));
       store.applyWrites(writes, ++timestamp);
     }
-    printRate("check a new key and insert", rows.size(), System.nanoTime() - startNanos);
+    printRate(
+        "check and insert, keys " + (isShuffled ? "shuffled" : "ascending"),
+        rows.size(),
+        System.nanoTime() - startNanos);
     startNanos = System.nanoTime();
     checkpoint();
     printRate("flush", rows.size(), System.nanoTime() - startNanos);

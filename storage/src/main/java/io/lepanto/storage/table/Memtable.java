@@ -74,8 +74,9 @@ public final class Memtable extends Run {
     MemtableSlice slice = slices[group];
     int[] rows = new int[slice.getRowCount()];
     int count = 0;
-    for (int newestRow : slice.getIndex().values()) {
-      for (int row = newestRow; row != MemtableSlice.NO_ROW; row = slice.getPreviousVersion(row)) {
+    KeyIndex.Cursor cursor = slice.getIndex().seekKey(ByteString.EMPTY);
+    while (cursor.advance()) {
+      for (int row = cursor.getRow(); row != KeyIndex.NO_ROW; row = slice.getPreviousVersion(row)) {
         rows[count++] = row;
       }
     }
@@ -134,9 +135,10 @@ public final class Memtable extends Run {
   public void visitRange(
       SegmentReader reader, KeyRange range, long timestamp, KeySeeker.RangeVisitor visitor) {
     MemtableSlice slice = slices[range.getSlice()];
-    for (var entry : slice.getIndex().subMap(range.low(), range.high()).entrySet()) {
-      int row = slice.findVersionAt(entry.getValue(), timestamp);
-      if (row != MemtableSlice.NO_ROW && !visitor.visitRow(entry.getKey(), range.getSlice(), row)) {
+    KeyIndex.Cursor cursor = slice.getIndex().seekKey(range.low());
+    while (cursor.advance() && range.containsKey(cursor.getKey())) {
+      int row = slice.findVersionAt(cursor.getRow(), timestamp);
+      if (row != KeyIndex.NO_ROW && !visitor.visitRow(cursor.getKey(), range.getSlice(), row)) {
         return;
       }
     }
@@ -146,16 +148,16 @@ public final class Memtable extends Run {
   public void visitKey(
       SegmentReader reader, KeyRange range, long timestamp, KeySeeker.RangeVisitor visitor) {
     MemtableSlice slice = slices[range.getSlice()];
-    int row = slice.findVersionAt(slice.findNewestVersion(range.low()), timestamp);
-    if (row != MemtableSlice.NO_ROW) {
+    int row = slice.findVersionAt(slice.getIndex().findRow(range.low()), timestamp);
+    if (row != KeyIndex.NO_ROW) {
       visitor.visitRow(range.low(), range.getSlice(), row);
     }
   }
 
   @Override
   public boolean mayOverlapRange(KeyRange range) {
-    ByteString key = slices[range.getSlice()].getIndex().ceilingKey(range.low());
-    return key != null && range.containsKey(key);
+    KeyIndex.Cursor cursor = slices[range.getSlice()].getIndex().seekKey(range.low());
+    return cursor.advance() && range.containsKey(cursor.getKey());
   }
 
   @Override
@@ -163,10 +165,10 @@ public final class Memtable extends Run {
     ByteString firstKey = KeyEncoder.copyKey(keys, 0);
     int group = firstKey.getBytes()[0];
     MemtableSlice slice = slices[group];
-    var entry = slice.getIndex().ceilingEntry(firstKey);
+    KeyIndex.Cursor cursor = slice.getIndex().seekKey(firstKey);
     int keyIndex = 0;
-    while (entry != null) {
-      ByteString storedKey = entry.getKey();
+    while (keyIndex < keys.getSize() && cursor.advance()) {
+      ByteString storedKey = cursor.getKey();
       keyIndex =
           KeyEncoder.findFirst(
               keyIndex,
@@ -175,16 +177,15 @@ public final class Memtable extends Run {
       for (;
           keyIndex < keys.getSize() && KeyEncoder.compareKeys(keys, keyIndex, storedKey) == 0;
           keyIndex++) {
-        for (int row = entry.getValue();
-            row != MemtableSlice.NO_ROW;
+        for (int row = cursor.getRow();
+            row != KeyIndex.NO_ROW;
             row = slice.getPreviousVersion(row)) {
           visitor.visitMatch(keyIndex, group, row);
         }
       }
-      entry =
-          keyIndex == keys.getSize()
-              ? null
-              : slice.getIndex().ceilingEntry(KeyEncoder.copyKey(keys, keyIndex));
+      if (keyIndex < keys.getSize()) {
+        cursor = slice.getIndex().seekKey(KeyEncoder.copyKey(keys, keyIndex));
+      }
     }
   }
 

@@ -10,8 +10,6 @@ import io.lepanto.storage.encoding.RowSelection;
 import io.lepanto.storage.segment.ZoneMap;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * change afterwards, and a reader that depends on such a change is created after it.
  */
 final class MemtableSlice {
-  static final int NO_ROW = -1;
 
   private static final int INITIAL_CAPACITY = 4;
   private static final int OBJECT_OVERHEAD_BYTES = 48;
@@ -30,8 +27,7 @@ final class MemtableSlice {
 
   private final List<ColumnSchema> columns;
 
-  /** The newest version of each key. */
-  private final ConcurrentSkipListMap<ByteString, Integer> index = new ConcurrentSkipListMap<>();
+  private final KeyIndex index = new KeyIndex();
 
   private final long[] minimums;
   private final long[] maximums;
@@ -77,7 +73,7 @@ final class MemtableSlice {
       storage = copyStorage(Math.max(INITIAL_CAPACITY, row + row / 2));
     }
     Storage arrays = storage;
-    long addedBytes = 3L * OBJECT_OVERHEAD_BYTES + key.getLength();
+    long addedBytes = 2L * OBJECT_OVERHEAD_BYTES + key.getLength();
     for (int column = 0; column < columns.size(); column++) {
       Object value =
           column < values.size() ? values.get(column) : columns.get(column).missingValue();
@@ -101,13 +97,9 @@ final class MemtableSlice {
     }
     arrays.commitTimestamps()[row] = timestamp;
     arrays.deleteTimestamps()[row] = GroupDeletes.NEVER;
-    arrays.previousVersions()[row] = NO_ROW;
+
     maximumTimestamp = Math.max(maximumTimestamp, timestamp);
-    Integer previous = index.putIfAbsent(key, row);
-    if (previous != null) {
-      arrays.previousVersions()[row] = previous;
-      index.put(key, row);
-    }
+    index.putRow(key, row, arrays.previousVersions());
     rowCount = row + 1;
     return addedBytes;
   }
@@ -115,20 +107,16 @@ final class MemtableSlice {
   /** Deletes the newest version of {@code key}; returns false if it has no version here. */
   @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
   boolean deleteRow(ByteString key, long timestamp) {
-    int row = findNewestVersion(key);
-    if (row != NO_ROW && getDeleteTimestamp(row) == GroupDeletes.NEVER) {
+    int row = index.findRow(key);
+    if (row != KeyIndex.NO_ROW && getDeleteTimestamp(row) == GroupDeletes.NEVER) {
       storage.deleteTimestamps()[row] = timestamp;
       deletedCount++;
     }
-    return row != NO_ROW;
+    return row != KeyIndex.NO_ROW;
   }
 
-  NavigableMap<ByteString, Integer> getIndex() {
+  KeyIndex getIndex() {
     return index;
-  }
-
-  int findNewestVersion(ByteString key) {
-    return index.getOrDefault(key, NO_ROW);
   }
 
   int getPreviousVersion(int row) {
@@ -138,7 +126,7 @@ final class MemtableSlice {
   /** Returns {@code newestRow} or the newest earlier version that is not after the timestamp. */
   int findVersionAt(int newestRow, long timestamp) {
     int row = newestRow;
-    while (row != NO_ROW && storage.commitTimestamps()[row] > timestamp) {
+    while (row != KeyIndex.NO_ROW && storage.commitTimestamps()[row] > timestamp) {
       row = getPreviousVersion(row);
     }
     return row;

@@ -1,0 +1,173 @@
+package io.lepanto.storage.table;
+
+import io.lepanto.common.type.ByteString;
+import io.lepanto.storage.segment.Segment;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+
+/**
+ * An ordered map from the keys of one memtable slice to their newest rows: a two-level tree of
+ * primitive arrays. Searches compare {@link Segment#computeKeyWord key words}, and read whole keys
+ * only on ties. One thread writes, by replacing leaves with modified copies, so any number of
+ * threads may read without locks.
+ */
+final class KeyIndex {
+  static final int NO_ROW = -1;
+
+  private static final int LEAF_CAPACITY = 32;
+  private static final int INITIAL_KEY_CAPACITY = 8;
+  private static final VarHandle LEAVES = MethodHandles.arrayElementVarHandle(Leaf[].class);
+
+  /** The key of each row. A row is stored here before any leaf refers to it. */
+  private volatile ByteString[] keys = new ByteString[0];
+
+  private volatile Root root = new Root(Leaf.EMPTY, new Leaf[] {Leaf.EMPTY});
+
+  /** Entries in key order. Immutable. */
+  private record Leaf(long[] words, int[] rows) {
+    static final Leaf EMPTY = new Leaf(new long[0], new int[0]);
+
+    int getSize() {
+      return rows.length;
+    }
+
+    Leaf copyRange(int from, int to) {
+      return new Leaf(Arrays.copyOfRange(words, from, to), Arrays.copyOfRange(rows, from, to));
+    }
+
+    Leaf insertEntry(int position, long word, int row) {
+      Leaf copy = copyRange(0, getSize() + 1);
+      System.arraycopy(words, position, copy.words, position + 1, getSize() - position);
+      System.arraycopy(rows, position, copy.rows, position + 1, getSize() - position);
+      copy.words[position] = word;
+      copy.rows[position] = row;
+      return copy;
+    }
+  }
+
+  /** The leaves, and in {@code separators} the first key of each leaf but the first. */
+  private record Root(Leaf separators, Leaf[] leaves) {
+    Leaf getLeaf(int leafIndex) {
+      return (Leaf) LEAVES.getAcquire(leaves, leafIndex);
+    }
+  }
+
+  /** A position in key order. It sees at least the keys that were present at its creation. */
+  final class Cursor {
+    private final Root tree = root;
+    private int leafIndex;
+    private Leaf leaf;
+    private int position;
+
+    private Cursor(ByteString key) {
+      long word = Segment.computeKeyWord(key);
+      leafIndex = findLeaf(tree, word, key);
+      leaf = tree.getLeaf(leafIndex);
+      int found = searchLeaf(leaf, word, key);
+      position = (found < 0 ? ~found : found) - 1;
+    }
+
+    /** Moves to the first or next entry, and returns false if there is none. */
+    boolean advance() {
+      position++;
+      if (position >= leaf.getSize() && leafIndex + 1 < tree.leaves().length) {
+        leaf = tree.getLeaf(++leafIndex);
+        position = 0;
+      }
+      return position < leaf.getSize();
+    }
+
+    int getRow() {
+      return leaf.rows()[position];
+    }
+
+    ByteString getKey() {
+      return keys[getRow()];
+    }
+  }
+
+  /** Returns a cursor that is just before the first key at or after {@code key}. */
+  Cursor seekKey(ByteString key) {
+    return new Cursor(key);
+  }
+
+  /** Returns the newest row of {@code key}, or {@link #NO_ROW}. */
+  int findRow(ByteString key) {
+    Root tree = root;
+    long word = Segment.computeKeyWord(key);
+    Leaf leaf = tree.getLeaf(findLeaf(tree, word, key));
+    int position = searchLeaf(leaf, word, key);
+    return position < 0 ? NO_ROW : leaf.rows()[position];
+  }
+
+  /**
+   * Makes {@code row}, which is one above the last, the newest of {@code key}.
+   *
+   * @param previousRows receives the key's previous row at index {@code row}, before any reader can
+   *     find {@code row}
+   */
+  void putRow(ByteString key, int row, int[] previousRows) {
+    ByteString[] rowKeys = keys;
+    if (row == rowKeys.length) {
+      rowKeys = Arrays.copyOf(rowKeys, Math.max(INITIAL_KEY_CAPACITY, row + row / 2));
+      keys = rowKeys;
+    }
+    rowKeys[row] = key;
+    Root tree = root;
+    long word = Segment.computeKeyWord(key);
+    int leafIndex = findLeaf(tree, word, key);
+    Leaf leaf = tree.getLeaf(leafIndex);
+    int position = searchLeaf(leaf, word, key);
+    previousRows[row] = position < 0 ? NO_ROW : leaf.rows()[position];
+    if (position < 0) {
+      leaf = leaf.insertEntry(~position, word, row);
+    } else {
+      leaf = new Leaf(leaf.words(), leaf.rows().clone());
+      leaf.rows()[position] = row;
+    }
+    if (leaf.getSize() <= Math.max(LEAF_CAPACITY, tree.leaves().length / 4)) {
+      LEAVES.setRelease(tree.leaves(), leafIndex, leaf);
+    } else {
+      root = splitLeaf(tree, leafIndex, leaf);
+    }
+  }
+
+  /** A split copies the root, which is why leaves grow with it: both stay near the square root. */
+  private static Root splitLeaf(Root tree, int leafIndex, Leaf leaf) {
+    int middle = leaf.getSize() / 2;
+    Leaf[] leaves = Arrays.copyOf(tree.leaves(), tree.leaves().length + 1);
+    System.arraycopy(leaves, leafIndex, leaves, leafIndex + 1, tree.leaves().length - leafIndex);
+    leaves[leafIndex] = leaf.copyRange(0, middle);
+    leaves[leafIndex + 1] = leaf.copyRange(middle, leaf.getSize());
+    return new Root(
+        tree.separators().insertEntry(leafIndex, leaf.words()[middle], leaf.rows()[middle]),
+        leaves);
+  }
+
+  private int findLeaf(Root tree, long word, ByteString key) {
+    int position = searchLeaf(tree.separators(), word, key);
+    return position < 0 ? ~position : position + 1;
+  }
+
+  /** Searches as {@link Arrays#binarySearch} does, trying the end first since keys often ascend. */
+  private int searchLeaf(Leaf leaf, long word, ByteString key) {
+    int low = 0;
+    int high = leaf.getSize() - 1;
+    for (int probe = high; low <= high; probe = (low + high) >>> 1) {
+      long probedWord = leaf.words()[probe];
+      int order =
+          probedWord == word
+              ? keys[leaf.rows()[probe]].compareTo(key)
+              : Long.compare(probedWord, word);
+      if (order == 0) {
+        return probe;
+      } else if (order < 0) {
+        low = probe + 1;
+      } else {
+        high = probe - 1;
+      }
+    }
+    return ~low;
+  }
+}
