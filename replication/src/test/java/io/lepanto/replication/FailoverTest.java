@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -166,6 +167,16 @@ class FailoverTest {
     Placement placement = cluster.getService(0).getPlacementMap().getPlacement();
     // Each failover and return of fragment 1 takes three epochs.
     assertThat(placement.fragments().get(1).epoch()).isLessThan(3 * 15);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, 1", "800, 2"})
+  void failsOverOnlyWhenEventLoopIsFarBehind(long delayMillis, int expectedPrimaryNodeId) {
+    SimulatedCluster cluster = new SimulatedCluster(1, 5);
+    cluster.getNode(1).blockEventLoop();
+    cluster.getSimulation().runFor(Duration.ofMillis(delayMillis));
+    assertThat(cluster.getService(0).getPlacementMap().getPlacement().getPrimaryNodeId(1))
+        .isEqualTo(expectedPrimaryNodeId);
   }
 
   @Test

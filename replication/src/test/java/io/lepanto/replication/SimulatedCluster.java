@@ -199,7 +199,7 @@ final class SimulatedCluster implements FaultInjector.Cluster {
           histories.get(fragmentId).recordAcknowledgement(value);
           updateGap(fragmentId);
           if (value % 16 == 0 && lastDiskFaultNanos < startNanos) {
-            Invariant.TWO_DISKS.check(countDisks(pattern) >= 2, "fragmentId=%d", fragmentId);
+            Invariant.TWO_DISKS.check(countDisks(fragmentId, pattern) >= 2, "fragmentId=%d", fragmentId);
           }
         };
     log.appendEntry(Arrays.copyOf(pattern, length))
@@ -220,9 +220,9 @@ final class SimulatedCluster implements FaultInjector.Cluster {
     copy.getLog().confirmEpoch().thenRun(() -> simulation.schedule(Duration.ZERO, checkRead));
   }
 
-  private long countDisks(byte[] pattern) {
+  private long countDisks(int fragmentId, byte[] pattern) {
     return simulation.getNodes().stream()
-        .filter(node -> node.getDisk().containsDurably(pattern))
+        .filter(node -> node.getDisk().containsDurably("fragment-" + fragmentId, pattern))
         .limit(2)
         .count();
   }

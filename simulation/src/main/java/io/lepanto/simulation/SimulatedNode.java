@@ -86,6 +86,13 @@ public final class SimulatedNode implements Clock {
     }
   }
 
+  /** Stops only the event loop until {@link #resume}, as a long backlog of tasks does. */
+  public void blockEventLoop() {
+    if (process != null) {
+      process.blockEventLoop();
+    }
+  }
+
   public void resume() {
     if (process != null) {
       process.resume();

@@ -13,6 +13,7 @@ final class SimulatedProcess implements EventLoop {
   private final Queue<Runnable> suspendedTasks = new ArrayDeque<>();
   private boolean isAlive = true;
   private boolean isPaused;
+  private boolean isEventLoopBlocked;
   private boolean isInEventLoop;
 
   SimulatedProcess(Simulation simulation) {
@@ -39,6 +40,11 @@ final class SimulatedProcess implements EventLoop {
   }
 
   @Override
+  public void scheduleWatchdog(Duration delay, Runnable task) {
+    submitTask(delay.toNanos(), false, task);
+  }
+
+  @Override
   public boolean isInEventLoop() {
     return isInEventLoop;
   }
@@ -52,8 +58,7 @@ final class SimulatedProcess implements EventLoop {
     if (!isAlive) {
       return;
     }
-    if (isPaused) {
-      suspendedTasks.add(() -> runTask(usesEventLoop, task));
+    if (isPaused || (usesEventLoop && isEventLoopBlocked)) { suspendedTasks.add(() -> runTask(usesEventLoop, task));
       return;
     }
     isInEventLoop = usesEventLoop;
@@ -79,9 +84,12 @@ final class SimulatedProcess implements EventLoop {
     isPaused = true;
   }
 
-  void resume() {
-    isPaused = false;
-    while (!isPaused && !suspendedTasks.isEmpty()) {
+  void blockEventLoop() {
+    isEventLoopBlocked = true;
+  }
+
+  void resume() { isPaused = false; isEventLoopBlocked = false;
+    while (!isPaused && !isEventLoopBlocked && !suspendedTasks.isEmpty()) {
       suspendedTasks.remove().run();
     }
   }

@@ -22,6 +22,12 @@ public interface EventLoop extends Executor {
   /** Runs {@code task} once, no earlier than {@code delay} from now. */
   Timer schedule(Duration delay, Runnable task);
 
+  /**
+   * Runs a brief {@code task} once on another thread, even if the event loop is busy by then. The
+   * messages of class CONTROL that it sends do not wait for the event loop either.
+   */
+  void scheduleWatchdog(Duration delay, Runnable task);
+
   /** Returns whether the calling thread is the event loop. */
   boolean isInEventLoop();
 

@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
  *       long. Queries use live nodes, because rerunning one costs more than a failover.
  * </ul>
  *
+ * <p>A node whose event loop is merely behind is not failed: moving its load to its neighbours would
+ * spread the overload. So a watchdog thread repeats its last heartbeats for a limited time.
+ *
  * <p>Partners hear from a node at every tick, nearby nodes less often, and distant nodes at a fixed
  * total rate. Distant nodes learn of a silence from the silent node's neighbours.
  */
@@ -33,6 +36,8 @@ public final class FailureDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailureDetector.class);
   private static final long TICK_NANOS = TICK_INTERVAL.toNanos();
   private static final long NEARBY_INTERVAL_NANOS = 10 * TICK_NANOS;
+  private static final Duration WATCHDOG_INTERVAL = TICK_INTERVAL.multipliedBy(2);
+  private static final long MAX_EVENT_LOOP_DELAY_NANOS = Duration.ofMillis(500).toNanos();
   private static final int NEARBY_DISTANCE = 4;
   private static final int LIVENESS_TIMEOUT_FACTOR = 7;
 
@@ -71,6 +76,7 @@ public final class FailureDetector {
     /** The last heartbeat, or null if the connection has failed since. */
     @Nullable Heartbeat heartbeat;
 
+    volatile @Nullable Heartbeat sentHeartbeat;
     long heardNanos;
     long sentNanos;
     long announcedIntervalNanos;
@@ -94,7 +100,7 @@ public final class FailureDetector {
   private final SuspicionTimeout timeout;
   private final long stabilityNanos;
   private final List<Peer> peers;
-  private long lastTickNanos;
+  private volatile long lastTickNanos;
 
   public FailureDetector(
       NodeEnvironment environment,
@@ -118,6 +124,7 @@ public final class FailureDetector {
     rpc.addConnectionListener(this::handleConnectionLoss);
     lastTickNanos = getNanos();
     runTick();
+    runWatchdog();
   }
 
   public boolean isLive(int nodeId) {
@@ -183,6 +190,20 @@ public final class FailureDetector {
     host.onTick();
   }
 
+  private void runWatchdog() {
+    environment.eventLoop().scheduleWatchdog(WATCHDOG_INTERVAL, this::runWatchdog);
+    long delayNanos = getNanos() - lastTickNanos;
+    if (delayNanos < WATCHDOG_INTERVAL.toNanos() || delayNanos > MAX_EVENT_LOOP_DELAY_NANOS) {
+      return;
+    }
+    for (Peer peer : peers) {
+      Heartbeat heartbeat = peer.sentHeartbeat;
+      if (heartbeat != null && getDistance(peer) <= NEARBY_DISTANCE) {
+        rpc.sendMessage(peer.nodeId, HEARTBEAT, heartbeat);
+      }
+    }
+  }
+
   private int getDistance(Peer peer) {
     int distance = Math.abs(peer.nodeId - self.nodeId());
     return Math.min(distance, peers.size() - distance);
@@ -201,10 +222,9 @@ public final class FailureDetector {
     peer.sentNanos = getNanos();
     peer.announcedIntervalNanos = getIntervalNanos(peer);
     boolean hearsPeer = getLatenessNanos(peer) <= timeout.getNanos();
-    rpc.sendMessage(
-        peer.nodeId,
-        HEARTBEAT,
-        new Heartbeat(self, peer.announcedIntervalNanos, host.getDiskStallNanos(), hearsPeer));
+    Heartbeat heartbeat = new Heartbeat(self, peer.announcedIntervalNanos, host.getDiskStallNanos(), hearsPeer);
+    peer.sentHeartbeat = heartbeat;
+    rpc.sendMessage(peer.nodeId, HEARTBEAT, heartbeat);
   }
 
   private long getLatenessNanos(Peer peer) {

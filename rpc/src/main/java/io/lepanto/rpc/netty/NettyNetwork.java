@@ -113,7 +113,7 @@ public final class NettyNetwork implements Network {
     return handshake;
   }
 
-  /** Returns the one-thread group of both connections with a peer in one class. */
+  /** Returns the one-thread group on which a peer's events of one class are delivered. */
   EventLoopGroup getGroup(int peerNodeId, TrafficClass trafficClass) {
     return trafficClass.isUrgent()
         ? runtime.getEventLoopGroup()

@@ -31,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The threads of a real node: its event loop, the transport threads of query and bulk traffic, and
+ * The threads of a real node: its event loop, a watchdog, the transport threads of query and bulk traffic, and
  * the blocking executors. It uses epoll where that is available. After {@link #close}, new tasks
  * are dropped, as they would be by a crash.
  */
@@ -43,6 +43,7 @@ public final class NettyRuntime implements AutoCloseable {
 
   private final Consumer<Throwable> fatalErrorHandler;
   private final EventLoopGroup mainGroup;
+  private final EventLoopGroup watchdogGroup;
   private final List<EventLoopGroup> transportGroups;
   private final ExecutorService logThreads;
   private final ExecutorService backgroundThreads;
@@ -57,8 +58,8 @@ public final class NettyRuntime implements AutoCloseable {
     int transportThreadCount =
         Math.clamp(processorCount / PROCESSORS_PER_TRANSPORT_THREAD, 1, MAX_TRANSPORT_THREADS);
     mainGroup = createGroup(prefix + "event-loop");
-    transportGroups =
-        IntStream.range(0, transportThreadCount)
+    watchdogGroup = createGroup(prefix + "watchdog");
+    transportGroups = IntStream.range(0, transportThreadCount)
             .mapToObj(_ -> createGroup(prefix + "transport"))
             .toList();
     logThreads = Executors.newCachedThreadPool(new DefaultThreadFactory(prefix + "log", true));
@@ -101,6 +102,11 @@ public final class NettyRuntime implements AutoCloseable {
     return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
   }
 
+  /** Returns the one-thread group that sends control traffic, whatever the event loop is doing. */
+  EventLoopGroup getWatchdogGroup() {
+    return watchdogGroup;
+  }
+
   /** Returns the one-thread group that carries all query and bulk traffic of one peer. */
   EventLoopGroup getTransportGroup(int peerNodeId) {
     return transportGroups.get(peerNodeId % transportGroups.size());
@@ -111,6 +117,7 @@ public final class NettyRuntime implements AutoCloseable {
   public void close() {
     isClosed = true;
     shutDownGroup(mainGroup);
+    shutDownGroup(watchdogGroup);
     transportGroups.forEach(NettyRuntime::shutDownGroup);
     logThreads.close();
     backgroundThreads.close();
@@ -159,9 +166,16 @@ public final class NettyRuntime implements AutoCloseable {
 
     @Override
     public Timer schedule(Duration delay, Runnable task) {
-      try {
-        Future<?> timer =
-            mainGroup.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+      return scheduleOn(mainGroup, delay, task);
+    }
+
+    @Override
+    public void scheduleWatchdog(Duration delay, Runnable task) {
+      scheduleOn(watchdogGroup, delay, task);
+    }
+
+    private Timer scheduleOn(EventLoopGroup group, Duration delay, Runnable task) {
+      try { Future<?> timer = group.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
         return () -> timer.cancel(false);
       } catch (RejectedExecutionException rejection) {
         return () -> {};

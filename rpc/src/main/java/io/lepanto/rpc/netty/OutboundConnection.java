@@ -52,7 +52,7 @@ final class OutboundConnection {
     this.network = network;
     this.peerNodeId = peerNodeId;
     this.trafficClass = trafficClass;
-    group = network.getGroup(peerNodeId, trafficClass);
+    group = trafficClass == TrafficClass.CONTROL ? network.getRuntime().getWatchdogGroup() : network.getGroup(peerNodeId, trafficClass);
   }
 
   void addMessage(byte[] message) {
@@ -146,7 +146,7 @@ final class OutboundConnection {
       removeMessage();
     }
     delayFlush(RECONNECT_DELAY_NANOS);
-    network.reportConnectionLost(peerNodeId, trafficClass);
+    network.getRuntime().submitTask(network.getGroup(peerNodeId, trafficClass), () -> network.reportConnectionLost(peerNodeId, trafficClass));
   }
 
   private final class DialerHandler extends ConnectionHandler {

@@ -56,6 +56,9 @@ public final class WriteAheadLog {
   private boolean isWriting;
   private long writeStartNanos;
 
+  /** Cleared by the writing thread, so that a busy event loop does not pass for a slow disk. */
+  private volatile boolean isWaitingForDisk;
+
   private WriteAheadLog(NodeEnvironment environment, SegmentPool pool, RecoveredLog recovered) {
     this.environment = environment;
     this.pool = pool;
@@ -116,7 +119,7 @@ public final class WriteAheadLog {
 
   /** Returns how long the write in progress has taken, or 0. */
   public long getStallNanos() {
-    return isWriting ? environment.clock().getNanos() - writeStartNanos : 0;
+    return isWaitingForDisk ? environment.clock().getNanos() - writeStartNanos : 0;
   }
 
   /** Returns the size of the finished segments that have an entry after {@code index}. */
@@ -275,7 +278,6 @@ public final class WriteAheadLog {
   private void scheduleWrite() {
     if (!isWriting) {
       isWriting = true;
-      writeStartNanos = environment.clock().getNanos();
       environment.eventLoop().execute(this::continueWriting);
     }
   }
@@ -284,7 +286,7 @@ public final class WriteAheadLog {
     isWriting = writtenIndex < lastPosition.index() || isTruncationPending;
     if (isWriting) {
       writeStartNanos = environment.clock().getNanos();
-      writeGroup();
+ isWaitingForDisk = true; writeGroup();
     }
     syncListener.run();
   }
@@ -316,8 +318,7 @@ public final class WriteAheadLog {
   }
 
   private void submitWrite(Runnable write) {
-    logTasks.submitAction(
-        write,
+    logTasks.submitAction(() -> { write.run(); isWaitingForDisk = false; },
         this::finishWrite,
         failure -> {
           if (DatabaseException.fromThrowable(failure).getSqlState() == SqlState.DISK_FULL) {
