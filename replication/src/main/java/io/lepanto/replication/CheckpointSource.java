@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * log after it, are kept until nobody has asked for them for a while.
  */
 final class CheckpointSource {
-  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
+  static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
 
   private record Offer(PinnedCheckpoint pinned, long sourceId, String directory) {}
 
@@ -43,6 +43,10 @@ final class CheckpointSource {
   /** Returns the index after which a rebuilding replica will need the log. */
   long getPinnedIndex() {
     return offer == null ? Long.MAX_VALUE : offer.pinned().position().index();
+  }
+
+  void retainOffer() {
+    lastUseNanos = context.getNanos();
   }
 
   void onTick() {
@@ -111,7 +115,7 @@ final class CheckpointSource {
   }
 
   private <T> CompletableFuture<T> readInBackground(Supplier<T> read) {
-    lastUseNanos = context.getNanos();
+    retainOffer();
     CompletableFuture<T> result = new CompletableFuture<>();
     BlockingTasks.createForBackground(context.environment())
         .submitTask(read, result::complete, result::completeExceptionally);

@@ -105,7 +105,7 @@ final class LogShipper {
 
   /** Returns the index up to which this shipper has no more use for entries. */
   long getShippedIndex() {
-    return isStreaming() ? nextIndex - 1 : Long.MAX_VALUE;
+    return nextIndex > log.getBaseIndex() ? nextIndex - 1 : Long.MAX_VALUE;
   }
 
   /** Attaches if necessary, and detects a stream that has stopped. */

@@ -11,6 +11,7 @@ import io.lepanto.replication.ReplicaProtocol.CheckpointListing;
 import io.lepanto.replication.ReplicaProtocol.ChunkRequest;
 import io.lepanto.replication.ReplicaProtocol.FileInfo;
 import io.lepanto.replication.ReplicaProtocol.ListingRequest;
+import io.lepanto.replication.ReplicaProtocol.Retention;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -34,6 +35,11 @@ final class Rebuild {
   private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+  private static final Duration RETENTION_INTERVAL = Duration.ofSeconds(1);
+
+  /** Lets the source release its checkpoint, or it would keep its log for as long as this fails. */
+  private static final Duration LOCAL_FAILURE_DELAY = CheckpointSource.IDLE_TIMEOUT.multipliedBy(2);
+
   private static final int CHUNK_BYTES = 1 << 20;
   private static final String PARTIAL_FILE_NAME = "rebuild.partial";
 
@@ -49,6 +55,7 @@ final class Rebuild {
   private long copiedBytes;
   private long totalBytes;
   private boolean isCancelled;
+  private boolean isWorking = true;
   private boolean isFinished;
 
   Rebuild(ReplicaContext context, int sourceNodeId) {
@@ -68,6 +75,7 @@ final class Rebuild {
         request,
         LISTING_TIMEOUT,
         this::startDownload);
+    retainCheckpoint();
   }
 
   /** Stops at the next step. Nothing is installed afterwards. */
@@ -88,9 +96,22 @@ final class Rebuild {
     return totalBytes;
   }
 
+  /** Verifying and opening a large checkpoint takes long, and sends the source no other request. */
+  private void retainCheckpoint() {
+    if (!isCancelled && (isWorking || context.store().isChangingState())) {
+      context
+          .rpc()
+          .sendMessage(
+              sourceNodeId,
+              ReplicaProtocol.RETAIN_CHECKPOINT,
+              new Retention(context.getFragmentId()));
+      context.environment().eventLoop().schedule(RETENTION_INTERVAL, this::retainCheckpoint);
+    }
+  }
+
   private void startDownload(@Nullable CheckpointListing listing) {
     if (listing == null) {
-      finishAttempt();
+      finishAttempt(RETRY_DELAY);
       return;
     }
     runStep(
@@ -149,7 +170,7 @@ final class Rebuild {
         CHUNK_TIMEOUT,
         chunk -> {
           if (chunk == null) {
-            finishAttempt();
+            finishAttempt(RETRY_DELAY);
           } else {
             runStep(
                 () -> writeChunk(download.directory(), file, offset, chunk.bytes()),
@@ -208,7 +229,7 @@ final class Rebuild {
     if (listing.position().index() >= store.getLog().getBaseIndex() && !store.isChangingState()) {
       store.installCheckpoint(listing.position());
     }
-    finishAttempt();
+    finishAttempt(RETRY_DELAY);
   }
 
   private <T> void runStep(Supplier<T> work, Consumer<T> nextStep) {
@@ -231,12 +252,13 @@ final class Rebuild {
                   "Could not rebuild fragment {}: {}",
                   context.getFragmentId(),
                   failure.getMessage());
-              finishAttempt();
+              finishAttempt(LOCAL_FAILURE_DELAY);
             });
   }
 
-  private void finishAttempt() {
-    context.environment().eventLoop().schedule(RETRY_DELAY, () -> isFinished = true);
+  private void finishAttempt(Duration delay) {
+    isWorking = false;
+    context.environment().eventLoop().schedule(delay, () -> isFinished = true);
   }
 
   private static long sumSizes(List<FileInfo> files) {

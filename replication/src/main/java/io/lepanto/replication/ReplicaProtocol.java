@@ -41,6 +41,9 @@ final class ReplicaProtocol {
   static final RequestType<ChunkRequest, Chunk> READ_CHUNK =
       new RequestType<>("replica.readChunk", ChunkRequest.class, Chunk.class, TrafficClass.BULK);
 
+  static final MessageType<Retention> RETAIN_CHECKPOINT =
+      new MessageType<>("replica.retainCheckpoint", Retention.class, TrafficClass.CONTROL);
+
   /** The size at which a message of entries or file content ends. */
   static final int BATCH_BYTES = 256 << 10;
 
@@ -131,6 +134,9 @@ final class ReplicaProtocol {
   record ChunkRequest(int fragmentId, long sourceId, String fileName, long offset, int length) {}
 
   record Chunk(byte[] bytes) {}
+
+  /** Says that a rebuild is still running, and will need the log after its checkpoint. */
+  record Retention(int fragmentId) {}
 
   private ReplicaProtocol() {}
 }

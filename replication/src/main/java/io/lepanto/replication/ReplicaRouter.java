@@ -56,6 +56,9 @@ record ReplicaRouter(
         request -> getSource(request.fragmentId()).listCheckpoint(request.minimumIndex()));
     registerBulkHandler(
         ReplicaProtocol.READ_CHUNK, request -> getSource(request.fragmentId()).readChunk(request));
+    rpc.registerMessageHandler(
+        ReplicaProtocol.RETAIN_CHECKPOINT,
+        (_, message) -> getSource(message.fragmentId()).retainOffer());
     rpc.addConnectionListener(this::handleConnectionLoss);
   }
 

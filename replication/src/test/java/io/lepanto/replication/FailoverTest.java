@@ -7,6 +7,7 @@ import io.lepanto.simulation.SimulatedDisk;
 import io.lepanto.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -125,6 +126,31 @@ class FailoverTest {
             .toList()
             .get(fileIndex));
     cluster.startStoppedNodes();
+    cluster.waitUntilRecovered();
+  }
+
+  @Test
+  void resumesRebuildAfterRestart() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    cluster.getSimulation().runFor(Duration.ofSeconds(20));
+    cluster.getNode(1).kill();
+    cluster.getNode(1).getDisk().erase();
+    cluster.recordDiskFault();
+    Supplier<ReplicaStatus> status = () -> cluster.getService(1).getReplicaStatuses().getFirst();
+    cluster.startStoppedNodes();
+    cluster
+        .getSimulation()
+        .runUntil(
+            () -> status.get().copiedBytes() > status.get().totalBytes() / 2,
+            SimulatedCluster.RECOVERY_TIMEOUT);
+    assertThat(status.get().role()).isEqualTo(ReplicaStatus.Role.REBUILDING);
+    long copiedBytes = status.get().copiedBytes();
+    cluster.getNode(1).kill();
+    cluster.startStoppedNodes();
+    cluster
+        .getSimulation()
+        .runUntil(() -> status.get().totalBytes() > 0, SimulatedCluster.RECOVERY_TIMEOUT);
+    assertThat(status.get().copiedBytes()).isGreaterThanOrEqualTo(copiedBytes);
     cluster.waitUntilRecovered();
   }
 

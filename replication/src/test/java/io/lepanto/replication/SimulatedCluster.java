@@ -199,7 +199,8 @@ final class SimulatedCluster implements FaultInjector.Cluster {
           histories.get(fragmentId).recordAcknowledgement(value);
           updateGap(fragmentId);
           if (value % 16 == 0 && lastDiskFaultNanos < startNanos) {
-            Invariant.TWO_DISKS.check(countDisks(fragmentId, pattern) >= 2, "fragmentId=%d", fragmentId);
+            Invariant.TWO_DISKS.check(
+                countDisks(fragmentId, pattern) >= 2, "fragmentId=%d", fragmentId);
           }
         };
     log.appendEntry(Arrays.copyOf(pattern, length))

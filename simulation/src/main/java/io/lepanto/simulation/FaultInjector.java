@@ -122,7 +122,9 @@ public final class FaultInjector {
           injectTemporarily(disk::failNextSync, restart);
         }
       }
-      case PAUSE -> injectTemporarily(nodeId == otherNodeId ? node::blockEventLoop : node::pause, node::resume);
+      case PAUSE ->
+          injectTemporarily(
+              nodeId == otherNodeId ? node::blockEventLoop : node::pause, node::resume);
       case STALLED_DISK -> node.stallDisk(drawDuration());
       case FULL_DISK ->
           injectTemporarily(

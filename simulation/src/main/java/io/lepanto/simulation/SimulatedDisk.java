@@ -127,9 +127,13 @@ public final class SimulatedDisk implements Disk {
     return visibleInodes.keySet().stream().filter(path -> getInode(path).getSize() > 0).toList();
   }
 
-  /** Returns whether a file under {@code directory} would contain {@code pattern} after any power loss. */
+  /**
+   * Returns whether a file under {@code directory} would contain {@code pattern} after any power
+   * loss.
+   */
   public synchronized boolean containsDurably(String directory, byte[] pattern) {
-    return getDescendants(durableInodes, directory).values().stream().anyMatch(inode -> inode.containsDurably(pattern));
+    return getDescendants(durableInodes, directory).values().stream()
+        .anyMatch(inode -> inode.containsDurably(pattern));
   }
 
   /** Durably flips one bit at a random position of a file that is not empty. */

@@ -58,7 +58,8 @@ final class SimulatedProcess implements EventLoop {
     if (!isAlive) {
       return;
     }
-    if (isPaused || (usesEventLoop && isEventLoopBlocked)) { suspendedTasks.add(() -> runTask(usesEventLoop, task));
+    if (isPaused || (usesEventLoop && isEventLoopBlocked)) {
+      suspendedTasks.add(() -> runTask(usesEventLoop, task));
       return;
     }
     isInEventLoop = usesEventLoop;
@@ -88,7 +89,9 @@ final class SimulatedProcess implements EventLoop {
     isEventLoopBlocked = true;
   }
 
-  void resume() { isPaused = false; isEventLoopBlocked = false;
+  void resume() {
+    isPaused = false;
+    isEventLoopBlocked = false;
     while (!isPaused && !isEventLoopBlocked && !suspendedTasks.isEmpty()) {
       suspendedTasks.remove().run();
     }

@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  *       long. Queries use live nodes, because rerunning one costs more than a failover.
  * </ul>
  *
- * <p>A node whose event loop is merely behind is not failed: moving its load to its neighbours would
- * spread the overload. So a watchdog thread repeats its last heartbeats for a limited time.
+ * <p>A node whose event loop is merely behind is not failed: moving its load to its neighbours
+ * would spread the overload. So a watchdog thread repeats its last heartbeats for a limited time.
  *
  * <p>Partners hear from a node at every tick, nearby nodes less often, and distant nodes at a fixed
  * total rate. Distant nodes learn of a silence from the silent node's neighbours.
@@ -222,7 +222,8 @@ public final class FailureDetector {
     peer.sentNanos = getNanos();
     peer.announcedIntervalNanos = getIntervalNanos(peer);
     boolean hearsPeer = getLatenessNanos(peer) <= timeout.getNanos();
-    Heartbeat heartbeat = new Heartbeat(self, peer.announcedIntervalNanos, host.getDiskStallNanos(), hearsPeer);
+    Heartbeat heartbeat =
+        new Heartbeat(self, peer.announcedIntervalNanos, host.getDiskStallNanos(), hearsPeer);
     peer.sentHeartbeat = heartbeat;
     rpc.sendMessage(peer.nodeId, HEARTBEAT, heartbeat);
   }

@@ -31,9 +31,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The threads of a real node: its event loop, a watchdog, the transport threads of query and bulk traffic, and
- * the blocking executors. It uses epoll where that is available. After {@link #close}, new tasks
- * are dropped, as they would be by a crash.
+ * The threads of a real node: its event loop, a watchdog, the transport threads of query and bulk
+ * traffic, and the blocking executors. It uses epoll where that is available. After {@link #close},
+ * new tasks are dropped, as they would be by a crash.
  */
 public final class NettyRuntime implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyRuntime.class);
@@ -59,7 +59,8 @@ public final class NettyRuntime implements AutoCloseable {
         Math.clamp(processorCount / PROCESSORS_PER_TRANSPORT_THREAD, 1, MAX_TRANSPORT_THREADS);
     mainGroup = createGroup(prefix + "event-loop");
     watchdogGroup = createGroup(prefix + "watchdog");
-    transportGroups = IntStream.range(0, transportThreadCount)
+    transportGroups =
+        IntStream.range(0, transportThreadCount)
             .mapToObj(_ -> createGroup(prefix + "transport"))
             .toList();
     logThreads = Executors.newCachedThreadPool(new DefaultThreadFactory(prefix + "log", true));
@@ -175,7 +176,9 @@ public final class NettyRuntime implements AutoCloseable {
     }
 
     private Timer scheduleOn(EventLoopGroup group, Duration delay, Runnable task) {
-      try { Future<?> timer = group.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+      try {
+        Future<?> timer =
+            group.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
         return () -> timer.cancel(false);
       } catch (RejectedExecutionException rejection) {
         return () -> {};

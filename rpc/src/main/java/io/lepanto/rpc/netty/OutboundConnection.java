@@ -52,7 +52,10 @@ final class OutboundConnection {
     this.network = network;
     this.peerNodeId = peerNodeId;
     this.trafficClass = trafficClass;
-    group = trafficClass == TrafficClass.CONTROL ? network.getRuntime().getWatchdogGroup() : network.getGroup(peerNodeId, trafficClass);
+    group =
+        trafficClass == TrafficClass.CONTROL
+            ? network.getRuntime().getWatchdogGroup()
+            : network.getGroup(peerNodeId, trafficClass);
   }
 
   void addMessage(byte[] message) {
@@ -146,7 +149,11 @@ final class OutboundConnection {
       removeMessage();
     }
     delayFlush(RECONNECT_DELAY_NANOS);
-    network.getRuntime().submitTask(network.getGroup(peerNodeId, trafficClass), () -> network.reportConnectionLost(peerNodeId, trafficClass));
+    network
+        .getRuntime()
+        .submitTask(
+            network.getGroup(peerNodeId, trafficClass),
+            () -> network.reportConnectionLost(peerNodeId, trafficClass));
   }
 
   private final class DialerHandler extends ConnectionHandler {

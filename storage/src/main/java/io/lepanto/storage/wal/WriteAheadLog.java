@@ -286,7 +286,8 @@ public final class WriteAheadLog {
     isWriting = writtenIndex < lastPosition.index() || isTruncationPending;
     if (isWriting) {
       writeStartNanos = environment.clock().getNanos();
- isWaitingForDisk = true; writeGroup();
+      isWaitingForDisk = true;
+      writeGroup();
     }
     syncListener.run();
   }
@@ -318,7 +319,11 @@ public final class WriteAheadLog {
   }
 
   private void submitWrite(Runnable write) {
-    logTasks.submitAction(() -> { write.run(); isWaitingForDisk = false; },
+    logTasks.submitAction(
+        () -> {
+          write.run();
+          isWaitingForDisk = false;
+        },
         this::finishWrite,
         failure -> {
           if (DatabaseException.fromThrowable(failure).getSqlState() == SqlState.DISK_FULL) {
