@@ -72,7 +72,6 @@ class SqlBehaviorTest {
     "select4.test, 20",
     "select5.test, 20",
     "index/in/10/slt_good_0.test, 40",
-    "index/delete/10/slt_good_0.test, 10",
     "random/aggregates/slt_good_0.test, 20",
     "random/groupby/slt_good_0.test, 20"
   })

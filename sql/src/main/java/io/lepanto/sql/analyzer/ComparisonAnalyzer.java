@@ -51,15 +51,15 @@ final class ComparisonAnalyzer {
     coercer = scope.getContext().getCoercer();
   }
 
-  /** Returns the fields of a row constructor, or any other expression as a row of one field. */
-  static List<ValueExpression> getFields(ValueExpression expression) {
-    return expression instanceof RowConstructor row ? row.fields() : List.of(expression);
-  }
-
   Expression analyzeOperator(OperatorCall call) {
     List<ValueExpression> operands = call.operands();
     if (operands.size() == 2 && OPERATORS.containsKey(call.symbol())) {
-      List<ValueExpression> rightFields = getFields(operands.getLast());
+      if (operands.stream().anyMatch(RowConstructor.class::isInstance)
+          && operands.stream().anyMatch(ValueExpression.ScalarSubquery.class::isInstance)) {
+        throw AnalysisErrors.createUnsupported(
+            "comparing a row with a scalar subquery", call.position());
+      }
+      List<ValueExpression> rightFields = operands.getLast().getFields();
       return compareRows(
           call.symbol(),
           getMatchingFields(operands.getFirst(), rightFields.size(), call.position()),
@@ -71,7 +71,7 @@ final class ComparisonAnalyzer {
 
   private static List<ValueExpression> getMatchingFields(
       ValueExpression row, int expectedCount, int position) {
-    List<ValueExpression> fields = getFields(row);
+    List<ValueExpression> fields = row.getFields();
     if (fields.size() != expectedCount) {
       throw createError(
           SqlState.SYNTAX_ERROR, "unequal number of entries in row expressions", position);
@@ -137,7 +137,7 @@ final class ComparisonAnalyzer {
   }
 
   Expression analyzeDistinctTest(DistinctTest test) {
-    List<Operand> right = expressions.analyzeOperands(getFields(test.right()));
+    List<Operand> right = expressions.analyzeOperands(test.right().getFields());
     List<Operand> left =
         expressions.analyzeOperands(getMatchingFields(test.left(), right.size(), test.position()));
     List<Expression> differences = new ArrayList<>();
@@ -200,7 +200,7 @@ final class ComparisonAnalyzer {
     PlanNode plan =
         expressions.analyzeSubquery(comparison.query(), position).createPlan(scope.getContext());
     List<Column> columns = plan.getOutputs();
-    List<ValueExpression> fields = getFields(comparison.operand());
+    List<ValueExpression> fields = comparison.operand().getFields();
     if (columns.size() != fields.size() || fields.isEmpty()) {
       String quantity = columns.size() > fields.size() ? "many" : "few";
       throw createError(

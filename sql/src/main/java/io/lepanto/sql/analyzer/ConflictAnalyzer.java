@@ -3,7 +3,6 @@ package io.lepanto.sql.analyzer;
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
 
 import io.lepanto.common.error.SqlState;
-import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.ast.DataStatement;
 import io.lepanto.sql.ast.Identifier;
@@ -27,7 +26,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Lowers ON CONFLICT to joins of the proposed rows with the existing ones. Under serializable
@@ -40,6 +38,7 @@ final class ConflictAnalyzer {
   private final Scope scope;
   private final AnalysisContext context;
   private final WritePlanner writes;
+  private final FunctionAnalyzer functions;
   private final TableDescriptor table;
   private final boolean isSingleRow;
   private final List<Column> proposedRow;
@@ -52,6 +51,7 @@ final class ConflictAnalyzer {
     this.scope = scope;
     this.writes = writes;
     context = scope.getContext();
+    functions = new FunctionAnalyzer(scope, new ExpressionAnalyzer(scope));
     table = writes.getTable();
     isSingleRow = isSingleRow(source.input());
     List<Output> sortOutputs =
@@ -139,7 +139,7 @@ final class ConflictAnalyzer {
       Expression isKept = addCounterTest("row_number", arbiter, sourceOrder);
       if (!displacedNone.isEmpty()) {
         Expression refusal =
-            createFailure(
+            functions.createFailure(
                 SqlState.FEATURE_NOT_SUPPORTED,
                 "ON CONFLICT DO NOTHING without a conflict target is not supported for proposed rows"
                     + " that conflict with each other under several constraints");
@@ -187,7 +187,7 @@ final class ConflictAnalyzer {
     if (!isSingleRow) {
       Expression isFirst = addCounterTest("row_number", arbiter, List.of());
       Expression failure =
-          createFailure(
+          functions.createFailure(
               SqlState.CARDINALITY_VIOLATION,
               "ON CONFLICT DO UPDATE command cannot affect row a second time");
       plan = new PlanNode.Filter(plan, createChoice(isFirst, Constant.TRUE, failure));
@@ -222,14 +222,5 @@ final class ConflictAnalyzer {
   private static Expression createChoice(
       Expression condition, Expression ifTrue, Expression otherwise) {
     return new Case(List.of(new When(condition, ifTrue)), otherwise, ifTrue.type());
-  }
-
-  private Expression createFailure(SqlState sqlState, String message) {
-    List<Expression> arguments =
-        Stream.of(sqlState.getCode(), message)
-            .<Expression>map(text -> new Constant(DataType.TEXT, ByteString.encodeUtf8(text)))
-            .toList();
-    return new FunctionAnalyzer(scope, new ExpressionAnalyzer(scope))
-        .createCall("raise_error", arguments, AnalysisErrors.NO_POSITION);
   }
 }

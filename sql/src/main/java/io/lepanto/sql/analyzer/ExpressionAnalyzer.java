@@ -192,7 +192,7 @@ final class ExpressionAnalyzer {
 
   private Expression analyzeNullTest(NullTest test) {
     List<Expression> tests = new ArrayList<>();
-    for (Operand field : analyzeOperands(ComparisonAnalyzer.getFields(test.operand()))) {
+    for (Operand field : analyzeOperands(test.operand().getFields())) {
       Expression isNull = new IsNull(coercer.resolveAnyType(field));
       tests.add(test.isNegated() ? new Expression.Not(isNull) : isNull);
     }

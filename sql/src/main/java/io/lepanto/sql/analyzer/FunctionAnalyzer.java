@@ -4,6 +4,7 @@ import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeKind;
 import io.lepanto.sql.analyzer.OverloadResolver.Overload;
@@ -29,6 +30,7 @@ import io.lepanto.sql.plan.Expression.When;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Analyzes function calls, and registers those that are not scalar with their query level. */
@@ -73,7 +75,19 @@ final class FunctionAnalyzer {
         position);
   }
 
+  /** Returns a boolean expression whose evaluation fails with the given error. */
+  Expression createFailure(SqlState sqlState, String message) {
+    List<Expression> arguments =
+        Stream.of(sqlState.getCode(), message)
+            .<Expression>map(text -> new Constant(DataType.TEXT, ByteString.encodeUtf8(text)))
+            .toList();
+    return createCall("raise_error", arguments, AnalysisErrors.NO_POSITION);
+  }
+
   Expression analyzeCall(FunctionCall call) {
+    if (call.isWithinGroup()) {
+      return new PercentileAnalyzer(scope, expressions, this).analyzeCall(call);
+    }
     Expression special = analyzeSpecialForm(call);
     if (special != null) {
       rejectAggregateClauses(call);
@@ -222,7 +236,7 @@ final class FunctionAnalyzer {
     return createError(SqlState.WRONG_OBJECT_TYPE, message, call.position());
   }
 
-  private @Nullable Expression analyzeFilter(FunctionCall call) {
+  @Nullable Expression analyzeFilter(FunctionCall call) {
     return call.filter() == null
         ? null
         : new ExpressionAnalyzer(scope.withClause(Clause.FILTER))
@@ -288,7 +302,7 @@ final class FunctionAnalyzer {
   }
 
   /** An aggregate belongs to the innermost query that supplies one of its columns. */
-  private QueryLevel findOwningLevel(List<Expression> operands, String subject, int position) {
+  QueryLevel findOwningLevel(List<Expression> operands, String subject, int position) {
     List<ColumnReference> references = Trees.listReferences(operands);
     Scope owner = scope;
     for (Scope candidate = scope; candidate != null; candidate = candidate.parent()) {
@@ -324,7 +338,7 @@ final class FunctionAnalyzer {
   }
 
   private Expression addSetReturningCall(FunctionCall call, Call resolved) {
-    if (scope.clause() != Clause.SELECT_LIST && scope.clause() != Clause.ORDER_BY) {
+    if (!scope.clause().allowsWindows() && scope.clause() != Clause.GROUP_BY) {
       throw createError(
           SqlState.FEATURE_NOT_SUPPORTED,
           "set-returning functions are not allowed in " + scope.clause().getDescription(),

@@ -2,9 +2,11 @@ package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
 
+import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.analyzer.QueryLevel.AggregateUse;
+import io.lepanto.sql.analyzer.QueryLevel.GroupPositionUse;
 import io.lepanto.sql.analyzer.QueryLevel.GroupingUse;
 import io.lepanto.sql.analyzer.QueryLevel.Origin;
 import io.lepanto.sql.plan.AggregateCall;
@@ -35,7 +37,7 @@ final class GroupingPlanner {
   private final AnalysisContext context;
   private final List<Set<Expression>> sets;
   private final Map<Column, GroupingUse> groupingCalls;
-  private final ProjectionBuilder projection;
+  private ProjectionBuilder projection;
 
   /** The column that holds each key before the aggregation. */
   private final Map<Expression, Column> keyInputs = new LinkedHashMap<>();
@@ -142,6 +144,7 @@ final class GroupingPlanner {
   }
 
   PlanNode buildPlan() {
+    addGroupPositions();
     List<AggregateCall> calls = new ArrayList<>();
     scope
         .level()
@@ -152,6 +155,31 @@ final class GroupingPlanner {
     }
     return new PlanNode.Aggregate(
         projection.buildPlan(), List.copyOf(keyOutputs.values()), List.copyOf(calls));
+  }
+
+  /** Computes the ranks and counts that percentiles need, with windows over the groups. */
+  private void addGroupPositions() {
+    Map<Column, GroupPositionUse> positions = scope.level().getUses(GroupPositionUse.class);
+    if (positions.isEmpty()) {
+      return;
+    }
+    if (sets.size() > 1) {
+      throw DatabaseException.createUnsupported("WITHIN GROUP with several grouping sets");
+    }
+    List<Expression> keys = Expressions.createReferences(keyInputs.values());
+    Map<Column, WindowUse> windows = new LinkedHashMap<>();
+    positions.forEach(
+        (output, use) -> {
+          List<Expression> arguments = use.isRank() ? List.of() : List.of(use.key().expression());
+          WindowUse.Definition window = new WindowUse.Definition(keys, List.of(use.key()));
+          windows.put(
+              output,
+              WindowPlanner.createPartitionCall(
+                  context, use.isRank() ? "row_number" : "count", arguments, window));
+        });
+    projection =
+        new ProjectionBuilder(
+            context, WindowPlanner.addWindows(context, projection.buildPlan(), windows));
   }
 
   private AggregateCall projectCall(Column output, AggregateUse use) {

@@ -108,11 +108,7 @@ final class OutputList {
     level.rejectOrigin(
         key, QueryLevel.Origin.AGGREGATE, SqlState.GROUPING_ERROR, "aggregate" + problem);
     level.rejectOrigin(key, QueryLevel.Origin.WINDOW, SqlState.WINDOWING_ERROR, "window" + problem);
-    level.rejectOrigin(
-        key,
-        QueryLevel.Origin.SET_RETURNING,
-        SqlState.FEATURE_NOT_SUPPORTED,
-        "set-returning" + problem);
+
     return key.getFirst();
   }
 

@@ -30,6 +30,12 @@ final class QueryLevel {
       @Nullable Expression filter,
       List<Ordering> orderBy) {}
 
+  /**
+   * A number that aggregates may use, for each input row: its rank by {@code key} within its group,
+   * or if {@code isRank} is false, the number of rows in the group whose key is not NULL.
+   */
+  record GroupPositionUse(Ordering key, boolean isRank) {}
+
   /** The kinds of column that an expression of this level can refer to. */
   enum Origin {
     INPUT,
@@ -71,7 +77,8 @@ final class QueryLevel {
   /**
    * Registers a call and returns a reference to its result.
    *
-   * @param use an {@link AggregateUse}, {@link GroupingUse}, {@link WindowUse} or {@link Call}
+   * @param use one of the records of this class, a {@link WindowUse}, or a set-returning {@link
+   *     Call}
    * @param isVolatile whether the call must not share its result with an equal call
    */
   ColumnReference addUse(
@@ -91,6 +98,10 @@ final class QueryLevel {
           }
         });
     return uses;
+  }
+
+  void treatAsInput(Column column) {
+    origins.put(column, Origin.INPUT);
   }
 
   boolean hasColumns(Origin origin) {

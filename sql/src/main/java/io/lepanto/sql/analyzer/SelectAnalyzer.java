@@ -88,6 +88,15 @@ final class SelectAnalyzer {
 
     Map<Column, WindowUse> windows = scope.level().getUses(WindowUse.class);
     Map<Column, Call> setReturningCalls = scope.level().getUses(Call.class);
+    List<ColumnReference> keyReferences =
+        Trees.listReferences(groupingSets.stream().flatMap(Set::stream).toList());
+    if (keyReferences.stream()
+        .anyMatch(reference -> setReturningCalls.containsKey(reference.column()))) {
+      // The function's values are grouped, so they become part of the input.
+      setReturningCalls.forEach(this::joinSetReturningCall);
+      setReturningCalls.keySet().forEach(scope.level()::treatAsInput);
+      setReturningCalls.clear();
+    }
     if (isGrouped()) {
       GroupingPlanner grouping = new GroupingPlanner(scope, plan, groupingSets);
       outputs.mapExpressions(grouping::rewriteExpression);

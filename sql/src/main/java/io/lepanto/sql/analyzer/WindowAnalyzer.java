@@ -79,7 +79,10 @@ final class WindowAnalyzer {
     WindowSpecification window = mergeBaseWindow(over);
     WindowUse.Definition definition =
         new WindowUse.Definition(
-            window.partitionBy().stream().map(expressions::analyzeValue).toList(),
+            window.partitionBy().stream()
+                .flatMap(key -> key.getFields().stream())
+                .map(expressions::analyzeValue)
+                .toList(),
             window.orderBy().stream()
                 .map(
                     item ->
@@ -90,7 +93,7 @@ final class WindowAnalyzer {
     WindowUse.Bound end = new WindowUse.Bound(BoundKind.CURRENT_ROW, null);
     Frame frame = window.frame();
     if (frame != null) {
-      unit = FrameUnit.valueOf(frame.unit().name());
+      unit = frame.unit();
       if (unit == FrameUnit.GROUPS && window.orderBy().isEmpty()) {
         throw createWindowError("GROUPS mode requires an ORDER BY clause", window);
       }
@@ -140,7 +143,7 @@ final class WindowAnalyzer {
 
   private WindowUse.Bound analyzeBound(
       FrameBound bound, FrameUnit unit, WindowSpecification window) {
-    BoundKind kind = BoundKind.valueOf(bound.kind().name());
+    BoundKind kind = bound.kind();
     if (bound.offset() == null) {
       return new WindowUse.Bound(kind, null);
     }

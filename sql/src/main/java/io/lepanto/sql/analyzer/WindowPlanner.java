@@ -1,7 +1,6 @@
 package io.lepanto.sql.analyzer;
 
 import io.lepanto.common.type.DataType;
-import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.parser.SyntaxLimits;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
@@ -110,21 +109,28 @@ final class WindowPlanner {
    */
   static PlanNode addCounter(
       AnalysisContext context, PlanNode input, String functionName, WindowUse.Definition window) {
-    FunctionSignature function =
-        context
-            .getOverloads()
-            .resolveOverload(functionName, List.of(), AnalysisErrors.NO_POSITION)
-            .signature();
-    WindowUse use =
-        new WindowUse(
-            function,
-            List.of(),
-            null,
-            window,
-            WindowCall.FrameUnit.ROWS,
-            new WindowUse.Bound(WindowCall.BoundKind.UNBOUNDED_PRECEDING, null),
-            new WindowUse.Bound(WindowCall.BoundKind.UNBOUNDED_FOLLOWING, null));
+    WindowUse use = createPartitionCall(context, functionName, List.of(), window);
     return addWindows(
         context, input, Map.of(context.createColumn(functionName, DataType.BIGINT), use));
+  }
+
+  /** Returns a call whose frame is the whole partition, and whose arguments need no cast. */
+  static WindowUse createPartitionCall(
+      AnalysisContext context,
+      String functionName,
+      List<Expression> arguments,
+      WindowUse.Definition window) {
+    List<DataType> types = arguments.stream().map(Expression::type).toList();
+    return new WindowUse(
+        context
+            .getOverloads()
+            .resolveOverload(functionName, types, AnalysisErrors.NO_POSITION)
+            .signature(),
+        arguments,
+        null,
+        window,
+        WindowCall.FrameUnit.ROWS,
+        new WindowUse.Bound(WindowCall.BoundKind.UNBOUNDED_PRECEDING, null),
+        new WindowUse.Bound(WindowCall.BoundKind.UNBOUNDED_FOLLOWING, null));
   }
 }

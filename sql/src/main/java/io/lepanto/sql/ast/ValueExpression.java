@@ -14,6 +14,11 @@ public sealed interface ValueExpression {
   /** Returns the position of the token that errors about this expression point at. */
   int position();
 
+  /** Returns the fields of a row constructor, or any other expression as a row of one field. */
+  default List<ValueExpression> getFields() {
+    return this instanceof RowConstructor row ? row.fields() : List.of(this);
+  }
+
   /** An integer or decimal constant, with its sign. */
   record NumberLiteral(String text, int position) implements ValueExpression {}
 
@@ -121,12 +126,15 @@ public sealed interface ValueExpression {
   /**
    * A call of a scalar, aggregate, window or table function. The argument of {@code count(*)} is a
    * {@link Wildcard}.
+   *
+   * @param isWithinGroup whether {@code orderBy} comes from a {@code WITHIN GROUP} clause
    */
   record FunctionCall(
       String name,
       List<ValueExpression> arguments,
       boolean isDistinct,
       List<SortItem> orderBy,
+      boolean isWithinGroup,
       @Nullable ValueExpression filter,
       @Nullable WindowSpecification window,
       int position)
@@ -134,7 +142,7 @@ public sealed interface ValueExpression {
 
     /** Creates a call that has no aggregate or window clause. */
     public FunctionCall(String name, List<ValueExpression> arguments, int position) {
-      this(name, arguments, false, List.of(), null, null, position);
+      this(name, arguments, false, List.of(), false, null, null, position);
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.lepanto.sql.ast;
 
+import io.lepanto.sql.plan.WindowCall.BoundKind;
+import io.lepanto.sql.plan.WindowCall.FrameUnit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,22 +22,6 @@ public record WindowSpecification(
   /** A frame clause. */
   public record Frame(FrameUnit unit, FrameBound start, FrameBound end) {}
 
-  /** What the offsets of a frame count. */
-  public enum FrameUnit {
-    ROWS,
-    RANGE,
-    GROUPS
-  }
-
   /** One end of a frame. Only {@code PRECEDING} and {@code FOLLOWING} have an offset. */
   public record FrameBound(BoundKind kind, @Nullable ValueExpression offset) {}
-
-  /** The kinds of frame bound, in row order. */
-  public enum BoundKind {
-    UNBOUNDED_PRECEDING,
-    PRECEDING,
-    CURRENT_ROW,
-    FOLLOWING,
-    UNBOUNDED_FOLLOWING
-  }
 }

@@ -80,7 +80,7 @@ final class ExpressionParser {
     return tokens.parseList(this::parseSortItem);
   }
 
-  private SortItem parseSortItem() {
+  SortItem parseSortItem() {
     ValueExpression expression = parseExpression();
     tokens.refuseFeature(tokens.isAt("using"), "ORDER BY with USING");
     boolean isDescending = !tokens.acceptTokens("asc") && tokens.acceptTokens("desc");

@@ -78,7 +78,13 @@ final class FunctionCallParser {
       orderBy = expressions.parseOrderBy();
     }
     tokens.expectTokens(")");
-    tokens.refuseKeywords("within", "group");
+    boolean isWithinGroup =
+        orderBy.isEmpty() && !isDistinct && tokens.acceptTokens("within", "group");
+    if (isWithinGroup) {
+      tokens.expectTokens("(", "order", "by");
+      orderBy = tokens.parseList(expressions::parseSortItem);
+      tokens.expectTokens(")");
+    }
     ValueExpression filter = null;
     if (tokens.acceptTokens("filter")) {
       tokens.expectTokens("(", "where");
@@ -87,7 +93,8 @@ final class FunctionCallParser {
     }
     WindowSpecification window =
         tokens.acceptTokens("over") ? new WindowParser(tokens, expressions).parseOver() : null;
-    return new FunctionCall(name, arguments, isDistinct, orderBy, filter, window, position);
+    return new FunctionCall(
+        name, arguments, isDistinct, orderBy, isWithinGroup, filter, window, position);
   }
 
   private ValueExpression parseArgument() {

@@ -16,7 +16,6 @@ import io.lepanto.sql.ast.SortItem;
 import io.lepanto.sql.ast.ValueExpression;
 import io.lepanto.sql.ast.ValueExpression.NullLiteral;
 import io.lepanto.sql.ast.ValueExpression.NumberLiteral;
-import io.lepanto.sql.ast.ValueExpression.RowConstructor;
 import io.lepanto.sql.ast.ValueExpression.Wildcard;
 import io.lepanto.sql.parser.Token.Kind;
 import java.util.List;
@@ -243,9 +242,7 @@ final class QueryParser {
   }
 
   private GroupingElement.Keys parseGroupingKeys() {
-    ValueExpression expression = expressions.parseExpression();
-    return new GroupingElement.Keys(
-        expression instanceof RowConstructor row ? row.fields() : List.of(expression));
+    return new GroupingElement.Keys(expressions.parseExpression().getFields());
   }
 
   private NamedWindow parseNamedWindow() {

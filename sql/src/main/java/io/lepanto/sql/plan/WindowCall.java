@@ -40,7 +40,7 @@ public record WindowCall(
    */
   public record Bound(BoundKind kind, @Nullable Column operand) {}
 
-  /** The position of a bound relative to the current row. */
+  /** The position of a bound relative to the current row, in row order. */
   public enum BoundKind {
     UNBOUNDED_PRECEDING,
     PRECEDING,
