@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * throws {@link ConfigurationException}, which names it.
  *
  * @param rpcAddresses the unresolved RPC address of every node, indexed by node id
- * @param listenAddress the local address of the client, HTTP and RPC ports
+ * @param listenAddress the local address of the client and HTTP ports
  * @param secretFile holds the secret with which nodes authenticate each other
  * @param passwordFile holds the password of the user {@code lepanto}
  */

@@ -43,7 +43,7 @@ enum Setting {
   RUNTIME_FILTERS("on", acceptBoolean()),
   SEARCH_PATH("\"$user\", public", SettingValues::normalizeSearchPath),
   SERVER_ENCODING("UTF8", null),
-  SERVER_VERSION("15.0 (Lepanto)", null),
+  SERVER_VERSION("15.0", null),
   SERVER_VERSION_NUM("150000", null),
   SESSION_AUTHORIZATION(SessionManager.USER_NAME, null),
   STANDARD_CONFORMING_STRINGS("on", acceptOnly("on")),

@@ -19,7 +19,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -100,6 +102,45 @@ final class JdbcTest {
       }
       assertThat(queryValue(connection, "SELECT 1")).isEqualTo("1");
       connection.commit();
+    }
+  }
+
+  @Test
+  void explainsWithoutRunningUnlessAnalyzing() throws Exception {
+    try (Connection connection = cluster.openConnection(0);
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE explained (id int PRIMARY KEY, code int, UNIQUE (id, code))");
+      String insert = "INSERT INTO explained SELECT id, id FROM generate_series(1, 5) id";
+      assertThat(readRows(statement.executeQuery("EXPLAIN " + insert), "QUERY PLAN"))
+          .anyMatch(line -> line.contains("explained"));
+      assertThat(readRows(statement.executeQuery("EXPLAIN ANALYZE " + insert), "QUERY PLAN"))
+          .anyMatch(line -> line.startsWith("Execution Time"));
+      assertThat(queryValue(connection, "SELECT count(*) FROM explained")).isEqualTo("5");
+    }
+  }
+
+  @Test
+  void sendsAndReceivesLargeValue() throws Exception {
+    byte[] content = new byte[5 << 20];
+    new Random(1).nextBytes(content);
+    try (Connection connection = cluster.openConnection(0);
+        PreparedStatement select = connection.prepareStatement("SELECT ?::bytea")) {
+      for (int round = 0; round < 10; round++) {
+        select.setBytes(1, content);
+        ResultSet row = select.executeQuery();
+        assertThat(row.next() && Arrays.equals(row.getBytes(1), content)).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void preparesAgainAfterResultTypeChanges() throws Exception {
+    try (Connection connection = openConnection("prepareThreshold=1");
+        PreparedStatement select = connection.prepareStatement("SELECT * FROM widened")) {
+      executeSql(connection, "CREATE TABLE widened (id integer)");
+      assertThat(select.executeQuery().getMetaData().getColumnCount()).isEqualTo(1);
+      executeSql(connection, "ALTER TABLE widened ADD COLUMN label text");
+      assertThat(select.executeQuery().getMetaData().getColumnCount()).isEqualTo(2);
     }
   }
 

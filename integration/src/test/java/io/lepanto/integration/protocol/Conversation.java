@@ -33,22 +33,24 @@ record Conversation(String title, List<String> lines) {
         .map(lines -> new Conversation(lines.getFirst(), lines.subList(1, lines.size())));
   }
 
-  byte[] encode() {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    lines.forEach(line -> bytes.writeBytes(parseLine(line).encode()));
-    return bytes.toByteArray();
+  List<byte[]> encodeMessages() {
+    return lines.stream().map(line -> parseLine(line).encode()).toList();
   }
 
-  /** Sends all messages in fragments of random size, and returns every reply. */
-  List<String> run(WireClient client, RandomGenerator random) throws IOException {
-    byte[] bytes = encode();
+  /** Sends {@code messages} in fragments of random size, and returns every reply. */
+  static List<String> exchangeMessages(
+      WireClient client, List<byte[]> messages, RandomGenerator random) throws IOException {
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    messages.forEach(stream::writeBytes);
+    byte[] bytes = stream.toByteArray();
     int offset = 0;
     while (offset < bytes.length) {
       int end = Math.min(bytes.length, offset + 1 + random.nextInt(200));
       client.sendBytes(Arrays.copyOfRange(bytes, offset, end));
       offset = end;
     }
-    client.sendMessage(new Message('S'));
+    client.sendMessage(parseLine("CopyFail"));
+    client.sendMessage(parseLine("Sync"));
     client.sendMessage(Message.createQuery("ROLLBACK; SELECT '" + END_MARKER + "'"));
     List<String> replies = new ArrayList<>();
     while (!replies.contains("D[" + END_MARKER + "]")) {

@@ -51,7 +51,9 @@ final class ConversationTest {
   private static List<String> runConversation(Conversation conversation, WireClient client)
       throws IOException {
     assertThat(client.runQuery(SET_UP)).contains("C INSERT 0 3");
-    List<String> replies = conversation.run(client, new Random(conversation.title().hashCode()));
+    List<String> replies =
+        Conversation.exchangeMessages(
+            client, conversation.encodeMessages(), new Random(conversation.title().hashCode()));
     replies.addAll(client.runQuery("SELECT * FROM item ORDER BY id"));
     return replies;
   }

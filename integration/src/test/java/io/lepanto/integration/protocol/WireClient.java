@@ -108,10 +108,6 @@ final class WireClient implements AutoCloseable {
     socket.getOutputStream().write(bytes);
   }
 
-  void closeOutput() throws IOException {
-    socket.shutdownOutput();
-  }
-
   List<String> runQuery(String sql) throws IOException {
     sendMessage(Message.createQuery(sql));
     return readUntilReady();

@@ -1,5 +1,7 @@
 package io.lepanto.server.pgwire;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.execution.session.ClientConnection;
@@ -12,6 +14,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connects an authenticated channel to its {@link Session}. A message with invalid content is an
@@ -23,12 +27,14 @@ final class SessionHandler extends ByteToMessageDecoder implements ClientConnect
   /** A message up to this size needs no share of the node's buffer budget. */
   private static final int SMALL_MESSAGE_BYTES = 128 << 10;
 
+  private static final long LARGE_MESSAGE_SECONDS = 60;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
   private final Channel channel;
   private final ConnectionLimits limits;
   private final Session session;
   private int reservedBytes;
+  private @Nullable Future<?> stallCheck;
 
   /** Opens the session, or throws {@link DatabaseException} if the node refuses it. */
   SessionHandler(
@@ -102,11 +108,32 @@ final class SessionHandler extends ByteToMessageDecoder implements ClientConnect
               .formatted(length));
     }
     reservedBytes = length;
+    stallCheck =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                this::checkLargeMessage, LARGE_MESSAGE_SECONDS, LARGE_MESSAGE_SECONDS, SECONDS);
+  }
+
+  /** Keeps a stalled client from holding the node's buffers, unless the session paused reading. */
+  private void checkLargeMessage() {
+    if (channel.config().isAutoRead()) {
+      MessageWriter.sendFatalError(
+          channel,
+          new DatabaseException(
+              SqlState.CONNECTION_FAILURE,
+              "message of %d bytes did not arrive within %d seconds"
+                  .formatted(reservedBytes, LARGE_MESSAGE_SECONDS)));
+    }
   }
 
   private void releaseBuffer() {
-    limits.releaseBuffer(reservedBytes);
-    reservedBytes = 0;
+    if (stallCheck != null) {
+      stallCheck.cancel(false);
+      stallCheck = null;
+      limits.releaseBuffer(reservedBytes);
+      reservedBytes = 0;
+    }
   }
 
   @Override

@@ -1,0 +1,40 @@
+# The catalog cache
+
+## Problem
+
+A statement through any node must see all DDL acknowledged before it began. A purchase cannot afford a
+round trip to check that, and DDL must not wait for a dead node.
+
+## Options
+
+These were compared by reasoning; only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Read the catalog before each statement | One more round trip for each purchase. |
+| Leases, with DDL waiting until they expire | Safety would rest on clocks. |
+| Version checks alone | Correct, but the first use of a changed table inside `BEGIN` would fail with 40001, since such a transaction cannot be repeated unseen. |
+| Version checks, plus best-effort invalidation | Chosen. |
+
+## Design
+
+- The catalog is a replicated table, so a statement reads the rows of its relations on the fragment
+  that it visits anyway. A mismatch is a 40001 of its own kind, after which the session reloads the
+  catalog and repeats the transaction.
+- A committing gateway invalidates every node's cache and waits up to 1 s. A node that misses this is
+  slower once, never wrong.
+- Whatever has no version check reads the catalog anew: analysis errors, DDL, COPY, plain EXPLAIN and
+  system tables. A Describe on a node that missed the invalidation can still be stale; the Bind or
+  Execute that follows then fails or repeats.
+- Versions and table ids come from one counter that a rollback does not rewind. So an uncommitted
+  definition never shares a version with another, and plans made inside a DDL transaction can live in
+  the shared cache.
+- Row locks do not stop a view from being created between the analysis of `DROP TABLE` and its lock.
+  Locking the whole catalog would serialize all DDL, so DDL looks for new dependent views after it has
+  its locks.
+
+## What failed
+
+`ALTER TABLE ... ADD PRIMARY KEY` always ended in 40001, which `pgbench -i` exposed. It copies the old
+table, and that scan checked the old version against the catalog row that the same transaction had just
+replaced. The load of DDL now has no version check, because its relations are already locked.
