@@ -37,6 +37,15 @@ public final class Batches {
         batch.getRowCount());
   }
 
+  /** Returns whether any of {@code values[0, count)} is negative. It vectorizes. */
+  public static boolean hasNegative(int[] values, int count) {
+    int combinedBits = 0;
+    for (int index = 0; index < count; index++) {
+      combinedBits |= values[index];
+    }
+    return combinedBits < 0;
+  }
+
   /** Returns an empty batch that holds {@code capacity} rows without growing. */
   public static RowBatch allocateBatch(List<Representation> representations, int capacity) {
     RowBatch batch = RowBatch.create(representations);

@@ -10,7 +10,7 @@ public final class ChunkStore implements AutoCloseable {
   private final OperatorContext context;
   private final MemoryReservation reservation;
   private final boolean prefersMemory;
-  private @Nullable SpillFile file;
+  private volatile @Nullable SpillFile file;
 
   /** An immutable batch of rows. */
   sealed interface Chunk {
@@ -40,7 +40,9 @@ public final class ChunkStore implements AutoCloseable {
     return new ChunkStore(context, false);
   }
 
-  OperatorContext getContext() {
+  public boolean hasSpilled() { return file != null; }
+
+ OperatorContext getContext() {
     return context;
   }
 

@@ -17,6 +17,9 @@ public final class RowBuffer implements RowSource, AutoCloseable {
   /** A chunk ends at this many bytes for each row of its capacity, which bounds wide chunks. */
   private static final int CHUNK_BYTES_PER_ROW = 128;
 
+  /** A first chunk has room for this many appends like the first, so small inputs stay small. */
+  private static final int FIRST_CHUNK_GROWTH = 32;
+
   private final ChunkStore store;
   private final boolean ownsStore;
   private final List<Representation> representations;
@@ -109,6 +112,16 @@ public final class RowBuffer implements RowSource, AutoCloseable {
     consumer.finish();
   }
 
+  /** Moves the visible rows to a new buffer in the same store, while writers may continue. */
+  public synchronized RowBuffer takeRows() {
+    RowBuffer taken = new RowBuffer(store, representations);
+    chunks.forEach(taken::addChunk);
+    chunks.clear();
+    rowCount = 0;
+    sizeInBytes = 0;
+    return taken;
+  }
+
   /** Releases the rows before the query ends. */
   @Override
   public synchronized void close() {
@@ -135,7 +148,7 @@ public final class RowBuffer implements RowSource, AutoCloseable {
     private final int chunkRowCount;
     private @Nullable RowBatch pending;
 
-    /** The capacity of a new chunk. The first grows on demand, so small inputs stay small. */
+    /** The least capacity of a new chunk, which is the size of the previous one. */
     private int initialCapacity;
 
     private Writer(int chunkRowCount) {
@@ -164,7 +177,7 @@ public final class RowBuffer implements RowSource, AutoCloseable {
     private void appendRows(RowBatch batch, int @Nullable [] indexes, int start, int end) {
       while (start < end) {
         if (pending == null) {
-          pending = Batches.allocateBatch(representations, initialCapacity);
+          pending = Batches.allocateBatch(representations, Math.clamp((long) FIRST_CHUNK_GROWTH * (end - start), initialCapacity, chunkRowCount));
         }
         int count = Math.min(end - start, chunkRowCount - pending.getRowCount());
         if (indexes == null) {

@@ -26,12 +26,6 @@ final class AggregationTable {
   private final List<Representation> stateRepresentations;
   private int[] groups = new int[0];
 
-  /** The layout of a batch of input. */
-  enum InputKind {
-    RAW,
-    STATE
-  }
-
   AggregationTable(AggregationSpecification specification) {
     rawKeyColumns = specification.groupColumns();
     stateKeyColumns = IntStream.range(0, rawKeyColumns.length).toArray();
@@ -76,7 +70,7 @@ final class AggregationTable {
   }
 
   /** Adds every row of {@code batch}. */
-  void addRows(RowBatch batch, InputKind kind) {
+  void addRows(RowBatch batch, RowSink.Kind kind) {
     groups = Batches.ensureLength(groups, batch.getRowCount());
     if (!isGlobal()) {
       groupTable.findOrAddGroups(selectKeys(batch, kind), groups);
@@ -86,14 +80,14 @@ final class AggregationTable {
   }
 
   /** See {@link GroupTable#findGroups}. */
-  void findGroups(RowBatch batch, InputKind kind, int[] rowGroups) {
+  void findGroups(RowBatch batch, RowSink.Kind kind, int[] rowGroups) {
     groupTable.findGroups(selectKeys(batch, kind), rowGroups);
   }
 
   /** Adds row i of {@code batch} to the existing group {@code rowGroups[i]}. */
-  void addRowsToGroups(RowBatch batch, InputKind kind, int[] rowGroups) {
+  void addRowsToGroups(RowBatch batch, RowSink.Kind kind, int[] rowGroups) {
     for (int index = 0; index < accumulators.length; index++) {
-      if (kind == InputKind.RAW) {
+      if (kind == RowSink.Kind.RAW) {
         accumulators[index].addRows(rowGroups, batch, isGlobal());
       } else {
         accumulators[index].mergeStates(rowGroups, batch.selectColumns(stateColumns[index]));
@@ -102,25 +96,21 @@ final class AggregationTable {
   }
 
   /**
-   * Returns one state row for each raw row, without grouping. The result shares its keys with
-   * {@code batch} and its states with {@code scratch}. This table must not be used for anything
-   * else.
+   * Returns one state row for each raw row, without grouping. The result is valid until the next
+   * call and shares vectors with {@code batch}. This table must not be used for anything else.
    */
-  RowBatch convertToStates(RowBatch batch, RowBatch scratch) {
-    int rowCount = batch.getRowCount();
-    clear();
-    growAccumulators(rowCount);
-    addRowsToGroups(batch, InputKind.RAW, Batches.getIdentity(rowCount));
-    scratch.clear();
-    appendStates(0, rowCount, scratch);
-    ColumnVector[] columns = new ColumnVector[scratch.getColumnCount()];
-    Arrays.setAll(
-        columns,
-        index ->
-            index < rawKeyColumns.length
-                ? batch.getColumn(rawKeyColumns[index])
-                : scratch.getColumn(index));
-    return new RowBatch(columns, rowCount);
+  RowBatch convertToStates(RowBatch batch) {
+    ColumnVector[] columns = new ColumnVector[stateRepresentations.size()];
+    for (int column : stateKeyColumns) {
+      columns[column] = batch.getColumn(rawKeyColumns[column]);
+    }
+    for (int index = 0; index < accumulators.length; index++) {
+      RowBatch states = accumulators[index].convertToStates(batch);
+      for (int column = 0; column < states.getColumnCount(); column++) {
+        columns[stateColumns[index][column]] = states.getColumn(column);
+      }
+    }
+    return new RowBatch(columns, batch.getRowCount());
   }
 
   /** Returns the number of batches in which the write methods divide the groups. */
@@ -131,7 +121,9 @@ final class AggregationTable {
   /** Replaces the rows of {@code target} with one batch of state rows. */
   void writeStates(int batchIndex, RowBatch target) {
     int startGroup = writeKeys(batchIndex, target);
-    appendStates(startGroup, target.getRowCount(), target);
+    for (int index = 0; index < accumulators.length; index++) {
+      accumulators[index].writeStates(startGroup, target.getRowCount(), target.selectColumns(stateColumns[index]));
+    }
   }
 
   /** Replaces the rows of {@code target} with one batch of results. */
@@ -157,14 +149,8 @@ final class AggregationTable {
     return startGroup;
   }
 
-  private void appendStates(int startGroup, int count, RowBatch target) {
-    for (int index = 0; index < accumulators.length; index++) {
-      accumulators[index].writeStates(startGroup, count, target.selectColumns(stateColumns[index]));
-    }
-  }
-
-  private RowBatch selectKeys(RowBatch batch, InputKind kind) {
-    return batch.selectColumns(kind == InputKind.RAW ? rawKeyColumns : stateKeyColumns);
+  private RowBatch selectKeys(RowBatch batch, RowSink.Kind kind) {
+    return batch.selectColumns(kind == RowSink.Kind.RAW ? rawKeyColumns : stateKeyColumns);
   }
 
   private void growAccumulators(int groupCount) {

@@ -109,6 +109,25 @@ public final class FilteredAccumulator {
     accumulator.writeResults(startGroup, count, results);
   }
 
+  /** Returns the state of each row of {@code input} by itself. It discards all groups. */
+  RowBatch convertToStates(RowBatch input) {
+    int rowCount = input.getRowCount();
+    if (filterColumn == AggregationSpecification.NO_FILTER) {
+      if (accumulator instanceof Accumulator.SelfMerging) {
+        return input.selectColumns(inputColumns);
+      } else if (accumulator instanceof CountAccumulator && strictArgumentCount == 0) {
+        selectedStates.getColumn(0).fill(1L, rowCount);
+        return selectedStates;
+      }
+    }
+    clear();
+    growTo(rowCount);
+    addRows(Batches.getIdentity(rowCount), input, false);
+    selectedStates.clear();
+    writeStates(0, rowCount, selectedStates);
+    return selectedStates;
+  }
+
   public long getRetainedBytes() {
     return accumulator.getRetainedBytes();
   }

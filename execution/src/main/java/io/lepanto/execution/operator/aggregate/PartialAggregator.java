@@ -1,26 +1,28 @@
 package io.lepanto.execution.operator.aggregate;
 
+import org.jspecify.annotations.Nullable;
+
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.execution.operator.BatchConsumer;
 import io.lepanto.execution.operator.Batches;
 import io.lepanto.execution.operator.ForwardingConsumer;
 import io.lepanto.execution.operator.OperatorContext;
-import io.lepanto.execution.operator.aggregate.AggregationTable.InputKind;
+import io.lepanto.execution.operator.aggregate.RowSink.Kind;
 
 /**
- * Reduces one driver's rows to state rows, in which a group may occur several times.
+ * Reduces one driver's rows in a table that fits the L2 cache, and passes on what is left.
  *
  * <p>The table grows while the recent hit rate suggests that all groups will fit, and is flushed
  * otherwise. If it reduced little, rows then bypass it, except those of frequent keys: the table
  * keeps the keys of one sampled batch, and absorbs the rows that have them. So a hot key never
  * floods the node that finalizes it.
  */
-final class PartialAggregator extends ForwardingConsumer {
-  /** A table with fewer groups fits the L2 cache, and is never flushed for its hit rate. */
-  private static final int MIN_FLUSH_GROUP_COUNT = 1 << 14;
+final class PartialAggregator implements BatchConsumer {
+  /** A table with fewer groups is never flushed for its hit rate. */
+  private static final int MIN_FLUSH_GROUP_COUNT = 6000;
 
-  private static final int MAX_EXPECTED_GROUP_COUNT = 1 << 20;
+  private static final int MAX_EXPECTED_GROUP_COUNT = 48_000;
   private static final double MIN_REDUCTION = 1.5;
 
   /** The number of rows over which a hit rate is measured. */
@@ -33,13 +35,15 @@ final class PartialAggregator extends ForwardingConsumer {
   private static final int BYPASS_SAMPLE_COUNT = 32;
 
   /** Lookups are skipped if fewer rows of a sample repeat a key. One node in 512 has this share. */
-  private static final double MIN_HOT_SHARE = 1.0 / 512;
+  private static final double MIN_STREAMED_HOT_SHARE = 1.0 / 512;
 
-  private final InputKind kind;
+  /** The same for rows that stay on this node, where a lookup must pay for itself. */
+  private static final double MIN_LOCAL_HOT_SHARE = 0.3;
+
   private final AccountedTable groups;
-  private final AggregationTable converter;
-  private final RowBatch convertedStates;
-  private final RowBatch selectedRows;
+  private final Kind kind;
+  private final RowSink sink;
+  private @Nullable RowBatch selectedRows;
   private int[] rowGroups = new int[0];
   private int[] selection = new int[0];
 
@@ -54,22 +58,10 @@ final class PartialAggregator extends ForwardingConsumer {
 
   private long bypassedRowCount;
 
-  PartialAggregator(
-      OperatorContext context,
-      AggregationSpecification specification,
-      InputKind kind,
-      MemoryReservation reservation,
-      BatchConsumer downstream) {
-    super(downstream);
+  PartialAggregator(AccountedTable groups, Kind kind, RowSink sink) {
+    this.groups = groups;
     this.kind = kind;
-    groups = new AccountedTable(context, specification, reservation);
-    converter = new AggregationTable(specification);
-    convertedStates = RowBatch.create(converter.getStateRepresentations());
-    selectedRows =
-        RowBatch.create(
-            kind == InputKind.RAW
-                ? specification.inputRepresentations()
-                : converter.getStateRepresentations());
+    this.sink = sink;
   }
 
   /** Returns the groups that have not been flushed. */
@@ -91,15 +83,15 @@ final class PartialAggregator extends ForwardingConsumer {
         checkHitRate();
       }
     }
-    if (!groups.tryReserveGrowth()) {
-      flushTable();
+    if (!groups.tryReserveGrowth()) { flushTable(); groups.releaseTable();
     }
   }
 
   @Override
   public void finish() {
     flushTable();
-    downstream.finish();
+ groups.releaseTable();
+ sink.finish();
   }
 
   private void checkHitRate() {
@@ -119,14 +111,9 @@ final class PartialAggregator extends ForwardingConsumer {
   }
 
   private void bypassTable(RowBatch batch) {
-    RowBatch missedRows = batch;
-    if (groups.getTable().getGroupCount() <= (1 - MIN_HOT_SHARE) * tableRowCount) {
-      missedRows = absorbKnownKeys(batch);
-    }
-    downstream.accept(
-        kind == InputKind.RAW
-            ? converter.convertToStates(missedRows, convertedStates)
-            : missedRows);
+    double minHotShare = sink.isStreaming() ? MIN_STREAMED_HOT_SHARE : MIN_LOCAL_HOT_SHARE;
+    boolean hasHotKeys = groups.getTable().getGroupCount() <= (1 - minHotShare) * tableRowCount;
+    sink.accept(hasHotKeys ? absorbKnownKeys(batch) : batch, kind);
     bypassedRowCount += batch.getRowCount();
     if (bypassedRowCount >= SAMPLE_PERIOD_ROW_COUNT) {
       bypassedRowCount = 0;
@@ -145,6 +132,9 @@ final class PartialAggregator extends ForwardingConsumer {
     if (hitCount == 0) {
       return batch;
     }
+    if (selectedRows == null) {
+      selectedRows = RowBatch.create(batch.getRepresentations());
+    }
     selectedRows.gather(batch, selection, hitCount);
     Batches.gatherInts(rowGroups, selection, hitCount, selection);
     groups.getTable().addRowsToGroups(selectedRows, kind, selection);
@@ -154,8 +144,8 @@ final class PartialAggregator extends ForwardingConsumer {
 
   private void flushTable() {
     if (tableRowCount > 0) {
-      groups.emitStates(downstream::accept);
-      groups.releaseTable();
+      groups.emitStates(states -> sink.accept(states, Kind.STATE));
+ groups.getTable().clear();
     }
     tableRowCount = 0;
     windowStartRowCount = 0;

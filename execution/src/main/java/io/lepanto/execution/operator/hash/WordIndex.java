@@ -37,6 +37,7 @@ public final class WordIndex {
   public static final class Scratch {
     private int[] slotIndexes = new int[0];
     private int[] pendingRows = new int[0];
+ private long[] foundWords = new long[0];
   }
 
   /** Creates an index that holds {@code capacity} ids without growing. */
@@ -78,11 +79,12 @@ public final class WordIndex {
   public void findIds(long[] keys, int count, int[] ids, Scratch scratch) {
     scratch.slotIndexes = Batches.ensureLength(scratch.slotIndexes, count);
     scratch.pendingRows = Batches.ensureLength(scratch.pendingRows, count);
+scratch.foundWords = Batches.ensureLength(scratch.foundWords, count);
     computeSlotIndexes(keys, count, scratch.slotIndexes, getHashShift());
-    int pendingCount = probeFirstSlots(keys, count, ids, scratch.slotIndexes, scratch.pendingRows);
+    int pendingCount = probeFirstSlots(keys, count, ids, scratch);
     while (pendingCount > 0) {
       pendingCount =
-          probeNextSlots(keys, pendingCount, ids, scratch.slotIndexes, scratch.pendingRows);
+          probeNextSlots(keys, pendingCount, ids, scratch);
     }
   }
 
@@ -104,7 +106,8 @@ public final class WordIndex {
     if (nulls != null) {
       replaceNulls(nulls, count, ids, nullId);
     }
-    int absentCount = Batches.selectNegative(ids, count, addedRows);
+    if (!Batches.hasNegative(ids, count)) { return 0; }
+ int absentCount = Batches.selectNegative(ids, count, addedRows);
     if (ensureCapacity(size + absentCount)) {
       computeSlotIndexes(keys, count, scratch.slotIndexes, getHashShift());
     }
@@ -139,30 +142,46 @@ public final class WordIndex {
     }
   }
 
-  private int probeFirstSlots(
-      long[] keys, int count, int[] ids, int[] slotIndexes, int[] pendingRows) {
+  /** Each loop has one random access, since a dependent second one would not overlap. */
+  private int probeFirstSlots(long[] keys, int count, int[] ids, Scratch scratch) {
+    int[] slotIndexes = scratch.slotIndexes;
+    int[] pendingRows = scratch.pendingRows;
+    long[] foundWords = scratch.foundWords;
+    for (int row = 0; row < count; row++) {
+      ids[row] = slots[slotIndexes[row]] - 1;
+    }
+    for (int row = 0; row < count; row++) {
+      foundWords[row] = words[ids[row] + 1];
+    }
     int pendingCount = 0;
     for (int row = 0; row < count; row++) {
-      int entry = slots[slotIndexes[row]];
-      ids[row] = entry - 1;
+      int collisionCount = countCollision(ids[row] + 1, foundWords[row] ^ keys[row]);
       pendingRows[pendingCount] = row;
-      pendingCount += countCollision(entry, words[entry] ^ keys[row]);
+      pendingCount += collisionCount;
     }
     return pendingCount;
   }
 
-  private int probeNextSlots(
-      long[] keys, int count, int[] ids, int[] slotIndexes, int[] pendingRows) {
-    int pendingCount = 0;
+  private int probeNextSlots(long[] keys, int count, int[] ids, Scratch scratch) {
+    int[] slotIndexes = scratch.slotIndexes;
+    int[] pendingRows = scratch.pendingRows;
+    long[] foundWords = scratch.foundWords;
     int slotMask = slots.length - 1;
     for (int index = 0; index < count; index++) {
       int row = pendingRows[index];
       int slotIndex = (slotIndexes[row] + 1) & slotMask;
-      int entry = slots[slotIndex];
       slotIndexes[row] = slotIndex;
-      ids[row] = entry - 1;
+      ids[row] = slots[slotIndex] - 1;
+    }
+    for (int index = 0; index < count; index++) {
+      foundWords[index] = words[ids[pendingRows[index]] + 1];
+    }
+    int pendingCount = 0;
+    for (int index = 0; index < count; index++) {
+      int row = pendingRows[index];
+      int collisionCount = countCollision(ids[row] + 1, foundWords[index] ^ keys[row]);
       pendingRows[pendingCount] = row;
-      pendingCount += countCollision(entry, words[entry] ^ keys[row]);
+      pendingCount += collisionCount;
     }
     return pendingCount;
   }

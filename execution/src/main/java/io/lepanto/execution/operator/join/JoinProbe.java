@@ -119,19 +119,11 @@ final class JoinProbe extends ForwardingConsumer {
       markChains(rowCount);
     } else if (table.hasDuplicates()) {
       matchChains(batch);
-    } else if (hasAllHeads(rowCount)) {
+    } else if (!Batches.hasNegative(heads, rowCount)) {
       matchPairs(batch, Batches.getIdentity(rowCount), heads, rowCount, true);
     } else {
       matchPairs(batch, probeRows, buildRows, pairHeads(rowCount), false);
     }
-  }
-
-  private boolean hasAllHeads(int rowCount) {
-    int combinedBits = 0;
-    for (int row = 0; row < rowCount; row++) {
-      combinedBits |= heads[row];
-    }
-    return combinedBits >= 0;
   }
 
   private int pairHeads(int rowCount) {
