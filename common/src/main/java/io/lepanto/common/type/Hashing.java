@@ -51,6 +51,11 @@ public final class Hashing {
     for (; index + Long.BYTES <= end; index += Long.BYTES) {
       hash = absorbWord(hash, (long) LITTLE_ENDIAN_LONG.get(bytes, index));
     }
+    if (index + Long.BYTES <= bytes.length) {
+      // One load replaces the loop below. Two shifts also yield zero for an empty tail.
+      long bigEndianWord = Long.reverseBytes((long) LITTLE_ENDIAN_LONG.get(bytes, index));
+      return absorbWord(hash, bigEndianWord >>> 1 >>> (Long.SIZE - 1 - Byte.SIZE * (end - index)));
+    }
     long tail = 0;
     for (; index < end; index++) {
       tail = (tail << 8) | (bytes[index] & 0xff);

@@ -7,6 +7,9 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Hashing;
 import io.lepanto.common.type.Representation;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -16,6 +19,12 @@ import java.util.Arrays;
  */
 public final class BytesVector extends ColumnVector {
   private static final int MAX_DATA_BYTES = Integer.MAX_VALUE - 16;
+
+  /** A value of up to this many bytes is copied or compared as two longs, if the arrays allow. */
+  private static final int SHORT_BYTES = 2 * Long.BYTES;
+
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private int[] starts = new int[0];
   private int[] lengths = new int[0];
@@ -59,17 +68,22 @@ public final class BytesVector extends ColumnVector {
    * and returns its start. It may replace the array that {@link #getData} returns.
    */
   public int allocateValue(int index, int length) {
+    starts[index] = allocateBytes(length);
+    lengths[index] = length;
+    return starts[index];
+  }
+
+  private int allocateBytes(long byteCount) {
     if (isShared) {
       throw new IllegalStateException("a BytesVector that shares its data is read-only");
     }
-    long requiredBytes = (long) ownedSize + length;
+    long requiredBytes = ownedSize + byteCount;
     if (requiredBytes > ownedData.length) {
       growData(requiredBytes);
     }
-    starts[index] = ownedSize;
-    lengths[index] = length;
-    ownedSize += length;
-    return starts[index];
+    int start = ownedSize;
+    ownedSize = (int) requiredBytes;
+    return start;
   }
 
   /** Sets a value to a copy of the given bytes and leaves its NULL flag unchanged. */
@@ -105,6 +119,28 @@ public final class BytesVector extends ColumnVector {
         that.data,
         otherStart,
         otherStart + that.lengths[otherIndex]);
+  }
+
+  /** Returns whether two values, neither of which is NULL, are equal. */
+  public boolean areValuesEqual(int index, BytesVector other, int otherIndex) {
+    int length = lengths[index];
+    int start = starts[index];
+    int otherStart = other.starts[otherIndex];
+    if (length != other.lengths[otherIndex]) {
+      return false;
+    } else if (length > SHORT_BYTES
+        || start > data.length - SHORT_BYTES
+        || otherStart > other.data.length - SHORT_BYTES) {
+      return Arrays.equals(
+          data, start, start + length, other.data, otherStart, otherStart + length);
+    }
+    long low = (long) LONG.get(data, start) ^ (long) LONG.get(other.data, otherStart);
+    long high =
+        (long) LONG.get(data, start + Long.BYTES)
+            ^ (long) LONG.get(other.data, otherStart + Long.BYTES);
+    int lowBits = Long.numberOfTrailingZeros(low);
+    int equalBits = lowBits + (Long.numberOfTrailingZeros(high) & -(lowBits >>> 6));
+    return equalBits >= length * Byte.SIZE;
   }
 
   @Override
@@ -171,6 +207,49 @@ public final class BytesVector extends ColumnVector {
   void copyNonNullValue(int index, ColumnVector source, int sourceIndex) {
     BytesVector strings = (BytesVector) source;
     setBytes(index, strings.data, strings.starts[sourceIndex], strings.lengths[sourceIndex]);
+  }
+
+  @Override
+  void copyRange(int offset, ColumnVector source, int start, int count) {
+    BytesVector strings = (BytesVector) source;
+    System.arraycopy(strings.starts, start, starts, offset, count);
+    System.arraycopy(strings.lengths, start, lengths, offset, count);
+    copyBytes(strings.data, offset, offset + count);
+  }
+
+  @Override
+  void copySelected(int offset, ColumnVector source, int[] indexes, int start, int count) {
+    BytesVector strings = (BytesVector) source;
+    for (int index = 0; index < count; index++) {
+      starts[offset + index] = strings.starts[indexes[start + index]];
+      lengths[offset + index] = strings.lengths[indexes[start + index]];
+    }
+    copyBytes(strings.data, offset, offset + count);
+  }
+
+  /** Copies the values in {@code [from, to)}, whose ranges still refer to {@code source}. */
+  private void copyBytes(byte[] source, int from, int to) {
+    long totalBytes = 0;
+    for (int index = from; index < to; index++) {
+      lengths[index] &= (nulls[index] ? 1 : 0) - 1;
+      totalBytes += lengths[index];
+    }
+    int position = allocateBytes(totalBytes);
+    byte[] target = data;
+    for (int index = from; index < to; index++) {
+      int start = nulls[index] ? 0 : starts[index];
+      int length = lengths[index];
+      if (length <= SHORT_BYTES
+          && start <= source.length - SHORT_BYTES
+          && position <= target.length - SHORT_BYTES) {
+        LONG.set(target, position, (long) LONG.get(source, start));
+        LONG.set(target, position + Long.BYTES, (long) LONG.get(source, start + Long.BYTES));
+      } else {
+        System.arraycopy(source, start, target, position, length);
+      }
+      starts[index] = position;
+      position += length;
+    }
   }
 
   @Override

@@ -130,7 +130,8 @@ public abstract sealed class ColumnVector permits LongVector, DecimalVector, Byt
   public final void appendRange(ColumnVector source, int start, int count) {
     int offset = extend(count);
     if (source.mayHaveNulls) {
-      System.arraycopy(source.nulls, start, getWritableNulls(), offset, count);
+      System.arraycopy(source.nulls, start, nulls, offset, count);
+      detectNulls(offset, count);
     }
     copyRange(offset, source, start, count);
   }
@@ -214,11 +215,22 @@ public abstract sealed class ColumnVector permits LongVector, DecimalVector, Byt
   final void copySelectedNulls(
       int offset, ColumnVector source, int[] indexes, int start, int count) {
     if (source.mayHaveNulls) {
-      boolean[] targetNulls = getWritableNulls();
+      boolean[] targetNulls = nulls;
       for (int index = 0; index < count; index++) {
         targetNulls[offset + index] = source.nulls[indexes[start + index]];
       }
+      detectNulls(offset, count);
     }
+  }
+
+  /** Copies of rows that a filter has cleared of NULLs then take the loops without NULL checks. */
+  private void detectNulls(int offset, int count) {
+    mayHaveNulls =
+        mayHaveNulls
+            || (count > 0
+                && (nulls[offset]
+                    || !Arrays.equals(
+                        nulls, offset + 1, offset + count, nulls, offset, offset + count - 1)));
   }
 
   void copyRange(int offset, ColumnVector source, int start, int count) {

@@ -34,8 +34,12 @@ public final class LongVector extends ColumnVector {
   public void absorbInto(long[] hashes) {
     if (mayHaveNulls) {
       for (int index = 0; index < size; index++) {
-        long word = nulls[index] ? Hashing.NULL_WORD : values[index];
-        hashes[index] = Hashing.absorbWord(hashes[index], word);
+        long nullMask = -(long) (nulls[index] ? 1 : 0);
+        hashes[index] += values[index] ^ ((values[index] ^ Hashing.NULL_WORD) & nullMask);
+      }
+      // A word is absorbed by adding and then mixing, and only the mixing loop vectorizes.
+      for (int index = 0; index < size; index++) {
+        hashes[index] = Hashing.absorbWord(hashes[index], 0);
       }
     } else {
       for (int index = 0; index < size; index++) {

@@ -6,6 +6,7 @@ import io.lepanto.execution.dataflow.NodeStatistics.Counter;
 import io.lepanto.execution.expression.RowFilter;
 import io.lepanto.execution.function.StatementContext;
 import io.lepanto.execution.operator.BatchConsumer;
+import io.lepanto.execution.operator.Batches;
 import io.lepanto.execution.operator.Columns;
 import io.lepanto.execution.operator.OperatorContext;
 import io.lepanto.execution.operator.filter.RuntimeFilter;
@@ -18,14 +19,17 @@ import io.lepanto.storage.Morsel;
 import io.lepanto.storage.ScanCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * One thread's part of a scan. It applies the conjuncts and then the runtime filters one at a time,
- * and decodes each column only for the rows that are left when it is first needed.
+ * One thread's part of a scan. It applies the conjuncts and the runtime filters one at a time, and
+ * decodes each column only for the rows that are left when it is first needed.
  */
 final class ScanDriver {
+  private static final int PROMOTION_RATIO = 4;
+
   /** A runtime filter on the table columns at {@code keyColumns}. */
   record KeyFilter(int[] keyColumns, RuntimeFilter filter) {}
 
@@ -43,13 +47,29 @@ final class ScanDriver {
     }
   }
 
-  private record FilterStep(ColumnGroup input, RowPredicate predicate) {}
+  /** A conjunct or a runtime filter, with the rows that it has tested and passed. */
+  private static final class FilterStep {
+    private final ColumnGroup input;
+    private final RowPredicate predicate;
+    private final boolean isRuntimeFilter;
+    private long testedCount;
+    private long passedCount;
+
+    FilterStep(ColumnGroup input, RowPredicate predicate, boolean isRuntimeFilter) {
+      this.input = input;
+      this.predicate = predicate;
+      this.isRuntimeFilter = isRuntimeFilter;
+    }
+
+    double getPassRate() {
+      return (passedCount + 1.0) / (testedCount + 1.0);
+    }
+  }
 
   private final OperatorContext context;
   private final BatchConsumer consumer;
   private final NodeStatistics statistics;
-  private final List<FilterStep> conjunctSteps = new ArrayList<>();
-  private final List<FilterStep> runtimeFilterSteps = new ArrayList<>();
+  private final List<FilterStep> steps = new ArrayList<>();
   private final ColumnGroup output;
   private final RowBatch wholeColumns;
   private final RowBatch selectedColumns;
@@ -73,17 +93,19 @@ final class ScanDriver {
     for (Expression conjunct : Expressions.splitConjuncts(scan.filter())) {
       List<Column> usedColumns = Expressions.listColumns(List.of(conjunct));
       RowFilter filter = RowFilter.compile(conjunct, usedColumns);
-      conjunctSteps.add(
+      steps.add(
           new FilterStep(
               new ColumnGroup(Columns.findIndexes(scan.tableColumns(), usedColumns)),
-              (batch, rows) -> filter.selectRows(batch, specification.statement(), rows)));
+              (batch, rows) -> filter.selectRows(batch, specification.statement(), rows),
+              false));
     }
     for (KeyFilter keyFilter : specification.keyFilters()) {
       int[] keyIndexes = IntStream.range(0, keyFilter.keyColumns().length).toArray();
-      runtimeFilterSteps.add(
+      steps.add(
           new FilterStep(
               new ColumnGroup(keyFilter.keyColumns()),
-              keyFilter.filter().createProbe(keyIndexes)::selectRows));
+              keyFilter.filter().createProbe(keyIndexes)::selectRows,
+              true));
     }
     output = new ColumnGroup(Columns.findIndexes(scan.tableColumns(), scan.columns()));
     wholeColumns = RowBatch.create(Columns.getRepresentations(scan.tableColumns()));
@@ -102,32 +124,47 @@ final class ScanDriver {
       Arrays.fill(isWholeColumnDecoded, false);
       Arrays.fill(decodedSelectionCounts, 0);
       scannedCount += batchRowCount;
-      applySteps(cursor, conjunctSteps);
-      runtimeFilteredCount += applySteps(cursor, runtimeFilterSteps);
+      runtimeFilteredCount += applySteps(cursor);
       if (selectedCount > 0) {
         consumer.accept(readColumns(cursor, output));
       }
     }
+    promoteSelectiveFilters();
     statistics.addCount(Counter.SCANNED_ROWS, scannedCount);
     statistics.addCount(Counter.RUNTIME_FILTERED_ROWS, runtimeFilteredCount);
   }
 
-  /** Narrows the selection, and returns the number of rows removed. */
-  private int applySteps(ScanCursor cursor, List<FilterStep> steps) {
-    int initialCount = selectedCount;
+  /** Narrows the selection, and returns the number of rows that runtime filters removed. */
+  private int applySteps(ScanCursor cursor) {
+    int runtimeFilteredCount = 0;
     for (int stepIndex = 0; stepIndex < steps.size() && selectedCount > 0; stepIndex++) {
       FilterStep step = steps.get(stepIndex);
-      RowBatch input = readColumns(cursor, step.input());
+      RowBatch input = readColumns(cursor, step.input);
       if (selectedCount == batchRowCount) {
-        selectedCount = step.predicate().selectRows(input, selection);
+        selectedCount = step.predicate.selectRows(input, selection);
       } else {
-        selectedCount = step.predicate().selectRows(input, survivors);
-        for (int index = 0; index < selectedCount; index++) {
-          selection[index] = selection[survivors[index]];
-        }
+        selectedCount = step.predicate.selectRows(input, survivors);
+        Batches.gatherInts(selection, survivors, selectedCount, selection);
+      }
+      step.testedCount += input.getRowCount();
+      step.passedCount += selectedCount;
+      runtimeFilteredCount += step.isRuntimeFilter ? input.getRowCount() - selectedCount : 0;
+    }
+    return runtimeFilteredCount;
+  }
+
+  /**
+   * Moves a runtime filter ahead of a step that passes far more rows. Conjuncts keep their order,
+   * because one may guard the next against an error.
+   */
+  private void promoteSelectiveFilters() {
+    for (int index = 1; index < steps.size(); index++) {
+      FilterStep step = steps.get(index);
+      if (step.isRuntimeFilter
+          && step.getPassRate() * PROMOTION_RATIO < steps.get(index - 1).getPassRate()) {
+        Collections.swap(steps, index - 1, index);
       }
     }
-    return initialCount - selectedCount;
   }
 
   private RowBatch readColumns(ScanCursor cursor, ColumnGroup group) {

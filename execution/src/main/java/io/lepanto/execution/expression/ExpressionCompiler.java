@@ -69,14 +69,15 @@ final class ExpressionCompiler {
           new ComparisonNode(operator, compile(left), compile(right), left.type());
       case Expression.And and -> new JunctionNode(compileAll(and.operands()), true);
       case Expression.Or or -> new JunctionNode(compileAll(or.operands()), false);
+      case Expression.Not(Expression.IsNull isNull) ->
+          new NullTestNode(compile(isNull.operand()), true);
       case Expression.Not not ->
           new CallNode(
               List.of(compile(not.operand())),
               PredicateKernels::negate,
               Kernel.NullHandling.SPECULATIVE,
               representation);
-      case Expression.IsNull isNull ->
-          createPredicate(PredicateKernels::testNull, compile(isNull.operand()));
+      case Expression.IsNull isNull -> new NullTestNode(compile(isNull.operand()), false);
       case Expression.InList inList -> compileInList(inList);
       case Expression.ArrayAny any -> compileArrayAny(any);
       case Expression.ScalarSubquery _, Expression.ExistsSubquery _, Expression.AnySubquery _ ->

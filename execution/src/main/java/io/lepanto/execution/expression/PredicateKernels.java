@@ -26,14 +26,6 @@ final class PredicateKernels {
     }
   }
 
-  static void testNull(ColumnVector[] arguments, ColumnVector result, StatementContext context) {
-    boolean[] nulls = arguments[0].getNulls();
-    long[] output = ((LongVector) result).getValues();
-    for (int index = 0; index < result.getSize(); index++) {
-      output[index] = nulls[index] ? 1 : 0;
-    }
-  }
-
   /** Returns the kernel that compares its first argument with each element of its second. */
   static Kernel createArrayAny(Expression.ArrayAny any) {
     Comparator<Object> comparator = ValueOrder.getComparator(any.operand().type());

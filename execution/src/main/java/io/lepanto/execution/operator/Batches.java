@@ -96,6 +96,13 @@ public final class Batches {
   }
 
   /** Sets {@code target[i] = source[selection[i]]}; in place if the selection is ascending. */
+  public static void gatherLongs(long[] source, int[] selection, int count, long[] target) {
+    for (int index = 0; index < count; index++) {
+      target[index] = source[selection[index]];
+    }
+  }
+
+  /** Sets {@code target[i] = source[selection[i]]}; in place if the selection is ascending. */
   public static void gatherInts(int[] source, int[] selection, int count, int[] target) {
     for (int index = 0; index < count; index++) {
       target[index] = source[selection[index]];

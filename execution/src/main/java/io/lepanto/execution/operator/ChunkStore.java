@@ -40,9 +40,11 @@ public final class ChunkStore implements AutoCloseable {
     return new ChunkStore(context, false);
   }
 
-  public boolean hasSpilled() { return file != null; }
+  public boolean hasSpilled() {
+    return file != null;
+  }
 
- OperatorContext getContext() {
+  OperatorContext getContext() {
     return context;
   }
 

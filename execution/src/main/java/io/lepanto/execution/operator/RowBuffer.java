@@ -177,7 +177,11 @@ public final class RowBuffer implements RowSource, AutoCloseable {
     private void appendRows(RowBatch batch, int @Nullable [] indexes, int start, int end) {
       while (start < end) {
         if (pending == null) {
-          pending = Batches.allocateBatch(representations, Math.clamp((long) FIRST_CHUNK_GROWTH * (end - start), initialCapacity, chunkRowCount));
+          pending =
+              Batches.allocateBatch(
+                  representations,
+                  Math.clamp(
+                      (long) FIRST_CHUNK_GROWTH * (end - start), initialCapacity, chunkRowCount));
         }
         int count = Math.min(end - start, chunkRowCount - pending.getRowCount());
         if (indexes == null) {

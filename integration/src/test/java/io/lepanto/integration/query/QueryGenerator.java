@@ -274,7 +274,7 @@ final class QueryGenerator {
     List<Table> candidates =
         RandomTables.TABLES.stream()
             .filter(table -> table.rowCount() <= Math.max(rowBudget, 9))
-            .skip(random.nextInt(5) == 0 ? 0 : 1)
+            .skip(random.nextInt(16) == 0 ? 0 : 1)
             .toList();
     Table table = chooseElement(random, candidates);
     return addAlias(table.name(), RandomTables.COLUMNS, table.rowCount());

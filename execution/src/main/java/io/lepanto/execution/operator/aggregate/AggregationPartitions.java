@@ -1,33 +1,33 @@
 package io.lepanto.execution.operator.aggregate;
 
-import java.util.EnumMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.lepanto.execution.operator.BatchConsumer;
-import io.lepanto.execution.operator.ChunkStore;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.lepanto.execution.memory.MemoryReservation;
-import io.lepanto.execution.operator.OperatorContext;
-import io.lepanto.execution.operator.PartitionedBuffer;
+import static java.util.Objects.requireNonNull;
+
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.memory.MemoryReservation;
+import io.lepanto.execution.operator.BatchConsumer;
+import io.lepanto.execution.operator.ChunkStore;
+import io.lepanto.execution.operator.OperatorContext;
+import io.lepanto.execution.operator.PartitionedBuffer;
 import io.lepanto.execution.operator.RowBuffer;
 import io.lepanto.execution.operator.RowSource;
 import io.lepanto.execution.operator.RowSources;
-import static java.util.Objects.requireNonNull;
-
 import io.lepanto.execution.operator.aggregate.RowSink.Kind;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
- * Raw rows and state rows, divided by the hash of their key so that one driver can merge a partition
- * in a table that fits its cache. Partitions spill as needed, and one whose table does not fit in
- * memory is divided again.
+ * Raw rows and state rows, divided by the hash of their key so that one driver can merge a
+ * partition in a table that fits its cache. Partitions spill as needed, and one whose table does
+ * not fit in memory is divided again.
  *
- * <p>A partition that grows large is compacted into state rows, so that many rows in few groups need
- * memory in proportion to the groups.
+ * <p>A partition that grows large is compacted into state rows, so that many rows in few groups
+ * need memory in proportion to the groups.
  */
 final class AggregationPartitions implements AutoCloseable {
   private static final int PARTITION_COUNT = PartitionedBuffer.PARTITION_COUNT;
@@ -44,7 +44,6 @@ final class AggregationPartitions implements AutoCloseable {
   private final ChunkStore store;
   private final PartitionedBuffer rawRows;
   private final PartitionedBuffer stateRows;
-  
 
   /** For each partition, its size at the next compaction; the maximum while one runs. */
   private final AtomicLongArray compactionBytes = new AtomicLongArray(PARTITION_COUNT);
@@ -59,19 +58,29 @@ final class AggregationPartitions implements AutoCloseable {
 
   /** The first {@code level} is 0. Later ones exist for lack of memory, and are on disk. */
   AggregationPartitions(
-      OperatorContext context, AggregationSpecification specification, MemoryReservation tableReservation, int level) {
+      OperatorContext context,
+      AggregationSpecification specification,
+      MemoryReservation tableReservation,
+      int level) {
     this.context = context;
     this.specification = specification;
     this.tableReservation = tableReservation;
     this.level = level;
     store = level == 0 ? ChunkStore.createInMemory(context) : ChunkStore.createOnDisk(context);
-    List<Representation> stateRepresentations = new AggregationTable(specification).getStateRepresentations();
+    List<Representation> stateRepresentations =
+        new AggregationTable(specification).getStateRepresentations();
     int[] keyColumns = specification.groupColumns();
     rawRows = new PartitionedBuffer(store, specification.inputRepresentations(), keyColumns, level);
-    stateRows = new PartitionedBuffer(store, stateRepresentations, IntStream.range(0, keyColumns.length).toArray(), level);
+    stateRows =
+        new PartitionedBuffer(
+            store, stateRepresentations, IntStream.range(0, keyColumns.length).toArray(), level);
     long shareBytes = context.getMemoryAccount().getAvailableBytes() / 4 / PARTITION_COUNT;
     for (int index = 0; index < PARTITION_COUNT; index++) {
-      compactionBytes.set(index, level == 0 ? Math.clamp(shareBytes, MIN_COMPACTION_BYTES, MAX_FIRST_COMPACTION_BYTES) : Long.MAX_VALUE);
+      compactionBytes.set(
+          index,
+          level == 0
+              ? Math.clamp(shareBytes, MIN_COMPACTION_BYTES, MAX_FIRST_COMPACTION_BYTES)
+              : Long.MAX_VALUE);
     }
   }
 
@@ -161,16 +170,19 @@ final class AggregationPartitions implements AutoCloseable {
       return;
     }
     groups.getTable().clear();
-    if (rows.keySet().stream().allMatch(kind -> tryAddRows(requireNonNull(rows.get(kind)), kind, groups))) {
+    if (rows.keySet().stream()
+        .allMatch(kind -> tryAddRows(requireNonNull(rows.get(kind)), kind, groups))) {
       rows.values().forEach(RowBuffer::close);
       emitter.acceptTable(groups);
       return;
     }
     groups.releaseTable();
-    try (AggregationPartitions parts = new AggregationPartitions(context, specification, tableReservation, level + 1)) {
+    try (AggregationPartitions parts =
+        new AggregationPartitions(context, specification, tableReservation, level + 1)) {
       rows.forEach(
           (kind, buffer) -> {
-            buffer.replayInOrder((kind == Kind.RAW ? parts.rawRows : parts.stateRows).createWriter());
+            buffer.replayInOrder(
+                (kind == Kind.RAW ? parts.rawRows : parts.stateRows).createWriter());
             buffer.close();
           });
       for (int index = 0; index < PARTITION_COUNT; index++) {

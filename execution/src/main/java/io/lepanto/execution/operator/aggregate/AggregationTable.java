@@ -6,7 +6,6 @@ import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.operator.Batches;
 import io.lepanto.execution.operator.hash.GroupTable;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -122,7 +121,8 @@ final class AggregationTable {
   void writeStates(int batchIndex, RowBatch target) {
     int startGroup = writeKeys(batchIndex, target);
     for (int index = 0; index < accumulators.length; index++) {
-      accumulators[index].writeStates(startGroup, target.getRowCount(), target.selectColumns(stateColumns[index]));
+      accumulators[index].writeStates(
+          startGroup, target.getRowCount(), target.selectColumns(stateColumns[index]));
     }
   }
 

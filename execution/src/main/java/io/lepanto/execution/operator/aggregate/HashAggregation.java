@@ -1,33 +1,33 @@
 package io.lepanto.execution.operator.aggregate;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicReference;
-import io.lepanto.execution.operator.BatchConsumer;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import io.lepanto.execution.operator.ForwardingConsumer;
-import java.util.List;
-import io.lepanto.execution.memory.MemoryReservation;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.lepanto.execution.operator.OperatorContext;
-import java.util.Queue;
-import io.lepanto.common.type.Representation;
-import io.lepanto.common.vector.RowBatch;
-import io.lepanto.execution.operator.RowSource;
-import io.lepanto.execution.operator.RowSources;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
+import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.memory.MemoryReservation;
+import io.lepanto.execution.operator.BatchConsumer;
+import io.lepanto.execution.operator.ForwardingConsumer;
+import io.lepanto.execution.operator.OperatorContext;
+import io.lepanto.execution.operator.RowSource;
+import io.lepanto.execution.operator.RowSources;
 import io.lepanto.execution.operator.aggregate.RowSink.Kind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Grouping and aggregation, in one step or in a partial and a final step with an exchange between.
  * A state row has the group columns and then the intermediate states of the calls.
  *
  * <p>Every driver first reduces its own rows with a {@link PartialAggregator}, whose table fits the
- * L2 cache. If that leaves only small tables, they are merged into one. Otherwise the remaining rows
- * go through {@link AggregationPartitions}, so that no large table is ever probed at random.
+ * L2 cache. If that leaves only small tables, they are merged into one. Otherwise the remaining
+ * rows go through {@link AggregationPartitions}, so that no large table is ever probed at random.
  */
 public final class HashAggregation {
   /** The most groups that one thread merges into the largest table, in place of partitioning. */
@@ -57,10 +57,17 @@ public final class HashAggregation {
     return consumers -> {
       RepeatSampler sampler = new RepeatSampler();
       try (MemoryReservation reservation = context.getMemoryAccount().createReservation();
-          AggregationPartitions partitions = new AggregationPartitions(context, specification, reservation, 0)) {
+          AggregationPartitions partitions =
+              new AggregationPartitions(context, specification, reservation, 0)) {
         input.produce(
-            () -> createAggregator(Kind.RAW, reservation, new StateStreamer(specification, sampler, partitions, consumers.get())));
-        partitions.mergePartitions(consumer -> groups -> groups.emitStates(consumer::accept)).produce(consumers);
+            () ->
+                createAggregator(
+                    Kind.RAW,
+                    reservation,
+                    new StateStreamer(specification, sampler, partitions, consumers.get())));
+        partitions
+            .mergePartitions(consumer -> groups -> groups.emitStates(consumer::accept))
+            .produce(consumers);
       }
     };
   }
@@ -72,10 +79,13 @@ public final class HashAggregation {
 
   private RowSource aggregateAll(RowSource input, Kind kind) {
     MemoryReservation reservation = context.getMemoryAccount().createReservation();
-    AggregationPartitions partitions = new AggregationPartitions(context, specification, reservation, 0);
-    List<PartialAggregator> aggregators = reduceRows(input, () -> createAggregator(kind, reservation, partitions.createWriter()));
+    AggregationPartitions partitions =
+        new AggregationPartitions(context, specification, reservation, 0);
+    List<PartialAggregator> aggregators =
+        reduceRows(input, () -> createAggregator(kind, reservation, partitions.createWriter()));
     aggregators.sort(Comparator.comparingInt(aggregator -> -countGroups(aggregator)));
-    long mergedGroupCount = aggregators.stream().skip(1).mapToLong(HashAggregation::countGroups).sum();
+    long mergedGroupCount =
+        aggregators.stream().skip(1).mapToLong(HashAggregation::countGroups).sum();
     // The reference is cleared on use, because a plan keeps its sources until the query ends.
     AtomicReference<@Nullable RowSource> results = new AtomicReference<>();
     if (!partitions.hasRows() && mergedGroupCount <= MAX_SERIAL_MERGE_GROUP_COUNT) {
@@ -95,21 +105,28 @@ public final class HashAggregation {
     return consumers -> {
       try (reservation;
           partitions) {
-        requireNonNull(results.getAndSet(null), "the results can be produced only once").produce(consumers);
+        requireNonNull(results.getAndSet(null), "the results can be produced only once")
+            .produce(consumers);
       }
     };
   }
 
-  private PartialAggregator createAggregator(Kind kind, MemoryReservation reservation, RowSink sink) {
-    return new PartialAggregator(new AccountedTable(context, specification, reservation), kind, sink);
+  private PartialAggregator createAggregator(
+      Kind kind, MemoryReservation reservation, RowSink sink) {
+    return new PartialAggregator(
+        new AccountedTable(context, specification, reservation), kind, sink);
   }
 
-  /** Lends unfinished aggregators to drivers, so that an input with many phases needs only a few. */
-  private static List<PartialAggregator> reduceRows(RowSource input, Supplier<PartialAggregator> factory) {
+  /**
+   * Lends unfinished aggregators to drivers, so that an input with many phases needs only a few.
+   */
+  private static List<PartialAggregator> reduceRows(
+      RowSource input, Supplier<PartialAggregator> factory) {
     Queue<PartialAggregator> idleAggregators = new ConcurrentLinkedQueue<>();
     input.produce(
         () -> {
-          PartialAggregator aggregator = Objects.requireNonNullElseGet(idleAggregators.poll(), factory);
+          PartialAggregator aggregator =
+              Objects.requireNonNullElseGet(idleAggregators.poll(), factory);
           return new ForwardingConsumer(aggregator) {
             @Override
             public void accept(RowBatch batch) {
@@ -150,7 +167,8 @@ public final class HashAggregation {
     };
   }
 
-  private static void emitResults(AggregationTable table, int batchIndex, RowBatch batch, BatchConsumer consumer) {
+  private static void emitResults(
+      AggregationTable table, int batchIndex, RowBatch batch, BatchConsumer consumer) {
     table.writeResults(batchIndex, batch);
     consumer.accept(batch);
   }

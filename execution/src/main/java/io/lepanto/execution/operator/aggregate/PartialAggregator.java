@@ -1,14 +1,10 @@
 package io.lepanto.execution.operator.aggregate;
 
-import org.jspecify.annotations.Nullable;
-
 import io.lepanto.common.vector.RowBatch;
-import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.execution.operator.BatchConsumer;
 import io.lepanto.execution.operator.Batches;
-import io.lepanto.execution.operator.ForwardingConsumer;
-import io.lepanto.execution.operator.OperatorContext;
 import io.lepanto.execution.operator.aggregate.RowSink.Kind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reduces one driver's rows in a table that fits the L2 cache, and passes on what is left.
@@ -83,15 +79,17 @@ final class PartialAggregator implements BatchConsumer {
         checkHitRate();
       }
     }
-    if (!groups.tryReserveGrowth()) { flushTable(); groups.releaseTable();
+    if (!groups.tryReserveGrowth()) {
+      flushTable();
+      groups.releaseTable();
     }
   }
 
   @Override
   public void finish() {
     flushTable();
- groups.releaseTable();
- sink.finish();
+    groups.releaseTable();
+    sink.finish();
   }
 
   private void checkHitRate() {
@@ -145,7 +143,7 @@ final class PartialAggregator implements BatchConsumer {
   private void flushTable() {
     if (tableRowCount > 0) {
       groups.emitStates(states -> sink.accept(states, Kind.STATE));
- groups.getTable().clear();
+      groups.getTable().clear();
     }
     tableRowCount = 0;
     windowStartRowCount = 0;

@@ -3,8 +3,8 @@ package io.lepanto.execution.operator.aggregate;
 import java.util.BitSet;
 
 /**
- * Estimates how many rows have a key that an earlier row on this node had. It follows one key in 256,
- * chosen by hash, so it sees every repetition of those however far apart. Thread-safe.
+ * Estimates how many rows have a key that an earlier row on this node had. It follows one key in
+ * 256, chosen by hash, so it sees every repetition of those however far apart. Thread-safe.
  */
 final class RepeatSampler {
   private static final int SAMPLING_MASK = 255;
@@ -15,7 +15,6 @@ final class RepeatSampler {
 
   private static final int WINDOW_SAMPLE_COUNT = 256;
 
-  
   private final BitSet seenKeys = new BitSet();
 
   private int keyCount;

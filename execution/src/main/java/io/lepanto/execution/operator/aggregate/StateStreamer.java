@@ -1,9 +1,9 @@
 package io.lepanto.execution.operator.aggregate;
 
+import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.operator.BatchConsumer;
 import io.lepanto.execution.operator.Batches;
 import org.jspecify.annotations.Nullable;
-import io.lepanto.common.vector.RowBatch;
 
 /**
  * Passes one driver's rows downstream as state rows. Once most keys repeat on this node, it diverts
@@ -19,7 +19,10 @@ final class StateStreamer implements RowSink {
   private long[] hashes = new long[0];
 
   StateStreamer(
-      AggregationSpecification specification, RepeatSampler sampler, AggregationPartitions partitions, BatchConsumer downstream) {
+      AggregationSpecification specification,
+      RepeatSampler sampler,
+      AggregationPartitions partitions,
+      BatchConsumer downstream) {
     this.keyColumns = specification.groupColumns();
     this.sampler = sampler;
     this.partitions = partitions;

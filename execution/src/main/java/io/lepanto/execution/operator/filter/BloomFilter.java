@@ -3,8 +3,6 @@ package io.lepanto.execution.operator.filter;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.table.Partitioning;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
 
@@ -15,8 +13,6 @@ import java.util.List;
  * more bits for each key than a 256-bit block, but a probe in scalar code is one load and one test.
  */
 final class BloomFilter {
-  private static final VarHandle BLOCK = MethodHandles.arrayElementVarHandle(long[].class);
-
   private final long[] blocks;
 
   /**
@@ -76,37 +72,30 @@ final class BloomFilter {
     writer.writeLongs(values, values.length);
   }
 
-  long getSizeInBytes() {
-    return (long) Long.BYTES * blocks.length;
-  }
-
-  /** Adds {@code hashes[0, count)} to a filter of one piece. Thread-safe. */
+  /** Adds {@code hashes[0, count)} to a filter of one piece. */
   void addHashes(long[] hashes, int count) {
     for (int index = 0; index < count; index++) {
-      int blockIndex = computeBlockIndex(hashes[index], blocks.length);
-      long mask = computeMask(hashes[index]);
-      if ((blocks[blockIndex] & mask) != mask) {
-        BLOCK.getAndBitwiseOr(blocks, blockIndex, mask);
-      }
+      blocks[computeBlockIndex(hashes[index], blocks.length)] |= computeMask(hashes[index]);
     }
   }
 
   /**
-   * Stores the indexes of the {@code hashes[0, count)} that may be present; returns their number.
-   *
-   * @param masks scratch space for {@code count} values
+   * Stores the indexes of the {@code hashes[0, count)} that may be present, and returns their
+   * number. It overwrites the hashes.
    */
-  int selectHashes(long[] hashes, int count, long[] masks, int[] selection) {
-    // These passes are separate so that the compiler vectorizes those without random access.
-    for (int index = 0; index < count; index++) {
-      masks[index] = computeMask(hashes[index]);
-    }
+  int selectHashes(long[] hashes, int count, int[] selection) {
+    // The passes are separate so that they vectorize, or else overlap their cache misses.
     computeBlockIndexes(hashes, count, selection);
+    for (int index = 0; index < count; index++) {
+      hashes[index] = computeMask(hashes[index]);
+    }
+    for (int index = 0; index < count; index++) {
+      hashes[index] &= ~blocks[selection[index]];
+    }
     int selectedCount = 0;
     for (int index = 0; index < count; index++) {
-      long missingBits = masks[index] & ~blocks[selection[index]];
       selection[selectedCount] = index;
-      selectedCount += Long.numberOfLeadingZeros(missingBits) >>> 6;
+      selectedCount += Long.numberOfLeadingZeros(hashes[index]) >>> 6;
     }
     return selectedCount;
   }

@@ -33,6 +33,17 @@ record KeyRange(@Nullable Object minimum, @Nullable Object maximum, boolean hasN
         : new KeyRange(column.getValue(minimumRow), column.getValue(maximumRow), hasNull);
   }
 
+  /** Returns the range of {@code values[0, count)}. */
+  static KeyRange measureLongs(long[] values, int count, boolean hasNull) {
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    for (int index = 0; index < count; index++) {
+      minimum = Math.min(minimum, values[index]);
+      maximum = Math.max(maximum, values[index]);
+    }
+    return count == 0 ? new KeyRange(null, null, hasNull) : new KeyRange(minimum, maximum, hasNull);
+  }
+
   static KeyRange read(BinaryReader reader) {
     return new KeyRange(reader.readValue(), reader.readValue(), reader.readBoolean());
   }

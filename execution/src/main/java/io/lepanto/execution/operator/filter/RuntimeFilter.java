@@ -1,51 +1,54 @@
 package io.lepanto.execution.operator.filter;
 
-import static java.util.Objects.requireNonNull;
-
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.table.ColumnConstraint;
 import io.lepanto.common.table.Partitioning;
 import io.lepanto.common.table.ValueRange;
-import io.lepanto.common.vector.RowBatch;
-import io.lepanto.execution.operator.BatchConsumer;
-import io.lepanto.execution.operator.Batches;
+import io.lepanto.common.type.Hashing;
+import io.lepanto.execution.operator.Columns;
 import io.lepanto.execution.operator.OperatorContext;
 import io.lepanto.execution.operator.RowBuffer;
-import io.lepanto.execution.operator.hash.WordIndex;
+import io.lepanto.execution.operator.hash.Keys;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable superset of the keys of a join's build side, by the hashes of {@link
- * RowBatch#computeHashes}. It has the range of each key column and a Bloom filter, and for few keys
- * also the exact set of hashes, which is then all that it serializes.
+ * An immutable superset of the keys of a join's build side. It has the range of each key column,
+ * and either the exact set of keys or a Bloom filter of the hashes of {@link
+ * RowBatch#computeHashes}.
  */
 public final class RuntimeFilter {
-  /** The largest number of rows for which a filter is exact. */
-  public static final int MAX_EXACT_KEY_COUNT = 8192;
+  /** The most keys of an exact set, whose bitmap then still fits the L2 cache. */
+  private static final int MAX_EXACT_KEY_COUNT = 1 << 15;
+
+  /** A larger exact set is sent as a Bloom filter, which has a quarter of its size. */
+  private static final int MAX_SENT_EXACT_KEY_COUNT = 2048;
 
   /** Lets about 1% of absent keys pass. */
   private static final int BITS_PER_KEY = 14;
 
-  /** The Bloom filter of an exact set is never sent, so it can be sparser. */
-  private static final int EXACT_BITS_PER_KEY = 32;
-
   private final List<KeyRange> ranges;
-  private final BloomFilter bloomFilter;
-  private final @Nullable ExactSet exactSet;
+  private final boolean isSingleLong;
+  private final Content content;
 
-  /** Distinct hashes, and an index of them. */
-  private record ExactSet(long[] hashes, WordIndex index) {}
+  /** Built for the first probe, since a piece that is only sent never needs it. */
+  private @Nullable ExactSet exactSet;
 
-  private RuntimeFilter(
-      List<KeyRange> ranges, BloomFilter bloomFilter, @Nullable ExactSet exactSet) {
+  private sealed interface Content {}
+
+  /** The words of a {@link KeyCollector}. */
+  private record Exact(long[] words) implements Content {}
+
+  private record Approximate(BloomFilter filter) implements Content {}
+
+  private RuntimeFilter(List<KeyRange> ranges, boolean isSingleLong, Content content) {
     this.ranges = ranges;
-    this.bloomFilter = bloomFilter;
-    this.exactSet = exactSet;
+    this.isSingleLong = isSingleLong;
+    this.content = content;
   }
 
   /**
@@ -56,122 +59,98 @@ public final class RuntimeFilter {
    */
   public static RuntimeFilter build(
       OperatorContext context, RowBuffer rows, int[] keyColumns, boolean keepsNulls) {
-    long rowCount = rows.getRowCount();
-    long bitCount = rowCount * BITS_PER_KEY;
-    boolean isExact = rowCount <= MAX_EXACT_KEY_COUNT;
-    BloomFilter bloomFilter =
-        !isExact && context.getMemoryAccount().createReservation().tryReserve(bitCount / Byte.SIZE)
+    boolean isSingleLong =
+        Keys.isSingleLong(Columns.selectRepresentations(rows.getRepresentations(), keyColumns));
+    if (rows.getRowCount() <= MAX_EXACT_KEY_COUNT) {
+      LongBuffer words = LongBuffer.allocate((int) rows.getRowCount());
+      KeyCollector collector =
+          new KeyCollector(
+              keyColumns,
+              isSingleLong,
+              keepsNulls,
+              (batchWords, count) -> words.put(batchWords, 0, count));
+      rows.replayInOrder(collector);
+      long[] exactWords = new long[words.position()];
+      words.get(0, exactWords);
+      return new RuntimeFilter(collector.getRanges(), isSingleLong, new Exact(exactWords));
+    }
+    long bitCount = rows.getRowCount() * BITS_PER_KEY;
+    BloomFilter filter =
+        context.getMemoryAccount().createReservation().tryReserve(bitCount / Byte.SIZE)
             ? BloomFilter.createEmpty(bitCount)
             : BloomFilter.createFull();
-    KeyRange[] ranges = new KeyRange[keyColumns.length];
-    Arrays.fill(ranges, KeyRange.EMPTY);
-    long[] exactHashes = new long[isExact ? (int) rowCount : 0];
-    AtomicInteger exactCount = new AtomicInteger();
-    rows.produce(
-        () ->
-            new BatchConsumer() {
-              private long[] hashes = new long[0];
-              private int[] selection = new int[0];
-
-              @Override
-              public void accept(RowBatch batch) {
-                int count = batch.getRowCount();
-                hashes = Batches.ensureLength(hashes, count);
-                selection = Batches.ensureLength(selection, count);
-                batch.computeHashes(keyColumns, hashes);
-                System.arraycopy(Batches.getIdentity(count), 0, selection, 0, count);
-                for (int keyIndex = 0; !keepsNulls && keyIndex < keyColumns.length; keyIndex++) {
-                  count =
-                      Batches.removeNulls(batch.getColumn(keyColumns[keyIndex]), selection, count);
-                }
-                for (int index = 0; index < count; index++) {
-                  hashes[index] = hashes[selection[index]];
-                }
-                if (isExact) {
-                  System.arraycopy(hashes, 0, exactHashes, exactCount.getAndAdd(count), count);
-                } else {
-                  bloomFilter.addHashes(hashes, count);
-                }
-                for (int keyIndex = 0; keyIndex < keyColumns.length; keyIndex++) {
-                  KeyRange range =
-                      KeyRange.measureRows(batch.getColumn(keyColumns[keyIndex]), selection, count);
-                  synchronized (ranges) {
-                    ranges[keyIndex] = ranges[keyIndex].mergeWith(range);
-                  }
-                }
-              }
-
-              @Override
-              public void finish() {}
-            });
-    return isExact
-        ? createExact(List.of(ranges), Arrays.copyOf(exactHashes, exactCount.get()))
-        : new RuntimeFilter(List.of(ranges), bloomFilter, null);
+    KeyCollector collector =
+        new KeyCollector(
+            keyColumns,
+            isSingleLong,
+            keepsNulls,
+            (words, count) -> addWords(filter, words, count, isSingleLong));
+    rows.replayInOrder(collector);
+    addNull(filter, collector.getRanges(), isSingleLong);
+    return new RuntimeFilter(collector.getRanges(), isSingleLong, new Approximate(filter));
   }
 
   /**
-   * Combines results of {@link #build}. Unless all are exact, the piece at {@code
-   * sliceOwners[fragment * SLICE_COUNT + slice]} must have all keys that {@link Partitioning} maps
-   * to that fragment and slice.
+   * Combines results of {@link #build}. The piece at {@code sliceOwners[fragment * SLICE_COUNT +
+   * slice]} must have all keys that {@link Partitioning} maps to that fragment and slice.
    */
   public static RuntimeFilter combinePieces(List<RuntimeFilter> pieces, int[] sliceOwners) {
+    RuntimeFilter first = pieces.getFirst();
     List<KeyRange> ranges =
-        IntStream.range(0, pieces.getFirst().ranges.size())
+        IntStream.range(0, first.ranges.size())
             .mapToObj(
                 key ->
                     pieces.stream()
                         .map(piece -> piece.ranges.get(key))
                         .reduce(KeyRange.EMPTY, KeyRange::mergeWith))
             .toList();
-    if (pieces.stream().allMatch(RuntimeFilter::isExact)) {
-      return createExact(
-          ranges,
-          pieces.stream()
-              .flatMapToLong(piece -> Arrays.stream(requireNonNull(piece.exactSet).hashes()))
-              .toArray());
-    }
-    return new RuntimeFilter(
-        ranges,
-        BloomFilter.concatenatePieces(
-            pieces.stream().map(piece -> piece.bloomFilter).toList(), sliceOwners),
-        null);
+    long exactCount =
+        pieces.stream()
+            .mapToLong(
+                piece ->
+                    piece.content instanceof Exact exact ? exact.words().length : Integer.MAX_VALUE)
+            .sum();
+    Content content =
+        exactCount <= MAX_EXACT_KEY_COUNT
+            ? new Exact(
+                pieces.stream()
+                    .flatMapToLong(piece -> Arrays.stream(((Exact) piece.content).words()))
+                    .toArray())
+            : new Approximate(
+                BloomFilter.concatenatePieces(
+                    pieces.stream().map(RuntimeFilter::convertToBloomFilter).toList(),
+                    sliceOwners));
+    return new RuntimeFilter(ranges, first.isSingleLong, content);
   }
 
   public static RuntimeFilter read(BinaryReader reader) {
     KeyRange[] ranges = new KeyRange[reader.readVarInt()];
     Arrays.setAll(ranges, _ -> KeyRange.read(reader));
-    if (!reader.readBoolean()) {
-      return new RuntimeFilter(List.of(ranges), BloomFilter.read(reader), null);
-    }
-    return createExact(List.of(ranges), BloomFilter.readLongs(reader));
+    boolean isSingleLong = reader.readBoolean();
+    Content content =
+        reader.readBoolean()
+            ? new Exact(BloomFilter.readLongs(reader))
+            : new Approximate(BloomFilter.read(reader));
+    return new RuntimeFilter(List.of(ranges), isSingleLong, content);
   }
 
+  /** Writes this filter, or one that passes a few more keys and is much smaller. */
   public void write(BinaryWriter writer) {
     writer.writeVarInt(ranges.size());
     ranges.forEach(range -> range.write(writer));
-    writer.writeBoolean(exactSet != null);
-    if (exactSet == null) {
-      bloomFilter.write(writer);
+    writer.writeBoolean(isSingleLong);
+    if (content instanceof Exact(long[] words) && words.length <= MAX_SENT_EXACT_KEY_COUNT) {
+      writer.writeBoolean(true);
+      BloomFilter.writeLongs(words, writer);
     } else {
-      BloomFilter.writeLongs(exactSet.hashes(), writer);
+      writer.writeBoolean(false);
+      convertToBloomFilter().write(writer);
     }
-  }
-
-  /** Returns whether only a collision of 64-bit hashes lets an absent key pass. */
-  public boolean isExact() {
-    return exactSet != null;
   }
 
   /** Returns whether this filter has no key, so that no row can match. */
   public boolean isEmpty() {
     return ranges.stream().anyMatch(KeyRange.EMPTY::equals);
-  }
-
-  /** Returns approximately the number of bytes that {@link #write} produces. */
-  public long getSizeInBytes() {
-    return exactSet == null
-        ? bloomFilter.getSizeInBytes()
-        : (long) Long.BYTES * exactSet.hashes().length;
   }
 
   /** Returns what the table column that corresponds to a key column must satisfy. */
@@ -186,26 +165,46 @@ public final class RuntimeFilter {
   }
 
   /** Returns a probe for one driver, whose batches have the key at {@code keyColumns}. */
-  public RuntimeFilterProbe createProbe(int[] keyColumns) {
-    return new RuntimeFilterProbe(
-        bloomFilter, exactSet == null ? null : exactSet.index(), keyColumns);
+  public synchronized RuntimeFilterProbe createProbe(int[] keyColumns) {
+    return switch (content) {
+      case Approximate(BloomFilter filter) ->
+          RuntimeFilterProbe.createApproximate(filter, keyColumns);
+      case Exact(long[] words) -> {
+        if (exactSet == null) {
+          exactSet = new ExactSet(words);
+        }
+        yield isSingleLong
+            ? RuntimeFilterProbe.createForLongs(
+                exactSet, keyColumns[0], ranges.getFirst().hasNull())
+            : RuntimeFilterProbe.createForHashes(exactSet, keyColumns);
+      }
+    };
   }
 
-  private static RuntimeFilter createExact(List<KeyRange> ranges, long[] hashes) {
-    WordIndex index = new WordIndex(hashes.length);
-    int[] distinctRows = new int[hashes.length];
-    int distinctCount =
-        index.findOrAddIds(
-            hashes,
-            null,
-            hashes.length,
-            new int[hashes.length],
-            distinctRows,
-            new WordIndex.Scratch());
-    long[] distinctHashes =
-        Arrays.stream(distinctRows, 0, distinctCount).mapToLong(row -> hashes[row]).toArray();
-    BloomFilter bloomFilter = BloomFilter.createEmpty((long) distinctCount * EXACT_BITS_PER_KEY);
-    bloomFilter.addHashes(distinctHashes, distinctCount);
-    return new RuntimeFilter(ranges, bloomFilter, new ExactSet(distinctHashes, index));
+  private BloomFilter convertToBloomFilter() {
+    return switch (content) {
+      case Approximate(BloomFilter filter) -> filter;
+      case Exact(long[] words) -> {
+        BloomFilter filter = BloomFilter.createEmpty((long) words.length * BITS_PER_KEY);
+        addWords(filter, words.clone(), words.length, isSingleLong);
+        addNull(filter, ranges, isSingleLong);
+        yield filter;
+      }
+    };
+  }
+
+  private static void addWords(BloomFilter filter, long[] words, int count, boolean isSingleLong) {
+    if (isSingleLong) {
+      for (int index = 0; index < count; index++) {
+        words[index] = Hashing.absorbWord(Hashing.SEED, words[index]);
+      }
+    }
+    filter.addHashes(words, count);
+  }
+
+  private static void addNull(BloomFilter filter, List<KeyRange> ranges, boolean isSingleLong) {
+    if (isSingleLong && ranges.getFirst().hasNull()) {
+      addWords(filter, new long[] {Hashing.NULL_WORD}, 1, true);
+    }
   }
 }

@@ -1,95 +1,95 @@
 package io.lepanto.execution.operator.filter;
 
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.operator.Batches;
-import io.lepanto.execution.operator.hash.WordIndex;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a {@link RuntimeFilter} for one driver. While the filter passes most rows, the probe
  * passes all of them untested, and samples again from time to time.
  */
 public final class RuntimeFilterProbe {
-  private static final int SAMPLE_ROW_COUNT = 2 * RowBatch.TARGET_ROW_COUNT;
-  private static final int SKIPPED_ROW_COUNT = 32 * SAMPLE_ROW_COUNT;
+  private static final int SAMPLE_ROW_COUNT = RowBatch.TARGET_ROW_COUNT;
+  private static final int SKIPPED_ROW_COUNT = 64 * SAMPLE_ROW_COUNT;
   private static final double MAX_PASS_RATE = 0.7;
 
-  private final BloomFilter bloomFilter;
-  private final @Nullable WordIndex exactIndex;
-  private final int[] keyColumns;
-  private final WordIndex.Scratch scratch = new WordIndex.Scratch();
-  private @Nullable RowBatch selectedKeys;
-  private long[] hashes = new long[0];
-  private long[] masks = new long[0];
-  private int[] ids = new int[0];
-  private int[] passedRows = new int[0];
+  private final KeyTest test;
   private int sampledCount;
   private int passedCount;
   private int remainingSkipCount;
 
-  RuntimeFilterProbe(BloomFilter bloomFilter, @Nullable WordIndex exactIndex, int[] keyColumns) {
-    this.bloomFilter = bloomFilter;
-    this.exactIndex = exactIndex;
-    this.keyColumns = keyColumns;
+  @FunctionalInterface
+  private interface KeyTest {
+    int selectRows(RowBatch batch, int[] selection);
+  }
+
+  /** A test of the hashes of the keys. */
+  private abstract static class HashTest implements KeyTest {
+    private final int[] keyColumns;
+    private long[] hashes = new long[0];
+
+    HashTest(int[] keyColumns) {
+      this.keyColumns = keyColumns;
+    }
+
+    @Override
+    public final int selectRows(RowBatch batch, int[] selection) {
+      hashes = Batches.ensureLength(hashes, batch.getRowCount());
+      batch.computeHashes(keyColumns, hashes);
+      return selectHashes(hashes, batch.getRowCount(), selection);
+    }
+
+    abstract int selectHashes(long[] keyHashes, int count, int[] selection);
+  }
+
+  private RuntimeFilterProbe(KeyTest test) {
+    this.test = test;
+  }
+
+  static RuntimeFilterProbe createApproximate(BloomFilter filter, int[] keyColumns) {
+    return new RuntimeFilterProbe(
+        new HashTest(keyColumns) {
+          @Override
+          int selectHashes(long[] keyHashes, int count, int[] selection) {
+            return filter.selectHashes(keyHashes, count, selection);
+          }
+        });
+  }
+
+  static RuntimeFilterProbe createForHashes(ExactSet set, int[] keyColumns) {
+    ExactSet.Scratch scratch = new ExactSet.Scratch();
+    return new RuntimeFilterProbe(
+        new HashTest(keyColumns) {
+          @Override
+          int selectHashes(long[] keyHashes, int count, int[] selection) {
+            return set.selectWords(keyHashes, count, selection, scratch);
+          }
+        });
+  }
+
+  static RuntimeFilterProbe createForLongs(ExactSet set, int keyColumn, boolean passesNulls) {
+    ExactSet.Scratch scratch = new ExactSet.Scratch();
+    return new RuntimeFilterProbe(
+        (batch, selection) -> {
+          LongVector keys = (LongVector) batch.getColumn(keyColumn);
+          int count = set.selectWords(keys.getValues(), batch.getRowCount(), selection, scratch);
+          count = Batches.removeNulls(keys, selection, count);
+          return passesNulls && keys.mayHaveNulls()
+              ? insertNullRows(keys, selection, count)
+              : count;
+        });
   }
 
   /** Stores the ascending indexes of all rows that may match; returns their count. */
   public int selectRows(RowBatch batch, int[] selection) {
     int rowCount = batch.getRowCount();
-    if (skipRows(rowCount)) {
+    if (remainingSkipCount > 0) {
+      remainingSkipCount -= rowCount;
       System.arraycopy(Batches.getIdentity(rowCount), 0, selection, 0, rowCount);
       return rowCount;
     }
-    return selectKeys(batch, keyColumns, selection);
-  }
-
-  /**
-   * Compacts the ascending {@code selection[0, count)} to the rows that may match; returns the new
-   * count.
-   */
-  public int filterSelection(RowBatch batch, int[] selection, int count) {
-    if (skipRows(count)) {
-      return count;
-    }
-    if (count == batch.getRowCount()) {
-      return selectKeys(batch, keyColumns, selection);
-    }
-    RowBatch keys = batch.selectColumns(keyColumns);
-    if (selectedKeys == null) {
-      selectedKeys = RowBatch.create(keys.getRepresentations());
-    }
-    selectedKeys.gather(keys, selection, count);
-    passedRows = Batches.ensureLength(passedRows, count);
-    int selectedCount =
-        selectKeys(selectedKeys, IntStream.range(0, keyColumns.length).toArray(), passedRows);
-    Batches.gatherInts(selection, passedRows, selectedCount, selection);
-    return selectedCount;
-  }
-
-  private boolean skipRows(int count) {
-    if (remainingSkipCount <= 0) {
-      return false;
-    }
-    remainingSkipCount -= count;
-    return true;
-  }
-
-  private int selectKeys(RowBatch batch, int[] columns, int[] selection) {
-    int rowCount = batch.getRowCount();
-    hashes = Batches.ensureLength(hashes, rowCount);
-    masks = Batches.ensureLength(masks, rowCount);
-    batch.computeHashes(columns, hashes);
-    int count = bloomFilter.selectHashes(hashes, rowCount, masks, selection);
-    if (exactIndex != null) {
-      for (int index = 0; index < count; index++) {
-        hashes[index] = hashes[selection[index]];
-      }
-      ids = Batches.ensureLength(ids, count);
-      exactIndex.findIds(hashes, count, ids, scratch);
-      count = Batches.selectNonNegative(ids, count, ids);
-      Batches.gatherInts(selection, ids, count, selection);
-    }
+    int count = test.selectRows(batch, selection);
     sampledCount += rowCount;
     passedCount += count;
     if (sampledCount >= SAMPLE_ROW_COUNT) {
@@ -98,5 +98,21 @@ public final class RuntimeFilterProbe {
       passedCount = 0;
     }
     return count;
+  }
+
+  /** Merges the rows that are NULL into a selection that has none of them, from the end. */
+  private static int insertNullRows(ColumnVector keys, int[] selection, int count) {
+    int mergedCount = count;
+    for (int row = 0; row < keys.getSize(); row++) {
+      mergedCount += keys.isNull(row) ? 1 : 0;
+    }
+    for (int row = keys.getSize() - 1, target = mergedCount; target > count; row--) {
+      if (keys.isNull(row)) {
+        selection[--target] = row;
+      } else if (count > 0 && selection[count - 1] == row) {
+        selection[--target] = selection[--count];
+      }
+    }
+    return mergedCount;
   }
 }

@@ -1,6 +1,7 @@
 package io.lepanto.execution.operator.hash;
 
 import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.vector.RowBatch;
@@ -31,13 +32,14 @@ public final class Keys {
   public static boolean areAllEqual(
       RowBatch left, int[] leftRows, RowBatch right, int[] rightRows, int count) {
     for (int column = 0; column < left.getColumnCount(); column++) {
+      ColumnVector other = right.getColumn(column);
       boolean isEqual =
           switch (left.getColumn(column)) {
             case LongVector longs ->
-                areLongsEqual(
-                    longs, leftRows, (LongVector) right.getColumn(column), rightRows, count);
-            case ColumnVector values ->
-                areValuesEqual(values, leftRows, right.getColumn(column), rightRows, count);
+                areLongsEqual(longs, leftRows, (LongVector) other, rightRows, count);
+            case BytesVector strings when !strings.mayHaveNulls() && !other.mayHaveNulls() ->
+                areStringsEqual(strings, leftRows, (BytesVector) other, rightRows, count);
+            case ColumnVector values -> areValuesEqual(values, leftRows, other, rightRows, count);
           };
       if (!isEqual) {
         return false;
@@ -68,6 +70,16 @@ public final class Keys {
       }
     }
     return difference == 0;
+  }
+
+  private static boolean areStringsEqual(
+      BytesVector left, int[] leftRows, BytesVector right, int[] rightRows, int count) {
+    for (int index = 0; index < count; index++) {
+      if (!left.areValuesEqual(leftRows[index], right, rightRows[index])) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean areValuesEqual(

@@ -1,9 +1,10 @@
 package io.lepanto.execution.operator.hash;
 
 import io.lepanto.execution.operator.Batches;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import io.lepanto.execution.operator.OperatorContext;
 import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,8 @@ public final class WordIndex {
   /** The id of an absent word. */
   public static final int ABSENT = -1;
 
-  private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(int[].class);
+  /** The number of words whose slots {@link #createChained} computes at once. */
+  private static final int LINK_BATCH_SIZE = 2048;
 
   /** A table of up to this many slots fits the L2 cache, and is at most a quarter full. */
   private static final int MAX_SPARSE_SLOT_COUNT = 1 << 17;
@@ -37,7 +39,7 @@ public final class WordIndex {
   public static final class Scratch {
     private int[] slotIndexes = new int[0];
     private int[] pendingRows = new int[0];
- private long[] foundWords = new long[0];
+    private long[] foundWords = new long[0];
   }
 
   /** Creates an index that holds {@code capacity} ids without growing. */
@@ -79,12 +81,11 @@ public final class WordIndex {
   public void findIds(long[] keys, int count, int[] ids, Scratch scratch) {
     scratch.slotIndexes = Batches.ensureLength(scratch.slotIndexes, count);
     scratch.pendingRows = Batches.ensureLength(scratch.pendingRows, count);
-scratch.foundWords = Batches.ensureLength(scratch.foundWords, count);
+    scratch.foundWords = Batches.ensureLength(scratch.foundWords, count);
     computeSlotIndexes(keys, count, scratch.slotIndexes, getHashShift());
     int pendingCount = probeFirstSlots(keys, count, ids, scratch);
     while (pendingCount > 0) {
-      pendingCount =
-          probeNextSlots(keys, pendingCount, ids, scratch);
+      pendingCount = probeNextSlots(keys, pendingCount, ids, scratch);
     }
   }
 
@@ -106,8 +107,10 @@ scratch.foundWords = Batches.ensureLength(scratch.foundWords, count);
     if (nulls != null) {
       replaceNulls(nulls, count, ids, nullId);
     }
-    if (!Batches.hasNegative(ids, count)) { return 0; }
- int absentCount = Batches.selectNegative(ids, count, addedRows);
+    if (!Batches.hasNegative(ids, count)) {
+      return 0;
+    }
+    int absentCount = Batches.selectNegative(ids, count, addedRows);
     if (ensureCapacity(size + absentCount)) {
       computeSlotIndexes(keys, count, scratch.slotIndexes, getHashShift());
     }
@@ -123,23 +126,89 @@ scratch.foundWords = Batches.ensureLength(scratch.foundWords, count);
   }
 
   /**
-   * Maps {@code word} to an unused {@code id} below the capacity, and returns the id that it had
-   * before or {@link #ABSENT}. Calls may run concurrently with each other if {@code isShared}.
+   * Creates an index that maps each of {@code keys[0, count)} to a row that has it, and links the
+   * other rows with that word into a chain. It then supports only lookups.
+   *
+   * <p>Each of {@code regionCount} tasks fills its own range of slots, so none needs an atomic
+   * operation or shares a cache line for long.
+   *
+   * @param isSkipped if not null, flags the rows to leave out
+   * @param nextRows must hold {@link #ABSENT}, and receives the row that follows each in its chain
    */
-  public int replaceId(long word, int id, boolean isShared) {
-    words[id + 1] = word;
-    int slotIndex = computeSlotIndex(word, getHashShift());
-    while (true) {
-      int entry = (int) SLOT.getAcquire(slots, slotIndex);
-      if (entry != 0 && words[entry] != word) {
-        slotIndex = (slotIndex + 1) & (slots.length - 1);
-      } else if (!isShared) {
-        slots[slotIndex] = id + 1;
-        return entry - 1;
-      } else if (SLOT.compareAndSet(slots, slotIndex, entry, id + 1)) {
-        return entry - 1;
+  public static WordIndex createChained(
+      OperatorContext context,
+      int regionCount,
+      long[] keys,
+      int count,
+      boolean @Nullable [] isSkipped,
+      int[] nextRows) {
+    WordIndex index = new WordIndex(count);
+    System.arraycopy(keys, 0, index.words, 1, count);
+    Queue<Integer> deferredRows = new ConcurrentLinkedQueue<>();
+    context.runTasks(
+        regionCount,
+        region -> {
+          int startSlot = (int) ((long) index.slots.length * region / regionCount);
+          int endSlot = (int) ((long) index.slots.length * (region + 1) / regionCount);
+          int[] slotIndexes = new int[Math.min(count, LINK_BATCH_SIZE)];
+          int[] rows = new int[slotIndexes.length];
+          for (int start = 0; start < count; start += LINK_BATCH_SIZE) {
+            context.checkpoint();
+            int rowCount =
+                index.selectRegion(
+                    start,
+                    Math.min(count - start, LINK_BATCH_SIZE),
+                    startSlot,
+                    endSlot,
+                    slotIndexes,
+                    rows);
+            for (int position = 0; position < rowCount; position++) {
+              int row = start + rows[position];
+              if ((isSkipped == null || !isSkipped[row])
+                  && !index.linkRow(row, slotIndexes[rows[position]], endSlot, nextRows)) {
+                deferredRows.add(row);
+              }
+            }
+          }
+        });
+    for (int row : deferredRows) {
+      int slotIndex = computeSlotIndex(keys[row], index.getHashShift());
+      while (!index.linkRow(row, slotIndex, index.slots.length, nextRows)) {
+        slotIndex = 0;
       }
     }
+    return index;
+  }
+
+  /** Selects, relative to {@code start}, the rows whose first slot is in a range. */
+  private int selectRegion(
+      int start, int count, int startSlot, int endSlot, int[] slotIndexes, int[] rows) {
+    int hashShift = getHashShift();
+    for (int offset = 0; offset < count; offset++) {
+      slotIndexes[offset] = computeSlotIndex(words[start + offset + 1], hashShift);
+    }
+    int selectedCount = 0;
+    for (int offset = 0; offset < count; offset++) {
+      rows[selectedCount] = offset;
+      selectedCount +=
+          (~(slotIndexes[offset] - startSlot) & (slotIndexes[offset] - endSlot)) >>> 31;
+    }
+    return selectedCount;
+  }
+
+  /** Makes {@code row} the head of its chain; returns false if that needs a slot past the end. */
+  private boolean linkRow(int row, int firstSlot, int endSlot, int[] nextRows) {
+    for (int slotIndex = firstSlot; slotIndex < endSlot; slotIndex++) {
+      int entry = slots[slotIndex];
+      if (entry == 0 || words[entry] == words[row + 1]) {
+        slots[slotIndex] = row + 1;
+        if (entry != 0) {
+          nextRows[row] = entry - 1;
+        }
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Each loop has one random access, since a dependent second one would not overlap. */

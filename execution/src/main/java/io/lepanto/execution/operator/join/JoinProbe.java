@@ -100,7 +100,9 @@ final class JoinProbe extends ForwardingConsumer {
     probeRows = Batches.ensureLength(probeRows, pairCapacity);
     buildRows = Batches.ensureLength(buildRows, pairCapacity);
     selection = Batches.ensureLength(selection, pairCapacity);
-    Arrays.fill(matches, 0, rowCount, NO_ROW);
+    if (type != JoinType.INNER) {
+      Arrays.fill(matches, 0, rowCount, NO_ROW);
+    }
   }
 
   private void matchRows(RowBatch batch) {

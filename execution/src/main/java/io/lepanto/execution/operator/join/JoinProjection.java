@@ -6,6 +6,7 @@ import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.operator.Columns;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,10 @@ final class JoinProjection {
       int @Nullable [] probeRows,
       int @Nullable [] buildRowIndexes,
       int count) {
+    boolean isOneBuildRow =
+        buildRowIndexes != null
+            && count > 1
+            && Arrays.equals(buildRowIndexes, 1, count, buildRowIndexes, 0, count - 1);
     for (int index = 0; index < columns.length; index++) {
       ColumnVector vector = ownedVectors.getColumn(index);
       int buildColumn = columns[index] - probeColumnCount;
@@ -52,7 +57,12 @@ final class JoinProjection {
           vector.gather(probe.getColumn(columns[index]), probeRows, count);
         }
       } else if (buildColumn >= 0 && buildRowIndexes != null) {
-        vector.gather(buildRows.getColumn(buildColumn), buildRowIndexes, count);
+        ColumnVector source = buildRows.getColumn(buildColumn);
+        if (isOneBuildRow) {
+          vector.fill(source.getValue(buildRowIndexes[0]), count);
+        } else {
+          vector.gather(source, buildRowIndexes, count);
+        }
       } else {
         vector.fill(null, count);
       }

@@ -7,12 +7,8 @@ import io.lepanto.execution.operator.Batches;
 import io.lepanto.execution.operator.OperatorContext;
 import io.lepanto.execution.operator.hash.Keys;
 import io.lepanto.execution.operator.hash.WordIndex;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +23,15 @@ final class JoinTable {
   /** The end of a chain. */
   static final int NO_ROW = WordIndex.ABSENT;
 
-  private static final int TASK_ROW_COUNT = 4 * RowBatch.TARGET_ROW_COUNT;
-  private static final int MIN_PARALLEL_ROW_COUNT = 4 * TASK_ROW_COUNT;
+  /** Every task that builds the index reads all words, so there are only a few. */
+  private static final int MAX_BUILD_TASK_COUNT = 8;
+
+  private static final int MIN_ROWS_PER_BUILD_TASK = 50_000;
 
   /** A direct array may be this long for any number of rows, since it still fits the L2 cache. */
   private static final int MIN_DIRECT_LIMIT = 1 << 16;
 
   private static final int DIRECT_SLOTS_PER_ROW = 6;
-  private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(int[].class);
 
   private final List<JoinSpecification.Key> keys;
   private final RowBatch rows;
@@ -42,7 +39,9 @@ final class JoinTable {
   private final boolean isSingleLong;
   private final int[] nextRows;
   private final boolean[] isMatched;
-  private final AtomicInteger nullHead = new AtomicInteger(NO_ROW);
+
+  /** The chain of a single long key that is NULL, if NULLs are equal. */
+  private final int nullHead;
 
   /** Null if the table is direct. */
   private final @Nullable WordIndex index;
@@ -51,8 +50,8 @@ final class JoinTable {
   private final int[] directHeads;
 
   private final long directBase;
-  private volatile boolean hasDuplicates;
-  private volatile boolean hasCollisions;
+  private final boolean hasDuplicates;
+  private final boolean hasCollisions;
 
   /** Builds the table of {@code rows}, which must not change afterwards. */
   JoinTable(OperatorContext context, JoinSpecification specification, RowBatch rows) {
@@ -63,6 +62,7 @@ final class JoinTable {
     keyRows = rows.selectColumns(keyColumns);
     isSingleLong = Keys.isSingleLong(keyRows.getRepresentations());
     nextRows = new int[rowCount];
+    Arrays.fill(nextRows, NO_ROW);
     isMatched = new boolean[specification.type().tracksRightMatches() ? rowCount : 0];
 
     long[] words =
@@ -82,11 +82,25 @@ final class JoinTable {
             && maximum < Long.MAX_VALUE
             && rowCount > 0
             && Long.compareUnsigned(maximum - minimum, directLimit) < 0;
-    index = isDirect ? null : new WordIndex(rowCount);
+
     directBase = minimum - 1;
     directHeads = new int[isDirect ? (int) (maximum - minimum) + 3 : 0];
     Arrays.fill(directHeads, NO_ROW);
-    linkRows(context, words);
+    boolean[] isSkipped = findRowsOutsideWords();
+    if (isDirect) {
+      index = null;
+      linkDirectRows(words, isSkipped);
+    } else {
+      int taskCount =
+          Math.clamp(
+              rowCount / MIN_ROWS_PER_BUILD_TASK,
+              1,
+              Math.min(context.getDriverCount(), MAX_BUILD_TASK_COUNT));
+      index = WordIndex.createChained(context, taskCount, words, rowCount, isSkipped, nextRows);
+    }
+    nullHead = isSingleLong && keys.getFirst().nullsAreEqual() ? linkNullRows() : NO_ROW;
+    hasDuplicates = findDuplicates();
+    hasCollisions = hasDuplicates && !hasExactWords() && findCollisions();
   }
 
   /** Returns an upper bound of the memory of a table, given {@link RowBatch#getSizeInBytes}. */
@@ -144,15 +158,19 @@ final class JoinTable {
       scratch.hashes = words;
       probeKeys.computeHashes(IntStream.range(0, keys.size()).toArray(), words);
     }
+    int lookupCount = areAllEqual(words, rowCount) ? 1 : rowCount;
     if (index == null) {
-      findDirectHeads(words, rowCount, heads);
+      findDirectHeads(words, lookupCount, heads);
     } else {
-      index.findIds(words, rowCount, heads, scratch.indexScratch);
+      index.findIds(words, lookupCount, heads, scratch.indexScratch);
+    }
+    if (lookupCount < rowCount) {
+      Arrays.fill(heads, 1, rowCount, heads[0]);
     }
     for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
       ColumnVector column = probeKeys.getColumn(keyIndex);
-      if (column.mayHaveNulls() && (isSingleLong || !keys.get(keyIndex).nullsAreEqual())) {
-        WordIndex.replaceNulls(column.getNulls(), rowCount, heads, nullHead.get());
+      if (hasNullsOutsideWords(column, keyIndex)) {
+        WordIndex.replaceNulls(column.getNulls(), rowCount, heads, nullHead);
       }
     }
   }
@@ -165,70 +183,76 @@ final class JoinTable {
     }
   }
 
-  private void linkRows(OperatorContext context, long[] words) {
-    int rowCount = rows.getRowCount();
-    int taskCount = Math.ceilDiv(rowCount, TASK_ROW_COUNT);
-    boolean isShared = context.getDriverCount() > 1 && rowCount >= MIN_PARALLEL_ROW_COUNT;
-    IntConsumer task =
-        taskIndex -> {
-          int start = taskIndex * TASK_ROW_COUNT;
-          linkRange(words, start, Math.min(rowCount, start + TASK_ROW_COUNT), isShared);
-        };
-    if (isShared) {
-      context.runTasks(taskCount, task);
-    } else {
-      for (int taskIndex = 0; taskIndex < taskCount; taskIndex++) {
-        context.checkpoint();
-        task.accept(taskIndex);
-      }
-    }
-  }
-
-  private void linkRange(long[] words, int start, int end, boolean isShared) {
-    boolean mayHaveNulls =
-        IntStream.range(0, keys.size()).anyMatch(key -> keyRows.getColumn(key).mayHaveNulls());
-    int commonBits = NO_ROW;
-    for (int row = start; row < end; row++) {
-      int nextRow;
-      if (mayHaveNulls && hasUnmatchableNull(row)) {
-        nextRow = NO_ROW;
-      } else if (mayHaveNulls && isSingleLong && keyRows.getColumn(0).isNull(row)) {
-        nextRow = nullHead.getAndSet(row);
-      } else {
-        nextRow = replaceHead(words[row], row, isShared);
-      }
-      nextRows[row] = nextRow;
-      commonBits &= nextRow;
-    }
-    if (commonBits != NO_ROW) {
-      hasDuplicates = true;
-      for (int row = start; row < end && !hasExactWords(); row++) {
-        if (nextRows[row] != NO_ROW && !Keys.areEqual(keyRows, row, keyRows, nextRows[row])) {
-          hasCollisions = true;
+  /** Flags the rows that cannot match, and those of the NULL chain; null if there are none. */
+  private boolean @Nullable [] findRowsOutsideWords() {
+    boolean[] flags = null;
+    for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
+      ColumnVector column = keyRows.getColumn(keyIndex);
+      if (hasNullsOutsideWords(column, keyIndex)) {
+        flags = flags == null ? new boolean[nextRows.length] : flags;
+        for (int row = 0; row < flags.length; row++) {
+          flags[row] |= column.isNull(row);
         }
       }
     }
+    return flags;
   }
 
-  private int replaceHead(long word, int row, boolean isShared) {
-    if (index != null) {
-      return index.replaceId(word, row, isShared);
-    }
-    int slotIndex = (int) (word - directBase);
-    if (isShared) {
-      return (int) SLOT.getAndSet(directHeads, slotIndex, row);
-    }
-    int previousHead = directHeads[slotIndex];
-    directHeads[slotIndex] = row;
-    return previousHead;
+  private boolean hasNullsOutsideWords(ColumnVector column, int keyIndex) {
+    return column.mayHaveNulls() && (isSingleLong || !keys.get(keyIndex).nullsAreEqual());
   }
 
-  private boolean hasUnmatchableNull(int row) {
-    for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
-      if (keyRows.getColumn(keyIndex).isNull(row) && !keys.get(keyIndex).nullsAreEqual()) {
+  private void linkDirectRows(long[] words, boolean @Nullable [] isSkipped) {
+    for (int row = 0; row < nextRows.length; row++) {
+      if (isSkipped == null || !isSkipped[row]) {
+        int slotIndex = (int) (words[row] - directBase);
+        nextRows[row] = directHeads[slotIndex];
+        directHeads[slotIndex] = row;
+      }
+    }
+  }
+
+  private int linkNullRows() {
+    int head = NO_ROW;
+    ColumnVector column = keyRows.getColumn(0);
+    for (int row = 0; row < nextRows.length && column.mayHaveNulls(); row++) {
+      if (column.isNull(row)) {
+        nextRows[row] = head;
+        head = row;
+      }
+    }
+    return head;
+  }
+
+  private boolean findDuplicates() {
+    int commonBits = NO_ROW;
+    for (int nextRow : nextRows) {
+      commonBits &= nextRow;
+    }
+    return commonBits != NO_ROW;
+  }
+
+  private boolean findCollisions() {
+    for (int row = 0; row < nextRows.length; row++) {
+      if (nextRows[row] != NO_ROW && !Keys.areEqual(keyRows, row, keyRows, nextRows[row])) {
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether {@code words[0, count)} are one value, as keys that follow the sort order are.
+   */
+  private static boolean areAllEqual(long[] words, int count) {
+    if (count < 2 || words[0] != words[count - 1]) {
+      return false;
+    }
+    long firstWord = words[0];
+    long difference = 0;
+    for (int row = 0; row < count; row++) {
+      difference |= words[row] ^ firstWord;
+    }
+    return difference == 0;
   }
 }

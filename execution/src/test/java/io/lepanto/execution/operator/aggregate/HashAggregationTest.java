@@ -17,7 +17,10 @@ import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.Hashing;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.type.Values;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.operator.RowBuffer;
 import io.lepanto.execution.operator.RowSource;
+import io.lepanto.execution.operator.RowSources;
 import io.lepanto.execution.operator.TestContext;
 import io.lepanto.execution.operator.aggregate.AggregationSpecification.Call;
 import io.lepanto.execution.operator.sort.SortColumn;
@@ -41,6 +44,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares aggregation with a reference. A row has a long key, a string key, a value and a flag.
@@ -121,6 +125,45 @@ class HashAggregationTest {
               .toList();
       assertThat(hotCounts).hasSizeLessThan(10);
       assertThat(hotCounts.stream().mapToLong(Long::longValue).sum()).isEqualTo(8000);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1 << 24, TestContext.AMPLE_BYTES})
+  void mergesRepeatedKeysBeforeSendingAndCompactsPartitions(long memoryBytes) {
+    int groupCount = 100_000;
+    int batchCount = 1000;
+    try (TestContext context = new TestContext(directory, 3, memoryBytes)) {
+      RowSource input =
+          RowSources.createParallel(
+              context,
+              batchCount,
+              consumer ->
+                  batchIndex -> {
+                    RowBatch batch = RowBatch.create(List.of(LONG));
+                    LongStream.range(0, 4000)
+                        .forEach(
+                            row ->
+                                batch.appendValues(
+                                    List.of((batchIndex * 4000L + row) % groupCount)));
+                    consumer.accept(batch);
+                  });
+      HashAggregation aggregation =
+          new HashAggregation(
+              context,
+              new AggregationSpecification(List.of(LONG), new int[] {0}, CALLS.subList(0, 1)));
+      RowBuffer states =
+          RowBuffer.materialize(
+              context, aggregation.getStateRepresentations(), aggregation.aggregatePartial(input));
+      if (memoryBytes == TestContext.AMPLE_BYTES) {
+        assertThat(states.getRowCount()).isLessThan(4L * groupCount);
+      }
+      for (RowSource results :
+          List.of(aggregation.aggregateFinal(states), aggregation.aggregateSingle(input))) {
+        assertThat(collectRows(results))
+            .hasSize(groupCount)
+            .allMatch(row -> row.getLast().equals(40L));
+      }
     }
   }
 

@@ -33,7 +33,7 @@ class RuntimeFilterTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({"0, 0", "1000, 0", "24600, 0.02", "100000, 0.02"})
+  @CsvSource({"0, 0", "1000, 0", "6100, 0.02", "24600, 0.02", "100000, 0.02"})
   void passesEveryKeyAndFewOthers(int keyCount, double maxFalsePositiveRate) {
     // The owner of a slice need not be its fragment's home node.
     int[] sliceOwners =
@@ -79,11 +79,22 @@ class RuntimeFilterTest {
         .isEqualTo(
             new ColumnConstraint(4, List.of(new ValueRange(5L, true, 9L, true)), keepsNulls));
     RowBatch batch = RowBatch.create(COLUMNS);
-    createRow(5L, 7L, 9L, null).forEach(key -> batch.appendValues(createRow(key)));
-    int[] selection = {1, 2, 3};
-    int count = filter.createProbe(KEY).filterSelection(batch, selection, selection.length);
+    createRow(null, 5L, 7L, null, 9L).forEach(key -> batch.appendValues(createRow(key)));
+    int[] selection = new int[batch.getRowCount()];
+    int count = filter.createProbe(KEY).selectRows(batch, selection);
     assertThat(Arrays.copyOf(selection, count))
-        .isEqualTo(keepsNulls ? new int[] {2, 3} : new int[] {2});
+        .isEqualTo(keepsNulls ? new int[] {0, 1, 3, 4} : new int[] {1, 4});
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5000, 40_000})
+  void keepsNullKeyInBloomFilter(int keyCount) {
+    List<List<Object>> keys =
+        LongStream.range(0, keyCount).mapToObj(key -> createRow(key == 7 ? null : key)).toList();
+    RowBatch batch = RowBatch.create(COLUMNS);
+    batch.appendValues(keys.get(7));
+    assertThat(copyFilter(buildFilter(keys, true)).createProbe(KEY).selectRows(batch, new int[1]))
+        .isOne();
   }
 
   private RuntimeFilter buildFilter(List<List<Object>> keys, boolean keepsNulls) {

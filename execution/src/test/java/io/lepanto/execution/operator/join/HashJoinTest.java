@@ -112,7 +112,7 @@ class HashJoinTest {
         verifyJoin(
             new Scenario(JoinType.FULL, keys, false, 1),
             createRows(keys, 30_000, values),
-            createRows(keys, 80_000, values),
+            createRows(keys, 160_000, values),
             TestContext.AMPLE_BYTES);
     assertThat(spilledBytes).isZero();
   }
