@@ -36,7 +36,7 @@ final class StoreDamageTest {
     fixture.loadRows(SCHEMA, createRows(0, 100), 2);
     fixture.putRows(SCHEMA, createRows(90, 200), 3);
     fixture.stageRows(SCHEMA, createRows(200, 210), List.of());
-    fixture.store.appendStagedChunk(50, new StagedChunk(1000, 0, new byte[100]));
+    fixture.store.appendStagedChunk(50, new StagedChunk(1000, 0, ByteBuffer.allocate(100)));
     fixture.checkpoint();
     expectedRows = fixture.scanRows(1, 3);
     fixture.node.losePower();

@@ -3,7 +3,7 @@ package io.lepanto.storage.engine;
 import io.lepanto.storage.StagedChunk;
 import io.lepanto.storage.file.DataFile;
 import io.lepanto.storage.file.FileFormat;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
@@ -34,9 +34,10 @@ record PartialSegment(byte[] content, int receivedBytes, CRC32C checksum) {
           "staged chunk is out of order: offset=%d, expectedOffset=%d, totalBytes=%d, expectedTotalBytes=%d"
               .formatted(chunk.offset(), receivedBytes, chunk.totalBytes(), content.length));
     }
-    System.arraycopy(chunk.bytes(), 0, content, receivedBytes, chunk.bytes().length);
-    checksum.update(chunk.bytes());
-    return new PartialSegment(content, receivedBytes + chunk.bytes().length, checksum);
+    int length = chunk.bytes().remaining();
+    chunk.copyBytes(content, receivedBytes);
+    checksum.update(content, receivedBytes, length);
+    return new PartialSegment(content, receivedBytes + length, checksum);
   }
 
   boolean isComplete() {
@@ -45,7 +46,7 @@ record PartialSegment(byte[] content, int receivedBytes, CRC32C checksum) {
 
   byte[] encodeFile() {
     StagedChunk received =
-        new StagedChunk(content.length, 0, Arrays.copyOf(content, receivedBytes));
+        new StagedChunk(content.length, 0, ByteBuffer.wrap(content, 0, receivedBytes));
     return FileFormat.PARTIAL_SEGMENT.encodeEnvelope(received::write);
   }
 }

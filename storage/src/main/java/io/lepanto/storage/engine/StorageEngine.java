@@ -56,6 +56,11 @@ public final class StorageEngine {
     }
   }
 
+  /** Returns the buffered bytes at which a bulk writer should build a staged segment. */
+  public long getStagedSegmentBytes() {
+    return configuration.memtableBytes() / 4;
+  }
+
   /** Returns the heap bytes that cached blocks take. */
   public long getCachedBytes() {
     return blockCache.getUsedBytes();

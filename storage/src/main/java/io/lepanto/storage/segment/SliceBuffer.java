@@ -24,19 +24,17 @@ final class SliceBuffer {
         RowBatch.create(distributionColumns.stream().map(representations::get).toList());
   }
 
-  RowBatch getRows(int slice) {
-    return slices[slice];
-  }
-
+  /** Returns the bytes added since the last {@link #takeRows}. */
   long getSizeInBytes() {
     return sizeInBytes;
   }
 
-  void clear() {
-    for (RowBatch rows : slices) {
-      rows.clear();
-    }
+  /** Removes the rows of {@code slice}, so that their memory is free once they are encoded. */
+  RowBatch takeRows(int slice) {
+    RowBatch rows = slices[slice];
+    slices[slice] = RowBatch.create(rows.getRepresentations());
     sizeInBytes = 0;
+    return rows;
   }
 
   /** Copies the rows of {@code source} at {@code indexes[start, start + count)}. */

@@ -39,7 +39,7 @@ public final class StagedSegmentBuilder {
     deletedKeys.addRows(keys, indexes, start, count);
   }
 
-  /** Returns the bytes buffered since the last {@link #buildSegments}. Aim for 8 to 32 MB. */
+  /** Returns the bytes buffered since the last {@link #buildSegments}. */
   public long getBufferedBytes() {
     return inserts.getSizeInBytes() + deletedKeys.getSizeInBytes();
   }
@@ -49,16 +49,15 @@ public final class StagedSegmentBuilder {
     List<byte[]> segments = new ArrayList<>();
     if (deletedKeys.getSizeInBytes() > 0) {
       SegmentWriter writer = new SegmentWriter(schema, null, _ -> false);
-      writeSlices(writer, slice -> addNullColumns(deletedKeys.getRows(slice)));
+      writeSlices(writer, slice -> addNullColumns(deletedKeys.takeRows(slice)));
       segments.add(writer.finish(SegmentKind.DELETED_KEYS));
     }
     if (inserts.getSizeInBytes() > 0) {
       SegmentWriter writer = new SegmentWriter(schema, null, _ -> false);
-      boolean isUnique = writeSlices(writer, inserts::getRows);
+      boolean isUnique = writeSlices(writer, inserts::takeRows);
       segments.add(writer.finish(isUnique ? SegmentKind.UNIQUE_ROWS : SegmentKind.ROWS));
     }
-    deletedKeys.clear();
-    inserts.clear();
+
     return segments;
   }
 
