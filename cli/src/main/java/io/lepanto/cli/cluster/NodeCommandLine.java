@@ -13,8 +13,8 @@ public final class NodeCommandLine {
   /** Extra JVM options, separated by spaces. They follow the defaults and so override them. */
   private static final String OPTIONS_VARIABLE = "LEPANTO_NODE_JAVA_OPTIONS";
 
-  /** Below this heap size, ZGC has too little headroom and its own footprint is too large. */
-  private static final int MIN_ZGC_HEAP_MEGABYTES = 256;
+  /** Below this heap size, full collections are short and the footprint of G1 matters more. */
+  private static final int MIN_G1_HEAP_MEGABYTES = 256;
 
   private static final Pattern CLIENT_ONLY_JAR =
       Pattern.compile("(duckdb_jdbc|postgresql|sql-logic-test)-.*\\.jar");
@@ -31,13 +31,23 @@ public final class NodeCommandLine {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(buildIdentityOption(configurationFile));
-    // A larger ZGC heap needs more memory mappings than Linux allows by default.
     command.addAll(
         heapMegabytes == 0
             ? List.of("-XX:MaxRAMPercentage=50", "-XX:ErgoHeapSizeLimit=30g")
             : List.of("-Xmx" + heapMegabytes + "m"));
-    boolean isSmallHeap = heapMegabytes != 0 && heapMegabytes < MIN_ZGC_HEAP_MEGABYTES;
-    command.add(isSmallHeap ? "-XX:+UseSerialGC" : "-XX:+UseZGC");
+    // ZGC's heap is shared memory, which Linux does not give huge pages by default. In a virtual
+    // machine that doubles the cost of a commit; see journal/garbage-collector.md.
+    boolean isSmallHeap = heapMegabytes != 0 && heapMegabytes < MIN_G1_HEAP_MEGABYTES;
+    command.addAll(
+        isSmallHeap
+            ? List.of("-XX:+UseSerialGC")
+            : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15", "-XX:+UseTransparentHugePages"));
+    if (!isSmallHeap) {
+      command.add(
+          heapMegabytes == 0 ? "-XX:InitialRAMPercentage=12" : "-Xms" + heapMegabytes / 2 + "m");
+    }
+    // Shallower inlining halves the compiler's CPU time in the first minute of traffic.
+    command.addAll(List.of("-XX:MaxInlineLevel=6", "-XX:InlineSmallCode=800"));
     command.add("-XX:+UseCompactObjectHeaders");
     command.add("-XX:ActiveProcessorCount=" + processorCount);
     command.add("-XX:+ExitOnOutOfMemoryError");
