@@ -20,10 +20,6 @@ final class PendingOperations {
     return pendingBytes;
   }
 
-  boolean hasConfirmations() {
-    return !confirmations.isEmpty();
-  }
-
   CompletableFuture<Long> addAppend(long index, int byteCount) {
     CompletableFuture<Long> future = new CompletableFuture<>();
     appends.add(new PendingAppend(index, byteCount, future));
@@ -45,14 +41,10 @@ final class PendingOperations {
     }
   }
 
-  /** Returns whether any confirmation was waiting for {@code round} or an earlier one. */
-  boolean completeConfirmations(long round) {
-    boolean hasCompletedAny = false;
+  void completeConfirmations(long round) {
     while (!confirmations.isEmpty() && confirmations.element().round() <= round) {
       confirmations.remove().future().complete(null);
-      hasCompletedAny = true;
     }
-    return hasCompletedAny;
   }
 
   void failAll(int fragmentId, DatabaseException refusal) {

@@ -1,6 +1,7 @@
 package io.lepanto.replication;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.io.Clock;
 import io.lepanto.replication.ReplicaProtocol.Acknowledgement;
 import io.lepanto.replication.membership.FailureDetector;
 import io.lepanto.replication.membership.NodeIdentity;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * meanwhile. A missing home copy first follows as a learner, on which no commit waits.
  */
 final class Primary {
-  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(3);
 
   /** How long a commit index waits for an append on which to travel to the backup. */
   private static final Duration COMMIT_NOTICE_DELAY = Duration.ofMillis(2);
@@ -45,12 +45,17 @@ final class Primary {
   private final WriteAheadLog log;
   private final StateMachine stateMachine;
   private final PendingOperations pending = new PendingOperations();
+  private final StallTimer commitTimer;
+  private final StallTimer confirmationTimer;
+  private final StallTimer applyTimer;
+  private final StallTimer backupApplyTimer;
   private FragmentConfiguration configuration;
   private LogShipper backup;
   private @Nullable LogShipper learner;
   private long markerIndex;
   private long sessionCount;
   private long confirmationRound;
+  private long confirmedRound;
   private boolean isServing;
   private boolean isClosed;
 
@@ -59,7 +64,6 @@ final class Primary {
 
   private boolean isFlushScheduled;
   private boolean isCommitNoticeScheduled;
-  private long lastProgressNanos;
 
   /** The commit index two ticks ago. A follower that has applied it has caught up. */
   private long recentCommitIndex;
@@ -72,7 +76,11 @@ final class Primary {
     store = context.store();
     log = store.getLog();
     stateMachine = store.getDriver().getStateMachine();
-    lastProgressNanos = context.getNanos();
+    Clock clock = context.environment().clock();
+    commitTimer = new StallTimer(clock);
+    confirmationTimer = new StallTimer(clock);
+    applyTimer = new StallTimer(clock);
+    backupApplyTimer = new StallTimer(clock);
     backup = startEpoch();
   }
 
@@ -126,8 +134,9 @@ final class Primary {
     forEachShipper(shipper -> shipper.handleAcknowledgement(acknowledgement));
     advanceCommitIndex();
     // Once the next epoch is proposed, it may be chosen and end without this backup's knowledge.
-    if (!isFenced && pending.completeConfirmations(backup.getProgress().confirmationRound())) {
-      lastProgressNanos = context.getNanos();
+    if (!isFenced) {
+      confirmedRound = Math.max(confirmedRound, backup.getProgress().confirmationRound());
+      pending.completeConfirmations(confirmedRound);
     }
   }
 
@@ -143,7 +152,6 @@ final class Primary {
     if (isFenced || index < markerIndex || index <= store.getCommitIndex()) {
       return;
     }
-    lastProgressNanos = context.getNanos();
     store.advanceCommitIndex(index);
     if (!isCommitNoticeScheduled) {
       isCommitNoticeScheduled = true;
@@ -160,17 +168,17 @@ final class Primary {
   }
 
   Verdict onTick(boolean isStateDamaged) {
-    if (!isServing
-        || (store.getCommitIndex() == log.getLastPosition().index()
-            && !pending.hasConfirmations())) {
-      lastProgressNanos = context.getNanos();
-    }
-    if (context.hasElapsed(lastProgressNanos, COMMIT_TIMEOUT)) {
+    long commitIndex = store.getCommitIndex();
+    commitTimer.recordSample(commitIndex, isServing ? log.getLastPosition().index() : 0);
+    confirmationTimer.recordSample(confirmedRound, confirmationRound);
+    applyTimer.recordSample(store.getAppliedIndex(), commitIndex);
+    backupApplyTimer.recordSample(backup.getProgress().appliedIndex(), commitIndex);
+    if (commitTimer.isStalled() || confirmationTimer.isStalled()) {
       return Verdict.GIVE_UP;
     }
     Verdict verdict = reviewMembers(isStateDamaged);
     recentCommitIndex = lastTickCommitIndex;
-    lastTickCommitIndex = store.getCommitIndex();
+    lastTickCommitIndex = commitIndex;
     if (!configuration.isBackupComplete() || isBackupPreferred(isStateDamaged) || learner != null) {
       forEachShipper(shipper -> shipper.requestReply(confirmationRound));
     }
@@ -261,7 +269,8 @@ final class Primary {
     if (isBackupComplete && isBackupPreferred(isStateDamaged)) {
       return Verdict.HAND_OVER;
     }
-    if (configuration.isBackupComplete() ? !backup.getProgress().hasState() : isBackupComplete) {
+    boolean isBackupUnusable = !backup.getProgress().hasState() || backupApplyTimer.isStalled();
+    if (configuration.isBackupComplete() ? isBackupUnusable : isBackupComplete) {
       context.register().proposeConfiguration(configuration.withBackupComplete(isBackupComplete));
     }
     reviewLearner();
@@ -279,7 +288,9 @@ final class Primary {
     boolean isCloserToHome =
         group.isHomeNode(backupNodeId)
             && group.getSlot(backupNodeId) < group.getSlot(context.self().nodeId());
-    return isStateDamaged || (isCloserToHome && context.detector().isStable(backupNodeId));
+    return isStateDamaged
+        || applyTimer.isStalled()
+        || (isCloserToHome && context.detector().isStable(backupNodeId));
   }
 
   private boolean hasCaughtUp(LogShipper shipper) {

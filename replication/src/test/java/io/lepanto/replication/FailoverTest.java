@@ -206,6 +206,21 @@ class FailoverTest {
   }
 
   @Test
+  void stopsUsingCopyThatCannotApplyEntries() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    cluster.getCopy(1, 0).setApplyBlocked(true);
+    cluster.getCopy(1, 1).setApplyBlocked(true);
+    cluster.getSimulation().runFor(Duration.ofSeconds(4));
+    assertThat(cluster.findServingFragments(SECOND)).hasSize(3);
+    Placement placement = cluster.getService(0).getPlacementMap().getPlacement();
+    assertThat(placement.getReaderNodeIds(0)).containsExactly(0);
+    assertThat(placement.getReaderNodeIds(1)).containsExactly(2);
+    cluster.getCopy(1, 0).setApplyBlocked(false);
+    cluster.getCopy(1, 1).setApplyBlocked(false);
+    cluster.waitUntilRecovered();
+  }
+
+  @Test
   void tellsDistantNodesOfPausedNodeWithinOneSecond() {
     SimulatedCluster cluster = new SimulatedCluster(1, 48);
     cluster.getNode(24).pause();

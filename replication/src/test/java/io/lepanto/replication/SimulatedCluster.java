@@ -64,6 +64,10 @@ final class SimulatedCluster implements FaultInjector.Cluster {
     return processes.get(nodeId).service();
   }
 
+  ValueList getCopy(int nodeId, int fragmentId) {
+    return processes.get(nodeId).copies().get(fragmentId);
+  }
+
   int getNodeCount() {
     return histories.size();
   }
@@ -118,7 +122,7 @@ final class SimulatedCluster implements FaultInjector.Cluster {
     } while (findServingFragments(Duration.ofMillis(300)).size() < getNodeCount() || !isInSync());
     for (int fragmentId = 0; fragmentId < getNodeCount(); fragmentId++) {
       for (int nodeId : List.of(fragmentId, (fragmentId + 1) % getNodeCount())) {
-        int valueCount = processes.get(nodeId).copies().get(fragmentId).getValueCount();
+        int valueCount = getCopy(nodeId, fragmentId).getValueCount();
         Invariant.DURABILITY.check(
             valueCount >= expectedCounts.get(fragmentId),
             "fragmentId=%d, nodeId=%d",

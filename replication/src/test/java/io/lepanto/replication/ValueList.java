@@ -48,6 +48,7 @@ final class ValueList implements StateMachine {
   private Stored stored;
   private CompletableFuture<?> lastCheckpoint = CompletableFuture.completedFuture(null);
   private boolean isClosed;
+  private boolean isApplyBlocked;
 
   ValueList(
       NodeEnvironment environment,
@@ -66,6 +67,10 @@ final class ValueList implements StateMachine {
 
   ReplicatedLog getLog() {
     return log;
+  }
+
+  void setApplyBlocked(boolean isBlocked) {
+    isApplyBlocked = isBlocked;
   }
 
   int getValueCount() {
@@ -95,7 +100,7 @@ final class ValueList implements StateMachine {
 
   @Override
   public boolean canApplyEntries() {
-    return environment.random().nextInt(50) > 0;
+    return !isApplyBlocked && environment.random().nextInt(50) > 0;
   }
 
   @Override

@@ -9,8 +9,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Shows that {@link RandomFaultSimulation} notices the loss of each safeguard. */
-class PlantedBugTest {
+/**
+ * Shows that {@link RandomFaultSimulation} notices the loss of each safeguard. It takes minutes, so
+ * it runs only when named with {@code -Dtest}.
+ */
+class PlantedBugCheck {
   private static final String COMMIT_RULE =
       "Math.min(log.getDurableIndex(), backup.getProgress().durableIndex())";
 
