@@ -154,7 +154,7 @@ final class BulkWriteService {
     participant.hasFailedProcedure = true;
     participants.continueAfter(
         participant,
-        term.log().confirmEpoch(),
+        participants.confirmReads(participant),
         _ -> participant.completeOperation(result, duplicate));
   }
 

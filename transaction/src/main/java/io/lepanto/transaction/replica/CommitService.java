@@ -29,6 +29,7 @@ final class CommitService {
   private final LockingRunner runner;
   private final Validator validator;
   private final DecisionSender decisions;
+  private final CommitFence fence;
   private final ProcedureHandler handler;
 
   CommitService(Term term, ParticipantTable participants, ProcedureHandler handler) {
@@ -38,6 +39,7 @@ final class CommitService {
     runner = new LockingRunner(term, participants);
     validator = new Validator(term, participants, runner);
     decisions = new DecisionSender(term);
+    fence = new CommitFence(term.state().getOutcomes());
   }
 
   /** Takes over the work that earlier primaries left in the log. */
@@ -70,9 +72,14 @@ final class CommitService {
       return CompletableFuture.completedFuture(outcome);
     }
     abortTransaction(commitId.transactionId());
+    fence.onAbortAppended(commitId);
     return term.log()
         .appendRecord(new LogRecord.AbortUndecided(commitId))
-        .thenApply(_ -> Objects.requireNonNull(outcomes.findOutcome(commitId)));
+        .thenApply(
+            _ -> {
+              fence.onAbortApplied(commitId);
+              return Objects.requireNonNull(outcomes.findOutcome(commitId));
+            });
   }
 
   /** Completes once the commit of a transaction that prepared here has been applied. */
@@ -175,6 +182,10 @@ final class CommitService {
         return;
       }
       CommitId commitId = new CommitId(participant.id, step.commitSequence());
+      if (!fence.admitCommit(commitId, step.watermark())) {
+        participants.abortParticipant(participant, term.createConflict("an abort request"));
+        return;
+      }
       term.node().clock().observeTimestamp(step.minimumTimestamp());
       LogRecord record =
           new LogRecord.Commit(
@@ -186,17 +197,14 @@ final class CommitService {
               step.preparedFragmentIds(),
               decisions.takeDeliveredIds());
       participant.phase = Phase.COMMITTING;
-      participants.continueAfter(
-          participant, term.log().appendRecord(record), _ -> onCommitApplied(commitId));
+      CompletableFuture<Long> applied = term.log().appendRecord(record);
+      participants.releaseLocksEarly(participant, applied);
+      participants.continueAfter(participant, applied, _ -> onCommitApplied(commitId));
     }
 
     private void onCommitApplied(CommitId commitId) {
       OutcomeTable outcomes = term.state().getOutcomes();
       Outcome outcome = Objects.requireNonNull(outcomes.findOutcome(commitId));
-      if (!outcome.isCommitted()) {
-        participants.abortParticipant(participant, term.createConflict("an abort request"));
-        return;
-      }
       participants.endParticipant(participant);
       Decision decision = outcomes.findDecision(participant.id);
       sendAnswer(outcome.commitTimestamp());
@@ -208,7 +216,7 @@ final class CommitService {
     private void answerWithoutRecord() {
       participants.continueAfter(
           participant,
-          term.log().confirmEpoch(),
+          participants.confirmReads(participant),
           _ -> {
             if (request.step() instanceof Step.Commit) {
               participants.endParticipant(participant);

@@ -154,10 +154,6 @@ final class FragmentState {
     TransactionId id = commit.commitId().transactionId();
     commit.deliveredIds().forEach(outcomes::removeDecision);
     outcomes.advanceWatermark(id.incarnation(), commit.watermark());
-    if (outcomes.findOutcome(commit.commitId()) != null) {
-      discardStaged(commit.writes().getStagedIds());
-      return;
-    }
     long timestamp = assignTimestamp(commit.minimumTimestamp());
     applyWrites(commit.writes(), timestamp);
     outcomes.addOutcome(commit.commitId(), new Outcome(timestamp, commit.response()));

@@ -34,6 +34,11 @@ final class LockTable {
     return rivals;
   }
 
+  /** Returns the other owners of exclusive locks, and of older requests for them. */
+  List<Participant> findWriters(Participant requester, KeySpan span) {
+    return findRivals(requester, span, LockMode.SHARED);
+  }
+
   private Index getIndex(LockMode mode) {
     return mode == LockMode.SHARED ? sharedLocks : exclusiveLocks;
   }

@@ -12,16 +12,15 @@ import io.lepanto.storage.ReadResult;
 import io.lepanto.storage.RowWrite;
 import io.lepanto.storage.StoredRow;
 import io.lepanto.storage.TableWrites;
-import io.lepanto.storage.WriteLayer;
 import io.lepanto.storage.WriteSet;
 import io.lepanto.transaction.LockMode;
 import io.lepanto.transaction.ProcedureContext;
 import io.lepanto.transaction.protocol.KeySpan;
 import io.lepanto.transaction.protocol.Messages;
-import java.util.Collections;
+import io.lepanto.transaction.replica.Participant.AppendedRecord;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -64,8 +63,11 @@ final class LockingContext implements ProcedureContext {
     if (range.low().compareTo(range.high()) >= 0) {
       return List.of();
     }
-    participants.acquireLock(participant, KeySpan.createForRange(tableId, range), mode);
-    Map<ByteString, RowWrite> overlay = getRunRows(tableId).subMap(range.low(), range.high());
+    KeySpan span = KeySpan.createForRange(tableId, range);
+    participants.acquireLock(participant, span, mode);
+    awaitPendingWrites(span);
+    Map<ByteString, RowWrite> overlay =
+        WriteSets.getBufferedRows(runWrites, tableId).subMap(range.low(), range.high());
     TreeMap<ByteString, List<@Nullable Object>> rows = new TreeMap<>();
     if (!isCreatedInRun(tableId)) {
       int readCount = Math.clamp((long) maxRowCount + overlay.size(), 0, Integer.MAX_VALUE);
@@ -143,6 +145,7 @@ final class LockingContext implements ProcedureContext {
   void revalidateRead(KeySpan span) {
     long tableId = span.tableId();
     participants.acquireLock(participant, span, LockMode.SHARED);
+    awaitPendingWrites(span);
     if (store.findSchema(tableId, null) != null) {
       checkUnchanged(
           span.high() == null
@@ -175,8 +178,12 @@ final class LockingContext implements ProcedureContext {
 
   private @Nullable List<@Nullable Object> lockRow(
       long tableId, ByteString key, LockMode mode, boolean needsValues) {
-    participants.acquireLock(participant, KeySpan.createForKey(tableId, key), mode);
-    RowWrite write = getRunRows(tableId).get(key);
+    KeySpan span = KeySpan.createForKey(tableId, key);
+    participants.acquireLock(participant, span, mode);
+    RowWrite write = WriteSets.getBufferedRows(runWrites, tableId).get(key);
+    if (write == null) {
+      write = readPendingWrite(span);
+    }
     if (write != null) {
       return write.values();
     }
@@ -190,11 +197,30 @@ final class LockingContext implements ProcedureContext {
                 : store.readKey(tableId, key, LATEST, earlierWrites)));
   }
 
-  private NavigableMap<ByteString, RowWrite> getRunRows(long tableId) {
-    TableWrites table = runWrites.findTable(tableId);
-    return table == null || table.getLayers().isEmpty()
-        ? Collections.emptyNavigableMap()
-        : ((WriteLayer.BufferedRows) table.getLayers().getFirst()).writes();
+  /** Suspends the run until the store has every committed write to {@code span}. */
+  private void awaitPendingWrites(KeySpan span) {
+    Participant writer = participants.findPendingWriter(participant, span);
+    if (writer != null) {
+      throw new RunSuspension(Objects.requireNonNull(writer.commitRecord).applied());
+    }
+  }
+
+  /** Returns the last committed write to a key that the store does not have yet, if any. */
+  private @Nullable RowWrite readPendingWrite(KeySpan span) {
+    if (participant.snapshotTimestamp != Messages.NO_TIMESTAMP || earlierWrites != null) {
+      // The run needs the write's timestamp, or may have altered the table.
+      awaitPendingWrites(span);
+      return null;
+    }
+    Participant writer = participants.findPendingWriter(participant, span);
+    if (writer == null) {
+      return null;
+    }
+    AppendedRecord record = Objects.requireNonNull(writer.commitRecord);
+    if (participant.dependency == null || participant.dependency.index() < record.index()) {
+      participant.dependency = record;
+    }
+    return WriteSets.getBufferedRows(writer.writes, span.tableId()).get(span.low());
   }
 
   private boolean isCreatedInRun(long tableId) {

@@ -25,7 +25,7 @@ record LockingRunner(Term term, ParticipantTable participants) {
       DatabaseException error = DatabaseException.fromThrowable(failure);
       participants.continueAfter(
           participant,
-          term.log().confirmEpoch(),
+          participants.confirmReads(participant),
           _ -> participants.abortParticipant(participant, error));
       return;
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** An entry of a fragment's log. {@link FragmentState} defines the effect of each. */
 sealed interface LogRecord {
   /**
-   * Decides a commit and applies this fragment's writes, unless the commit has been aborted.
+   * Decides a commit and applies this fragment's writes.
    *
    * @param watermark the gateway's; lower commit sequences are forgotten and refused
    * @param preparedFragmentIds the other participants, which must be told

@@ -35,6 +35,9 @@ final class Participant {
    */
   record Wait(@Nullable Participant waiter, CompletableFuture<Boolean> ended, long startNanos) {}
 
+  /** A commit record, and the future of its application. */
+  record AppendedRecord(long index, CompletableFuture<Long> applied) {}
+
   final TransactionId id;
   final long priority;
 
@@ -64,11 +67,20 @@ final class Participant {
   /** Completes when the decision that has been delivered to it is applied. */
   @Nullable CompletableFuture<Long> appliedDecision;
 
-  /** The supervisor's ticks since the gateway was last heard from. */
-  int silentTickCount;
+  /**
+   * The record that commits it, from when it is appended, if all its writes are rows in memory. Its
+   * locks then exclude nobody: whoever takes them reads its rows and follows it in the log.
+   */
+  @Nullable AppendedRecord commitRecord;
 
-  /** The supervisor's ticks since it sent a probe, or -1 if none is outstanding. */
-  int probeTickCount = -1;
+  /** The latest unapplied record whose rows it has read. */
+  @Nullable AppendedRecord dependency;
+
+  /** The supervisor's tick at which the gateway last showed that it is active. */
+  long contactTick;
+
+  /** The supervisor's tick at which it sent the outstanding probe, or -1. */
+  long probeTick = -1;
 
   boolean isResolving;
 
@@ -103,8 +115,6 @@ final class Participant {
   <T> CompletableFuture<T> beginOperation() {
     CompletableFuture<T> operation = new CompletableFuture<>();
     operations.add(operation);
-    silentTickCount = 0;
-    probeTickCount = -1;
     return operation;
   }
 

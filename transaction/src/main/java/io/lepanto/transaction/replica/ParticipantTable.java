@@ -11,14 +11,17 @@ import io.lepanto.transaction.protocol.Messages;
 import io.lepanto.transaction.protocol.ReadSet.ScanRead;
 import io.lepanto.transaction.protocol.Scheduler;
 import io.lepanto.transaction.protocol.TransactionErrors;
+import io.lepanto.transaction.replica.Participant.AppendedRecord;
 import io.lepanto.transaction.replica.Participant.Phase;
 import io.lepanto.transaction.replica.Participant.Wait;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -29,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Conflicts follow wound-wait: an older transaction aborts a younger rival, and a younger one
  * waits. A rival that has prepared cannot be aborted here, so even an older transaction waits, and
- * the {@link Supervisor} asks the rival's decider to abort it.
+ * the {@link Supervisor} asks the rival's decider to abort it. A rival that has appended its commit
+ * record makes nobody wait, so a hot row is written at the rate of group commit.
  */
 final class ParticipantTable {
   private static final int MAX_PARTICIPANT_COUNT = 10_000;
@@ -38,6 +42,7 @@ final class ParticipantTable {
   private final Scheduler scheduler;
   private final LockTable locks = new LockTable();
   private final Map<TransactionId, Participant> participants = new LinkedHashMap<>();
+  private final Set<Participant> blockers = new LinkedHashSet<>();
   private final List<Participant> footprintOwners = new ArrayList<>();
 
   ParticipantTable(Term term) {
@@ -84,6 +89,12 @@ final class ParticipantTable {
     return participants.values();
   }
 
+  /** Returns the participants for which someone waits. */
+  List<Participant> listBlockers() {
+    blockers.removeIf(blocker -> blocker.waits.isEmpty());
+    return List.copyOf(blockers);
+  }
+
   List<Participant> getFootprintOwners() {
     return footprintOwners;
   }
@@ -96,7 +107,9 @@ final class ParticipantTable {
     }
     boolean wasBlocked = requester.lockRequest != null;
     withdrawLockRequest(requester);
-    Participant blocker = woundOrFindBlocker(requester, locks.findRivals(requester, span, mode));
+    List<Participant> rivals = locks.findRivals(requester, span, mode);
+    rivals.removeIf(rival -> rival.commitRecord != null);
+    Participant blocker = woundOrFindBlocker(requester, rivals);
     if (blocker != null) {
       requester.lockRequest = new Lock(requester, span, mode, false);
       locks.addLock(requester.lockRequest);
@@ -109,6 +122,41 @@ final class ParticipantTable {
     if (!footprintOwners.isEmpty()) {
       checkStagedKeys(requester, span);
     }
+  }
+
+  /** Returns the last transaction whose unapplied commit record writes a key of {@code span}. */
+  @Nullable Participant findPendingWriter(Participant reader, KeySpan span) {
+    Participant lastWriter = null;
+    long lastIndex = 0;
+    for (Participant writer : locks.findWriters(reader, span)) {
+      AppendedRecord record = writer.commitRecord;
+      if (record != null
+          && record.index() > lastIndex
+          && !record.applied().isDone()
+          && WriteSets.mayWriteKey(writer.writes, span)) {
+        lastWriter = writer;
+        lastIndex = record.index();
+      }
+    }
+    return lastWriter;
+  }
+
+  /** Lets others take the locks of a participant whose commit record has just been appended. */
+  void releaseLocksEarly(Participant participant, CompletableFuture<Long> applied) {
+    if (participant.footprint == null
+        && !applied.isDone()
+        && !WriteSets.changesSchema(participant.writes)) {
+      participant.commitRecord = new AppendedRecord(term.log().getLastIndex(), applied);
+      wakeWaiters(participant);
+    }
+  }
+
+  /** Completes once what a participant has read is durable and known to be current. */
+  CompletableFuture<Void> confirmReads(Participant participant) {
+    AppendedRecord dependency = participant.dependency;
+    return dependency == null
+        ? term.log().confirmEpoch()
+        : dependency.applied().thenCompose(_ -> term.log().confirmEpoch());
   }
 
   void withdrawLockRequest(Participant participant) {
@@ -156,13 +204,14 @@ final class ParticipantTable {
         : awaitEnd(blocker, requester).thenCompose(_ -> outlastRivals(requester, rivals));
   }
 
-  /** Completes when {@code blocker} has ended. The {@link Supervisor} bounds the wait. */
+  /** Completes when {@code blocker} ends or releases its locks; the supervisor bounds the wait. */
   CompletableFuture<Boolean> awaitEnd(Participant blocker, @Nullable Participant waiter) {
     if (blocker.inDoubtError != null) {
       return CompletableFuture.failedFuture(blocker.inDoubtError);
     }
     Wait wait = new Wait(waiter, new CompletableFuture<>(), scheduler.getNanos());
     blocker.waits.add(wait);
+    blockers.add(blocker);
     return wait.ended();
   }
 
@@ -219,9 +268,7 @@ final class ParticipantTable {
       participant.footprint.close();
       footprintOwners.remove(participant);
     }
-    if (!participant.waits.isEmpty()) {
-      scheduler.execute(() -> participant.waits.forEach(wait -> wait.ended().complete(true)));
-    }
+    wakeWaiters(participant);
   }
 
   /** Drops every participant once the log is closed. Those that prepared live on in the log. */
@@ -231,6 +278,15 @@ final class ParticipantTable {
         new DatabaseException(SqlState.STATEMENT_COMPLETION_UNKNOWN, notPrimary.getMessage());
     for (Participant participant : List.copyOf(participants.values())) {
       abortParticipant(participant, participant.isAbortable() ? notPrimary : unknown);
+    }
+  }
+
+  private void wakeWaiters(Participant blocker) {
+    if (!blocker.waits.isEmpty()) {
+      // One task each, so that a long queue does not hold up the event loop.
+      blocker.waits.forEach(wait -> scheduler.execute(() -> wait.ended().complete(true)));
+      blocker.waits.clear();
+      blockers.remove(blocker);
     }
   }
 

@@ -36,7 +36,7 @@ record Primary(
 
   CompletableFuture<Executed> executeRequest(Execute request) {
     CompletableFuture<Executed> answer = commits.executeRequest(request);
-    supervisor.ensureRunning();
+    supervisor.recordContact(request.transactionId());
     return answer;
   }
 

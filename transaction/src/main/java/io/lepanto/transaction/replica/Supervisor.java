@@ -2,6 +2,7 @@ package io.lepanto.transaction.replica;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.transaction.LockMode;
+import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.Messages;
 import io.lepanto.transaction.protocol.Messages.Outcome;
 import io.lepanto.transaction.protocol.Messages.Resolve;
@@ -10,7 +11,9 @@ import io.lepanto.transaction.protocol.TransactionErrors;
 import io.lepanto.transaction.replica.Participant.Phase;
 import io.lepanto.transaction.replica.Participant.Wait;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -24,7 +27,7 @@ final class Supervisor {
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(10);
 
   /** How long an older transaction lets a younger, prepared one finish before wounding it. */
-  private static final Duration WOUND_DELAY = Duration.ofMillis(10);
+  private static final Duration WOUND_DELAY = Duration.ofMillis(30);
 
   /** How long the readers of a row may queue behind a writer that waits for an earlier reader. */
   private static final Duration CONVOY_TIMEOUT = Duration.ofMillis(50);
@@ -39,6 +42,8 @@ final class Supervisor {
   private final Scheduler scheduler;
   private final ParticipantTable participants;
   private final CommitService commits;
+  private final Map<Long, Long> contactTicksByIncarnation = new HashMap<>();
+  private long tick;
   private boolean isTickScheduled;
 
   Supervisor(Term term, ParticipantTable participants, CommitService commits) {
@@ -56,15 +61,29 @@ final class Supervisor {
     }
   }
 
+  /** Learns that the gateway of {@code id} has sent a request for it. */
+  void recordContact(TransactionId id) {
+    contactTicksByIncarnation.put(id.incarnation(), tick);
+    Participant participant = participants.findParticipant(id);
+    if (participant != null) {
+      participant.contactTick = tick;
+    }
+    ensureRunning();
+  }
+
   private void runTick() {
     isTickScheduled = false;
-    for (Participant participant : List.copyOf(participants.getParticipants())) {
-      if (!participant.isEnded()) {
-        checkGateway(participant);
+    if (++tick % PROBE_TICKS == 0) {
+      contactTicksByIncarnation.values().removeIf(contact -> tick - contact > PROBE_TICKS);
+      for (Participant participant : List.copyOf(participants.getParticipants())) {
+        if (tick - participant.contactTick >= PROBE_TICKS) {
+          probeGateway(participant);
+        }
       }
-      if (!participant.isEnded() && !participant.waits.isEmpty()) {
-        checkWaits(participant);
-      }
+    }
+    for (Participant blocker : participants.listBlockers()) {
+      checkGateway(blocker);
+      checkWaits(blocker);
     }
     ensureRunning();
   }
@@ -97,23 +116,23 @@ final class Supervisor {
     return held != null && held.mode == LockMode.SHARED;
   }
 
-  private void checkGateway(Participant participant) {
-    boolean isContended = !participant.waits.isEmpty();
-    if (participant.isResolving) {
-      return;
-    }
-    if (participant.probeTickCount >= 0) {
-      if (++participant.probeTickCount > CONTENDED_SILENCE_TICKS && isContended) {
-        evictParticipant(participant, "a silent gateway");
+  /** A gateway that keeps sending requests is not silent, however late its answers are. */
+  private void checkGateway(Participant blocker) {
+    long contactTick = contactTicksByIncarnation.getOrDefault(blocker.id.incarnation(), 0L);
+    if (blocker.probeTick < 0) {
+      if (tick - contactTick > CONTENDED_PROBE_TICKS) {
+        probeGateway(blocker);
       }
-    } else if (++participant.silentTickCount
-        > (isContended ? CONTENDED_PROBE_TICKS : PROBE_TICKS)) {
-      probeGateway(participant);
+    } else if (tick - Math.max(contactTick, blocker.probeTick) > CONTENDED_SILENCE_TICKS) {
+      evictParticipant(blocker, "a silent gateway");
     }
   }
 
   private void probeGateway(Participant participant) {
-    participant.probeTickCount = 0;
+    if (participant.probeTick >= 0 || participant.isResolving) {
+      return;
+    }
+    participant.probeTick = tick;
     int gatewayNodeId = participant.id.gatewayNodeId();
     scheduler.addCallbacks(
         term.node().rpc().sendRequest(gatewayNodeId, Messages.PROBE, participant.id, PROBE_TIMEOUT),
@@ -122,9 +141,10 @@ final class Supervisor {
   }
 
   private void onProbed(Participant participant, boolean isActive) {
-    participant.probeTickCount = -1;
-    participant.silentTickCount = 0;
-    if (!isActive) {
+    participant.probeTick = -1;
+    if (isActive) {
+      recordContact(participant.id);
+    } else {
       evictParticipant(participant, "a lost gateway");
     }
   }

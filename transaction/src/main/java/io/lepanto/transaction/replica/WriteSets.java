@@ -10,13 +10,32 @@ import io.lepanto.storage.WriteLayer;
 import io.lepanto.storage.WriteSet;
 import io.lepanto.transaction.protocol.KeySpan;
 import io.lepanto.transaction.protocol.ReadSet.ScanRead;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /** Conflict tests on uncommitted writes. They never block, and err towards a conflict. */
 final class WriteSets {
   private WriteSets() {}
+
+  static boolean changesSchema(WriteSet writes) {
+    for (TableWrites table : writes.getTables()) {
+      if (table.getSchema() != null || table.isDropped()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the writes to a table of a write set that has no staged segments. */
+  static NavigableMap<ByteString, RowWrite> getBufferedRows(WriteSet writes, long tableId) {
+    TableWrites table = writes.findTable(tableId);
+    return table == null || table.getLayers().isEmpty()
+        ? Collections.emptyNavigableMap()
+        : ((WriteLayer.BufferedRows) table.getLayers().getFirst()).writes();
+  }
 
   /** Returns whether {@code writes} may insert or delete a key of {@code span}. */
   static boolean mayWriteKey(WriteSet writes, KeySpan span) {
@@ -37,8 +56,8 @@ final class WriteSets {
   }
 
   /**
-   * Returns whether a buffered write adds or removes a row that one of {@code scans} depends on.
-   * The writer's locks keep the rows that it replaces in {@code store}.
+   * Returns whether a buffered write adds or removes a row that one of {@code scans} depends on. A
+   * replaced row that is not in {@code store} yet is tested as its own writer's new row.
    */
   static boolean mayAffectScan(FragmentStore store, WriteSet writes, List<ScanRead> scans) {
     for (ScanRead scan : scans) {

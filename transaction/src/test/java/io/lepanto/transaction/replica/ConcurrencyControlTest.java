@@ -10,6 +10,7 @@ import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.replica.Ledger.Operation;
 import io.lepanto.transaction.replica.Ledger.RowId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,22 @@ class ConcurrencyControlTest {
     cluster.awaitResult(retry.commit());
     cluster.awaitError("40001", younger.commit());
     assertThat(cluster.readWriters(3, FIRST)).containsExactly(1);
+  }
+
+  @Test
+  void writersOfHotRowShareReplicationRounds() {
+    cluster.getNetwork().setLatency(Duration.ofMillis(2));
+    List<CompletableFuture<?>> commits = new ArrayList<>();
+    for (int writer = 0; writer < 100; writer++) {
+      ProcedureCall insert = createAppend(new RowId(3, writer, 0), writer);
+      commits.add(cluster.startCommit(writer % 6, insert, createAppend(FIRST, writer)));
+    }
+
+    // In series they would take at least 400 ms.
+    cluster.awaitWithin(
+        Duration.ofMillis(100),
+        CompletableFuture.allOf(commits.toArray(CompletableFuture<?>[]::new)));
+    assertThat(cluster.readWriters(1, FIRST)).hasSize(100).doesNotHaveDuplicates();
   }
 
   @Test

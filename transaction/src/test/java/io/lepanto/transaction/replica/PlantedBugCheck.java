@@ -44,9 +44,24 @@ class PlantedBugCheck {
             ""),
         createBug(
             "a commit record overrides an abort",
-            "replica.FragmentState",
-            "outcomes.findOutcome(commit.commitId()) != null",
-            "false"),
+            "replica.CommitFence",
+            "&& outcomes.findOutcome(commitId) == null",
+            ""),
+        createBug(
+            "a commit record follows an unapplied abort",
+            "replica.CommitFence",
+            "&& !abortingIds.contains(commitId)",
+            ""),
+        createBug(
+            "an answer rests on an unapplied commit",
+            "replica.LockingContext",
+            "participant.dependency = record;",
+            ""),
+        createBug(
+            "a range read misses an unapplied commit",
+            "replica.LockingContext",
+            "mode); awaitPendingWrites(span);",
+            "mode);"),
         createBug(
             "a participant does not advance to the commit timestamp",
             "replica.FragmentState",
@@ -80,8 +95,8 @@ class PlantedBugCheck {
         createBug(
             "a locked read ignores the snapshot",
             "replica.LockingContext",
-            "snapshotTimestamp != Messages.NO_TIMESTAMP",
-            "false"),
+            "if (snapshotTimestamp != Messages.NO_TIMESTAMP",
+            "if (false"),
         createBug(
             "scans are not validated",
             "replica.Validator",
@@ -112,9 +127,9 @@ class PlantedBugCheck {
             NO_CONFIRMATION),
         createBug(
             "a deposed primary answers procedures",
-            "replica.CommitService",
-            CONFIRMATION + ",",
-            NO_CONFIRMATION + ","),
+            "replica.ParticipantTable",
+            "? " + CONFIRMATION,
+            "? " + NO_CONFIRMATION),
         createBug(
             "a barrier is not logged",
             "replica.BarrierService",
