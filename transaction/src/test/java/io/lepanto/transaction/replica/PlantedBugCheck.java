@@ -6,6 +6,7 @@ import io.lepanto.simulation.PlantedBug;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -31,6 +32,10 @@ class PlantedBugCheck {
   }
 
   static List<PlantedBug> listBugs() {
+    return Stream.concat(listWriteBugs().stream(), listReadBugs().stream()).toList();
+  }
+
+  private static List<PlantedBug> listWriteBugs() {
     return List.of(
         createBug(
             "the gateway takes a lost answer for an abort",
@@ -114,7 +119,11 @@ class PlantedBugCheck {
             "two loads are not compared",
             "replica.Footprint",
             "otherSegments.stream().anyMatch(own::sharesKey)",
-            "false"),
+            "false"));
+  }
+
+  private static List<PlantedBug> listReadBugs() {
+    return List.of(
         createBug(
             "a read of the latest rows ignores prepared writes",
             "replica.ReadService",
