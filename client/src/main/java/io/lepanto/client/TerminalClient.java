@@ -30,6 +30,9 @@ public final class TerminalClient implements AutoCloseable {
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long BUSY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /** How long both nodes may refuse a transaction before another is tried. Doubles each time. */
+  private static final long FIRST_MOVE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** Spreads the logins of all terminals that lost the same node. */
   private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(3);
 
@@ -233,6 +236,8 @@ public final class TerminalClient implements AutoCloseable {
     private int firstSlotIndex;
     private boolean hasUnknownOutcome;
     private @Nullable SQLException lastError;
+    private final long startNanos = System.nanoTime();
+    private long moveDelayNanos = FIRST_MOVE_DELAY_NANOS;
 
     HedgedCall(ConnectionTask<Boolean> task, long deadlineNanos) {
       this.task = task;
@@ -274,9 +279,25 @@ public final class TerminalClient implements AutoCloseable {
         if (response.errorClass() != ErrorClass.CONFLICT) {
           firstSlotIndex++;
         }
+        if (response.errorClass() == ErrorClass.UNAVAILABLE) {
+          moveSlotIfDue();
+        }
         nextAttemptNanos = System.nanoTime() + chooseBackoffNanos();
       }
       return null;
+    }
+
+    /** Both nodes may be cut off from a fragment that other nodes can reach. */
+    private void moveSlotIfDue() {
+      if (slots.size() == 1 || System.nanoTime() - startNanos < moveDelayNanos) {
+        return;
+      }
+      ConnectionSlot slot = acquireSlot(firstSlotIndex);
+      if (slot != null) {
+        moveDelayNanos *= 2;
+        replaceConnection(slot);
+        slot.releaseSlot();
+      }
     }
 
     private boolean startAttempt() {

@@ -8,6 +8,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
@@ -121,6 +123,23 @@ class TerminalClientTest extends ProxiedServerTest {
     try (TerminalClient client = TerminalClient.openClient(endpoints, 0, NEVER_HEDGING)) {
       Order order = new Order(attempt -> attempt <= 3 ? raiseError(sqlState) : VALID_INSERT);
       assertThat(client.runTransaction(order)).isEqualTo(new Outcome(Status.COMMITTED, null, 4));
+    }
+  }
+
+  @Test
+  void replacesConnectionWhenBothNodesKeepRefusing() throws Exception {
+    Set<Connection> usedConnections = ConcurrentHashMap.newKeySet();
+    try (TerminalClient client = TerminalClient.openClient(endpoints, 0, NEVER_HEDGING)) {
+      boolean isServed =
+          client.runQuery(
+              connection -> {
+                usedConnections.add(connection);
+                if (usedConnections.size() <= 2) {
+                  throw new SQLException("the node is cut off", "57P03");
+                }
+                return true;
+              });
+      assertThat(isServed).isTrue();
     }
   }
 
