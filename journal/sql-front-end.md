@@ -46,4 +46,4 @@ optimizer prove co-location; the table is placed at random instead, with a notic
 ## Evidence
 
 Expected results in the SQL scripts are recorded from PostgreSQL 15, never from Lepanto, and a test replays them on
-PostgreSQL. A mutation fuzzer checks that every mutant of 15 statements gives a well-formed plan or a SQLSTATE.
+PostgreSQL. A mutation fuzzer checks that every mutant of 16 statements gives a well-formed plan or a SQLSTATE.

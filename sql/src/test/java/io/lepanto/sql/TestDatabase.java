@@ -67,6 +67,7 @@ public final class TestDatabase implements Catalog {
             createSignature("sum", Kind.AGGREGATE, NUMERIC, BIGINT),
             createSignature("$sum", Kind.AGGREGATE, BIGINT, BIGINT),
             createSignature("sum", Kind.AGGREGATE, NUMERIC, NUMERIC),
+            createSignature("ceil", Kind.SCALAR, DOUBLE, DOUBLE),
             createSignature("max", Kind.AGGREGATE, UNKNOWN, UNKNOWN),
             createSignature("any_value", Kind.AGGREGATE, UNKNOWN, UNKNOWN),
             createSignature("row_number", Kind.WINDOW, BIGINT),

@@ -50,6 +50,7 @@ final class FromClauseAnalyzer {
   }
 
   private RowSource analyzeItemAfter(RowSource left, FromItem item) {
+    context.countNodes(left.plan().getOutputs().size()); // Each join carries all earlier columns.
     List<RangeVariable> lateral =
         Stream.concat(scope.variables().stream(), left.variables().stream()).toList();
     return new FromClauseAnalyzer(scope.withVariables(lateral)).analyzeItem(item);

@@ -1,5 +1,7 @@
 package io.lepanto.sql.optimizer;
 
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.AggregateCall;
@@ -19,16 +21,29 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that the passes over one statement share: fresh ids, functions and init plans. */
 final class PlanningContext {
+  private static final int MAX_SUBQUERY_JOIN_COUNT = 128;
+
   private final Map<String, List<FunctionSignature>> signaturesByName;
   private final int parameterCount;
   private final List<PlanNode> initPlans = new ArrayList<>();
   private int nextId;
+  private int subqueryJoinCount;
 
   PlanningContext(
       Map<String, List<FunctionSignature>> signaturesByName, int parameterCount, int nextId) {
     this.signaturesByName = signaturesByName;
     this.parameterCount = parameterCount;
     this.nextId = nextId;
+  }
+
+  /** Counts a subquery that becomes a join. Even a flat list of them makes a deep plan. */
+  void countSubqueryJoin() {
+    if (++subqueryJoinCount > MAX_SUBQUERY_JOIN_COUNT) {
+      throw new DatabaseException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "statement has too many subqueries that require a join: maxCount="
+              + MAX_SUBQUERY_JOIN_COUNT);
+    }
   }
 
   int allocateId() {

@@ -63,6 +63,12 @@ final class PredicateInference {
 
   /** Returns restrictions on {@code target} that hold for each non-NULL value of {@code column}. */
   static List<Expression> listRestrictions(PlanNode plan, Column column, Expression target) {
+    if (plan instanceof Join join) {
+      // Listing the outputs at each level of a tree of joins would take cubic time.
+      return Plans.concatenate(
+          listRestrictions(join.left(), column, target),
+          listRestrictions(join.right(), column, target));
+    }
     int index = plan.getOutputs().indexOf(column);
     if (index < 0) {
       return List.of();
@@ -79,10 +85,8 @@ final class PredicateInference {
           project.expressions().get(index) instanceof ColumnReference source
               ? listRestrictions(project.input(), source.column(), target)
               : restrictToValues(target, List.of(project.expressions().get(index)));
-      case Join _, Aggregate _, Sort _, Limit _, Window _ ->
-          plan.getInputs().stream()
-              .flatMap(input -> listRestrictions(input, column, target).stream())
-              .toList();
+      case Aggregate _, Sort _, Limit _, Window _ ->
+          listRestrictions(plan.getInputs().getFirst(), column, target);
       default -> List.of();
     };
   }

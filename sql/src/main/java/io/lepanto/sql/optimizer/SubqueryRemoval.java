@@ -65,6 +65,9 @@ final class SubqueryRemoval {
           new IsNull(
               context.addInitPlan(new Project(firstRow, List.of(found), List.of(Constant.TRUE)))));
     }
+    if (ExpressionTrees.getSubquery(expression) != null) {
+      context.countSubqueryJoin();
+    }
     return expression;
   }
 

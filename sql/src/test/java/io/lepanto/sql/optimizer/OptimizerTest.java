@@ -2,6 +2,7 @@ package io.lepanto.sql.optimizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lepanto.sql.ErrorAssertions;
 import io.lepanto.sql.explain.PlanPrinter;
 import io.lepanto.sql.plan.Plan;
 import java.util.List;
@@ -152,6 +153,15 @@ class OptimizerTest {
         .noneMatch(line -> line.startsWith("Window"));
     assertThat(explainStatement("UPDATE orders o SET total = price FROM lines l WHERE l.id = o.id"))
         .anyMatch(line -> line.startsWith("Window"));
+  }
+
+  @Test
+  void limitsSubqueriesThatBecomeJoinsButNotInitPlans() {
+    assertThat(explainStatement("SELECT 1" + ", (SELECT max(id) FROM regions)".repeat(1_000)))
+        .contains("InitPlan $1000");
+    ErrorAssertions.assertFailure(
+        "54001",
+        () -> explainStatement("SELECT 1" + ", (SELECT r.id)".repeat(1_000) + " FROM regions r"));
   }
 
   @Test

@@ -35,6 +35,7 @@ class StatementFuzzTest {
       WITH c AS ( SELECT id FROM customers ) SELECT id FROM c INTERSECT ALL SELECT customer FROM orders o WHERE EXISTS ( SELECT 1 FROM c WHERE id < o.total UNION VALUES ( 1 ) )
       SELECT CASE id WHEN 1 THEN E'a' ELSE name END , ( id , region ) < ( 1 , 2.5 ) , id = ANY ( '{1}' ) , id > ALL ( SELECT total FROM orders WHERE customer = c.id ) FROM customers c
       SELECT n , generate_series ( 1 , id ) , nullif ( id , NULL ) :: numeric ( 5 , 2 ) FROM regions , generate_series ( id , 9 ) n WHERE name IS NOT NULL OR NOT false
+      SELECT percentile_disc ( 0.5 ) WITHIN GROUP ( ORDER BY ( SELECT total ) ) , count ( DISTINCT ( id , day ) ) FROM orders GROUP BY generate_series ( 1 , customer )
       INSERT INTO customers AS c VALUES ( 1 , 2 , DEFAULT ) , ( $1 , 3 , 'b' ) ON CONFLICT ( id ) DO UPDATE SET name = excluded.name WHERE c.region = 1 RETURNING *
       UPDATE orders o SET total = ( SELECT count ( * ) FROM lines WHERE id = o.id ) FROM customers c WHERE c.id = customer RETURNING c.name
       DELETE FROM customers USING regions r WHERE region = r.id AND r.name LIKE 'a%' RETURNING ( SELECT 1 )
