@@ -41,6 +41,9 @@ public final class TerminalClient implements AutoCloseable {
   private final List<ConnectionSlot> slots = new ArrayList<>(2);
   private final AtomicBoolean isReconnecting = new AtomicBoolean();
 
+  /** A moving average of the time to an answer. */
+  private long smoothedLatencyNanos;
+
   private TerminalClient(ClusterEndpoints endpoints, int nodeIndex, RetryPolicy policy) {
     this.endpoints = endpoints;
     this.policy = policy;
@@ -126,6 +129,14 @@ public final class TerminalClient implements AutoCloseable {
   @Override
   public void close() {
     slots.forEach(ConnectionSlot::closeSlot);
+  }
+
+  /**
+   * While all answers are slow the cluster is overloaded. Hedging each of them would then more than
+   * double the load, and keep the cluster overloaded after the cause has gone.
+   */
+  private long getHedgeDelayNanos() {
+    return Math.max(policy.hedgeDelay().toNanos(), 3 * smoothedLatencyNanos);
   }
 
   private void connectSlot(ConnectionSlot slot) throws SQLException {
@@ -251,7 +262,8 @@ public final class TerminalClient implements AutoCloseable {
 
     /** Returns the first result or rejection, or null at the deadline or once closed. */
     @Nullable Response awaitAnswer() throws InterruptedException {
-      long nextAttemptNanos = System.nanoTime();
+      long startNanos = System.nanoTime();
+      long nextAttemptNanos = startNanos;
       while (!slots.getFirst().isClosed()) {
         long nowNanos = System.nanoTime();
         if (nowNanos - deadlineNanos >= 0) {
@@ -259,8 +271,7 @@ public final class TerminalClient implements AutoCloseable {
         }
         if (nowNanos - nextAttemptNanos >= 0) {
           boolean isStarted = startAttempt();
-          nextAttemptNanos =
-              nowNanos + (isStarted ? policy.hedgeDelay().toNanos() : BUSY_POLL_NANOS);
+          nextAttemptNanos = nowNanos + (isStarted ? getHedgeDelayNanos() : BUSY_POLL_NANOS);
         }
         long waitNanos = deadlineNanos - nowNanos;
         if (pendingCount < slots.size()) {
@@ -273,6 +284,7 @@ public final class TerminalClient implements AutoCloseable {
         pendingCount--;
         lastError = response.error();
         if (response.isAnswer()) {
+          smoothedLatencyNanos += (System.nanoTime() - startNanos - smoothedLatencyNanos) / 4;
           return response;
         }
         hasUnknownOutcome |= response.errorClass() == ErrorClass.OUTCOME_UNKNOWN;

@@ -1,7 +1,5 @@
 package io.lepanto.execution.dataflow;
 
-import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DateTimes;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.dataflow.Distribution.Fixed;
@@ -11,7 +9,6 @@ import io.lepanto.execution.expression.RowFilter;
 import io.lepanto.execution.function.StatementContext;
 import io.lepanto.execution.operator.Columns;
 import io.lepanto.execution.operator.ForwardingConsumer;
-import io.lepanto.execution.operator.Limit;
 import io.lepanto.execution.operator.RowSource;
 import io.lepanto.execution.operator.table.TableFunctions;
 import io.lepanto.sql.plan.Expression;
@@ -115,29 +112,6 @@ final class ExpressionOperators {
         node.columns(),
         source,
         input.distribution() instanceof Fixed fixed ? fixed : Fixed.ARBITRARY);
-  }
-
-  long evaluateLimitCount(PlanNode.Limit limit) {
-    return evaluateRowCount(
-        limit.count(), Limit.UNLIMITED, "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE);
-  }
-
-  long evaluateLimitOffset(PlanNode.Limit limit) {
-    return evaluateRowCount(
-        limit.offset(), 0, "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE);
-  }
-
-  private long evaluateRowCount(
-      @Nullable Expression expression, long defaultCount, String clause, SqlState errorState) {
-    Object value =
-        expression == null
-            ? null
-            : ExpressionEvaluator.evaluateConstant(expression, task.getStatementContext());
-    long rowCount = value == null ? defaultCount : (Long) value;
-    if (rowCount < 0) {
-      throw new DatabaseException(errorState, clause + " must not be negative");
-    }
-    return rowCount;
   }
 
   private List<@Nullable Object> evaluateConstants(List<Expression> expressions) {

@@ -7,6 +7,7 @@ import io.lepanto.execution.dataflow.Distribution.Fixed;
 import io.lepanto.execution.dataflow.Distribution.Hashed;
 import io.lepanto.execution.dataflow.NodeStatistics.Counter;
 import io.lepanto.execution.exchange.Exchange;
+import io.lepanto.execution.expression.LimitBounds;
 import io.lepanto.execution.operator.Limit;
 import io.lepanto.execution.operator.OperatorContext;
 import io.lepanto.execution.operator.RowBuffer;
@@ -260,9 +261,8 @@ final class PlanExecutor implements AutoCloseable {
   }
 
   private DistributedRows executeLimit(PlanNode.Limit limit, Demand demand) {
-    long count = expressions.evaluateLimitCount(limit);
-    long offset = expressions.evaluateLimitOffset(limit);
-    long inputRowLimit = Limit.addOffset(offset, count);
+    LimitBounds bounds = LimitBounds.evaluate(limit, task.getStatementContext());
+    long inputRowLimit = Limit.addOffset(bounds.offset(), bounds.count());
     Demand inputDemand = new Demand(List.of(), null, demand.feedsClient());
     DistributedRows input =
         limit.input() instanceof PlanNode.Sort sort
@@ -273,7 +273,7 @@ final class PlanExecutor implements AutoCloseable {
             input.withSource(Limit.limitRows(input.source(), 0, inputRowLimit)),
             List.of(),
             demand.feedsClient());
-    return gathered.withSource(Limit.limitRows(gathered.source(), offset, count));
+    return gathered.withSource(Limit.limitRows(gathered.source(), bounds.offset(), bounds.count()));
   }
 
   private DistributedRows recordStatistics(PlanNode node, DistributedRows rows) {

@@ -8,6 +8,7 @@ import io.lepanto.execution.memory.SpillSpace;
 import io.lepanto.execution.operator.OperatorContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -19,14 +20,21 @@ final class TaskContext implements OperatorContext, AutoCloseable {
   private static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final Clock clock;
+  private final AdmissionController admission;
   private final int driverCount;
   private final MemoryAccount memoryAccount;
   private final SpillSpace spillSpace;
   private final CompletableFuture<DatabaseException> failure = new CompletableFuture<>();
   private volatile long lastYieldNanos;
 
-  TaskContext(Clock clock, int driverCount, MemoryAccount memoryAccount, SpillSpace spillSpace) {
+  TaskContext(
+      Clock clock,
+      AdmissionController admission,
+      int driverCount,
+      MemoryAccount memoryAccount,
+      SpillSpace spillSpace) {
     this.clock = clock;
+    this.admission = admission;
     this.driverCount = driverCount;
     this.memoryAccount = memoryAccount;
     this.spillSpace = spillSpace;
@@ -75,6 +83,11 @@ final class TaskContext implements OperatorContext, AutoCloseable {
   @Override
   public void checkpoint() {
     throwIfAborted();
+    long pauseNanos = admission.getPauseNanos(Thread.currentThread().threadId());
+    if (pauseNanos > 0) {
+      LockSupport.parkNanos(pauseNanos);
+      return;
+    }
     long nowNanos = clock.getNanos();
     if (nowNanos - lastYieldNanos > TIME_SLICE_NANOS) {
       lastYieldNanos = nowNanos;

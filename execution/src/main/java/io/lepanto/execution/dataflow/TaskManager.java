@@ -51,6 +51,7 @@ final class TaskManager {
   private final MemoryPool memoryPool;
   private final int driverCount;
   private final ExchangeService exchanges;
+  private final AdmissionController admission;
   private final Map<Long, Task> tasks = new ConcurrentHashMap<>();
 
   /** The queries of which this node is the gateway. */
@@ -69,6 +70,9 @@ final class TaskManager {
     this.fragments = fragments;
     this.memoryPool = memoryPool;
     this.driverCount = driverCount;
+    admission =
+        new AdmissionController(
+            environment.clock(), environment.eventLoop(), () -> !tasks.isEmpty());
     exchanges =
         new ExchangeService(environment.nodeId(), rpc, ExchangeService.DEFAULT_CREDIT_BYTES);
   }
@@ -109,6 +113,7 @@ final class TaskManager {
     TaskContext context =
         new TaskContext(
             environment.clock(),
+            admission,
             driverCount,
             memoryPool.openAccount(
                 requestedBytes == 0 ? limitBytes : Math.min(requestedBytes, limitBytes)),
@@ -125,6 +130,7 @@ final class TaskManager {
             gatewayLinks.get(queryId));
     tasks.put(
         queryId, new Task(descriptor, state, environment.clock().getNanos(), new AtomicBoolean()));
+    admission.startSampling();
     context.addAbortListener(channels::close);
     context.addAbortListener(_ -> startTask(queryId));
     return new TaskId(queryId);

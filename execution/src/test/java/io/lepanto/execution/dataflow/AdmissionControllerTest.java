@@ -1,0 +1,47 @@
+package io.lepanto.execution.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.lepanto.common.io.Clock;
+import java.time.Duration;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class AdmissionControllerTest {
+  private static final Clock STOPPED_CLOCK =
+      new Clock() {
+        @Override
+        public long getNanos() {
+          return 0;
+        }
+
+        @Override
+        public long getEpochMicros() {
+          return 0;
+        }
+      };
+
+  private final AdmissionController controller =
+      new AdmissionController(STOPPED_CLOCK, null, () -> true);
+
+  @Test
+  void throttlesDownToTheFloorWhileTheEventLoopIsLateAndRecoversAfterwards() {
+    assertThat(measureRunningShare()).isEqualTo(1);
+    recordDelays(Duration.ofMillis(20));
+    assertThat(measureRunningShare()).isCloseTo(AdmissionController.MIN_SHARE, within(0.02));
+    recordDelays(Duration.ofMillis(1));
+    assertThat(measureRunningShare()).isEqualTo(1);
+  }
+
+  private void recordDelays(Duration delay) {
+    for (int sample = 0; sample < 100; sample++) {
+      controller.recordDelay(delay.toNanos());
+    }
+  }
+
+  private double measureRunningShare() {
+    return LongStream.range(0, 10_000).filter(id -> controller.getPauseNanos(id) == 0).count()
+        / 10_000.0;
+  }
+}
