@@ -103,7 +103,7 @@ final class CommitCoordinator {
     if (hasFailedResult()) {
       // The decider may hold an earlier statement's error, so it runs, but does not commit.
       node.scheduler()
-          .addCallbacks(send(decider, new Step.Continue()), this::onDecided, this::abort);
+          .addCallbacks(send(decider, new Step.Discard()), this::onDecided, this::abort);
     } else {
       decide(prepareTimestamp, preparedFragmentIds);
     }
@@ -160,7 +160,7 @@ final class CommitCoordinator {
     addResult(deciderResult);
     node.clock().observeTimestamp(commitTimestamp);
     if (hasFailedResult()) {
-      sendAborts();
+      sendAborts(parts.subList(0, parts.size() - 1));
     }
     state.finishCommit(id, commitSequence);
     completion.complete(results);
@@ -168,13 +168,13 @@ final class CommitCoordinator {
 
   /** Ends an attempt that is known never to commit. */
   private void abort(DatabaseException error) {
-    sendAborts();
+    sendAborts(parts);
     state.finishCommit(id, commitSequence);
     completion.completeExceptionally(GatewayErrors.translateLostContact(error));
   }
 
-  private void sendAborts() {
-    for (Part part : parts) {
+  private void sendAborts(List<Part> recipients) {
+    for (Part part : recipients) {
       node.router().sendIdempotent(Messages.ABORT, new Abort(part.fragmentId(), id));
     }
   }

@@ -54,7 +54,7 @@ public final class Messages {
    * @param priority the timestamp of the transaction's first attempt; lower is older
    * @param isFirst whether the request creates the participant; otherwise it must still exist
    * @param snapshotTimestamp the transaction's snapshot, or {@link #NO_TIMESTAMP}
-   * @param reads validated by every step but {@link Step.Continue}
+   * @param reads validated by the steps that lead to a commit
    */
   public record Execute(
       int fragmentId,
@@ -71,6 +71,9 @@ public final class Messages {
   public sealed interface Step {
     /** Stays open for more requests. */
     record Continue() implements Step {}
+
+    /** Ends without committing, because another fragment's procedure has failed. */
+    record Discard() implements Step {}
 
     /** Checks for conflicts ahead of a {@link Commit}, while other participants prepare. */
     record Validate() implements Step {}

@@ -151,7 +151,7 @@ final class BulkWriteService {
       participant.completeOperation(result, duplicate);
       return;
     }
-    participant.hasFailedProcedure = true;
+    participant.isFinished = true;
     participants.continueAfter(
         participant,
         participants.confirmReads(participant),

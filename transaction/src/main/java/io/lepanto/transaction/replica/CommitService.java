@@ -132,9 +132,8 @@ final class CommitService {
           context -> handler.runProcedure(context, procedure),
           procedureResult -> {
             result = procedureResult;
-            participant.hasFailedProcedure = procedureResult.isFailed();
-            if (procedureResult.isFailed() || request.step() instanceof Step.Continue) {
-              answerWithoutRecord();
+            if (procedureResult.isFailed()) {
+              finishWithoutRecord();
             } else {
               takeStep();
             }
@@ -143,7 +142,9 @@ final class CommitService {
 
     private void takeStep() {
       switch (request.step()) {
-        case Step.Continue _ -> sendAnswer(NO_TIMESTAMP);
+        case Step.Continue _ when result == null -> sendAnswer(NO_TIMESTAMP);
+        case Step.Continue _ -> afterConfirmation(() -> sendAnswer(NO_TIMESTAMP));
+        case Step.Discard _ -> finishWithoutRecord();
         case Step.Validate _ -> validate(() -> sendAnswer(NO_TIMESTAMP));
         case Step.Prepare step -> validate(() -> prepare(step));
         case Step.Commit step -> validate(() -> commit(step));
@@ -178,7 +179,7 @@ final class CommitService {
 
     private void commit(Step.Commit step) {
       if (participant.writes.isEmpty() && step.preparedFragmentIds().isEmpty()) {
-        answerWithoutRecord();
+        finishWithoutRecord();
         return;
       }
       CommitId commitId = new CommitId(participant.id, step.commitSequence());
@@ -213,16 +214,20 @@ final class CommitService {
       }
     }
 
-    private void answerWithoutRecord() {
-      participants.continueAfter(
-          participant,
-          participants.confirmReads(participant),
-          _ -> {
-            if (request.step() instanceof Step.Commit) {
-              participants.endParticipant(participant);
-            }
+    /** Nothing will be written, so its locks have served their purpose once it has read. */
+    private void finishWithoutRecord() {
+      participant.isFinished = true;
+      participants.releaseLocks(participant);
+      afterConfirmation(
+          () -> {
             sendAnswer(NO_TIMESTAMP);
+            participants.abortParticipant(participant, term.createConflict("a failed statement"));
           });
+    }
+
+    private void afterConfirmation(Runnable next) {
+      participants.continueAfter(
+          participant, participants.confirmReads(participant), _ -> next.run());
     }
 
     private void sendAnswer(long timestamp) {

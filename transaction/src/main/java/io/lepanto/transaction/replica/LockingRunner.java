@@ -23,6 +23,8 @@ record LockingRunner(Term term, ParticipantTable participants) {
     } catch (RuntimeException failure) {
       // The error may describe what the run read, so a deposed primary must not report it.
       DatabaseException error = DatabaseException.fromThrowable(failure);
+      participant.isFinished = true;
+      participants.releaseLocks(participant);
       participants.continueAfter(
           participant,
           participants.confirmReads(participant),

@@ -55,7 +55,10 @@ final class Participant {
   Phase phase = Phase.ACTIVE;
   WriteSet writes = new WriteSet();
   long snapshotTimestamp = Messages.NO_TIMESTAMP;
-  boolean hasFailedProcedure;
+
+  /** Whether it only waits to send its last answer, and takes no further request. */
+  boolean isFinished;
+
   @Nullable Lock lockRequest;
 
   /** When it first had to wait during its current request; valid with a {@link #lockRequest}. */

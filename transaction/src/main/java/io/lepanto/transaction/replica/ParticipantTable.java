@@ -79,7 +79,7 @@ final class ParticipantTable {
   /** Returns a participant that can take another request, or fails with 40001. */
   Participant getOpenParticipant(TransactionId id) {
     Participant participant = participants.get(id);
-    if (participant == null || !participant.isAbortable() || participant.hasFailedProcedure) {
+    if (participant == null || !participant.isAbortable() || participant.isFinished) {
       throw term.createConflict("a conflicting transaction or a failover");
     }
     return participant;
@@ -262,12 +262,17 @@ final class ParticipantTable {
   void endParticipant(Participant participant) {
     participant.phase = Phase.ENDED;
     participants.remove(participant.id);
-    withdrawLockRequest(participant);
-    participant.locks.values().forEach(locks::removeLock);
+    releaseLocks(participant);
     if (participant.footprint != null) {
       participant.footprint.close();
       footprintOwners.remove(participant);
     }
+  }
+
+  void releaseLocks(Participant participant) {
+    withdrawLockRequest(participant);
+    participant.locks.values().forEach(locks::removeLock);
+    participant.locks.clear();
     wakeWaiters(participant);
   }
 

@@ -109,7 +109,13 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
                   return service
                       .openTable(handle, tableId)
                       .thenApply(
-                          schema -> new StatementWriter(node.scheduler(), service, handle, schema));
+                          schema ->
+                              new StatementWriter(
+                                  node.scheduler(),
+                                  service,
+                                  handle,
+                                  schema,
+                                  storage.getStagedSegmentBytes()));
                 }));
   }
 

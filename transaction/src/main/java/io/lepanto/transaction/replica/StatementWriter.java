@@ -24,12 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class StatementWriter implements BulkWriter {
   private static final int MAX_LOCKED_ROW_COUNT = 512;
   private static final long MAX_LOCKED_BYTES = 256 << 10;
-  private static final long SEGMENT_BYTES = 16 << 20;
 
   private final Scheduler scheduler;
   private final BulkWriteService service;
   private final TransactionHandle handle;
   private final TableSchema schema;
+  private final long segmentBytes;
   private final List<RowBatch> bufferedInserts = new ArrayList<>();
   private final List<RowBatch> bufferedDeletes = new ArrayList<>();
   private final List<Long> stagedIds = new ArrayList<>();
@@ -40,7 +40,12 @@ final class StatementWriter implements BulkWriter {
   private @Nullable StagedSegmentBuilder builder;
 
   StatementWriter(
-      Scheduler scheduler, BulkWriteService service, TransactionHandle handle, TableSchema schema) {
+      Scheduler scheduler,
+      BulkWriteService service,
+      TransactionHandle handle,
+      TableSchema schema,
+      long segmentBytes) {
+    this.segmentBytes = segmentBytes;
     this.scheduler = scheduler;
     this.service = service;
     this.handle = handle;
@@ -94,7 +99,7 @@ final class StatementWriter implements BulkWriter {
       }
     }
     addToBuilder(current, batch, isDeletion);
-    boolean isFull = current.getBufferedBytes() >= SEGMENT_BYTES;
+    boolean isFull = current.getBufferedBytes() >= segmentBytes;
     builder = isFull ? new StagedSegmentBuilder(schema) : current;
     return isFull ? current : null;
   }

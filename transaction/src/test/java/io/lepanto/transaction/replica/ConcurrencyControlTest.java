@@ -83,6 +83,19 @@ class ConcurrencyControlTest {
   }
 
   @Test
+  void duplicateRequestsDoNotHoldHotRow() {
+    cluster.awaitResult(cluster.startCommit(1, createAppend(REMOTE, 0)));
+    cluster.getNetwork().setLatency(Duration.ofMillis(2));
+    ProcedureCall duplicate = Ledger.createCall(3, List.of(new Operation.Claim(REMOTE, 1, 0)));
+    for (int index = 0; index < 100; index++) {
+      cluster.startCommit(index % 6, duplicate, createAppend(FIRST, 1));
+    }
+
+    cluster.awaitWithin(Duration.ofMillis(100), cluster.startCommit(1, createAppend(FIRST, 2)));
+    assertThat(cluster.readWriters(1, FIRST)).containsExactly(2);
+  }
+
+  @Test
   void lockWaitTimesOut() {
     cluster.executeCall(cluster.beginTransaction(1), createAppend(FIRST, 1));
 
