@@ -67,10 +67,10 @@ class SqlBehaviorTest {
   /** PostgreSQL passes every query of these samples. */
   @ParameterizedTest
   @CsvSource({
-    "select1.test, 4",
-    "select2.test, 4",
-    "select4.test, 20",
-    "select5.test, 20",
+    "select1.test, 10",
+    "select2.test, 10",
+    "select4.test, 40",
+    "select5.test, 60",
     "index/in/10/slt_good_0.test, 40",
     "random/aggregates/slt_good_0.test, 20",
     "random/groupby/slt_good_0.test, 20"

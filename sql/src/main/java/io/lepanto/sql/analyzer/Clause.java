@@ -1,6 +1,6 @@
 package io.lepanto.sql.analyzer;
 
-/** The places in which an expression can occur, and the constructs that each permits. */
+/** The clauses in which an expression can occur, and the constructs that each permits. */
 enum Clause {
   SELECT_LIST("SELECT"),
   ORDER_BY("ORDER BY"),

@@ -190,7 +190,7 @@ final class ConflictAnalyzer {
           functions.createFailure(
               SqlState.CARDINALITY_VIOLATION,
               "ON CONFLICT DO UPDATE command cannot affect row a second time");
-      plan = new PlanNode.Filter(plan, createChoice(isFirst, Constant.TRUE, failure));
+      plan = new PlanNode.Filter(plan, Expressions.createChoice(isFirst, Constant.TRUE, failure));
     }
     PlanNode.Scan scan = context.createScan(table);
     oldRow = scan.columns();
@@ -207,20 +207,15 @@ final class ConflictAnalyzer {
       Expression condition =
           new ExpressionAnalyzer(updateScope.withClause(Clause.WHERE))
               .analyzeCondition(clause.where(), "WHERE");
-      plan = new PlanNode.Filter(plan, createChoice(isNew, Constant.TRUE, condition));
+      plan = new PlanNode.Filter(plan, Expressions.createChoice(isNew, Constant.TRUE, condition));
     }
     List<Expression> newValues =
         IntStream.range(0, proposedRow.size())
             .mapToObj(
                 index ->
-                    createChoice(
+                    Expressions.createChoice(
                         isNew, new ColumnReference(proposedRow.get(index)), updatedRow.get(index)))
             .toList();
     return writes.createUpdate(plan, oldRow, newValues);
-  }
-
-  private static Expression createChoice(
-      Expression condition, Expression ifTrue, Expression otherwise) {
-    return new Case(List.of(new When(condition, ifTrue)), otherwise, ifTrue.type());
   }
 }

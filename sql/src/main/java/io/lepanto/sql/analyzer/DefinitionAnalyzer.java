@@ -10,6 +10,8 @@ import io.lepanto.sql.analyzer.AnalyzedDefinition.CatalogChange;
 import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.ast.DefinitionStatement.AddColumn;
 import io.lepanto.sql.ast.DefinitionStatement.AddConstraint;
+import io.lepanto.sql.ast.DefinitionStatement.AlterDefault;
+import io.lepanto.sql.ast.DefinitionStatement.AlterNullability;
 import io.lepanto.sql.ast.DefinitionStatement.AlterTable;
 import io.lepanto.sql.ast.DefinitionStatement.Alteration;
 import io.lepanto.sql.ast.DefinitionStatement.CreateTable;
@@ -17,6 +19,7 @@ import io.lepanto.sql.ast.DefinitionStatement.CreateTableAs;
 import io.lepanto.sql.ast.DefinitionStatement.CreateView;
 import io.lepanto.sql.ast.DefinitionStatement.Drop;
 import io.lepanto.sql.ast.DefinitionStatement.DropColumn;
+import io.lepanto.sql.ast.DefinitionStatement.DropConstraint;
 import io.lepanto.sql.ast.DefinitionStatement.KeyConstraint;
 import io.lepanto.sql.ast.DefinitionStatement.Truncate;
 import io.lepanto.sql.ast.Identifier;
@@ -308,6 +311,13 @@ final class DefinitionAnalyzer {
         case AddColumn add -> addColumn(builder, before, add);
         case DropColumn drop -> dropColumn(builder, before, drop);
         case AddConstraint add -> builder.addConstraint(add.constraint());
+        case DropConstraint drop -> dropConstraint(builder, before, drop);
+        case AlterDefault change ->
+            builder.setDefault(
+                resolveColumn(builder, before, change.column()), change.defaultValue());
+        case AlterNullability change ->
+            builder.setNullable(
+                resolveColumn(builder, before, change.column()), change.isNullable());
       }
     }
     TableDescriptor after = builder.buildTable(idGenerator);
@@ -320,6 +330,24 @@ final class DefinitionAnalyzer {
 
   private static String describeColumn(Identifier column, Relation table) {
     return "column \"%s\" of relation \"%s\"".formatted(column.name(), table.name());
+  }
+
+  private static int resolveColumn(TableBuilder builder, Relation table, Identifier column) {
+    int index = builder.findColumn(column.name());
+    if (index < 0) {
+      throw AnalysisErrors.createUndefinedColumn(column, table.name());
+    }
+    return index;
+  }
+
+  private void dropConstraint(TableBuilder builder, Relation table, DropConstraint drop) {
+    if (!builder.dropConstraint(drop.name())) {
+      skipOrFail(
+          drop.ifExists(),
+          SqlState.UNDEFINED_OBJECT,
+          "constraint \"%s\" of relation \"%s\" does not exist"
+              .formatted(drop.name(), table.name()));
+    }
   }
 
   private void addColumn(TableBuilder builder, Relation table, AddColumn add) {

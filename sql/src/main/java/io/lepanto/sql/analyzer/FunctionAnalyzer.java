@@ -20,13 +20,12 @@ import io.lepanto.sql.function.FunctionSignature.Kind;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.Call;
-import io.lepanto.sql.plan.Expression.Case;
 import io.lepanto.sql.plan.Expression.Cast;
 import io.lepanto.sql.plan.Expression.Coalesce;
 import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression.Comparison;
 import io.lepanto.sql.plan.Expression.Constant;
-import io.lepanto.sql.plan.Expression.When;
+import io.lepanto.sql.plan.Expressions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -93,21 +92,7 @@ final class FunctionAnalyzer {
       rejectAggregateClauses(call);
       return special;
     }
-    if (call.name().equals("count")
-        && call.isDistinct()
-        && call.window() == null
-        && call.arguments().size() == 1
-        && call.arguments().getFirst() instanceof RowConstructor row
-        && !row.fields().isEmpty()) {
-      Call countRows = createCall("count", List.of(), call.position());
-      return addAggregate(
-          call,
-          new Call(
-              countRows.function(),
-              row.fields().stream().map(expressions::analyzeValue).toList(),
-              countRows.type()));
-    }
-    Call resolved = resolveArguments(call);
+    Call resolved = countsDistinctRows(call) ? resolveRowCount(call) : resolveArguments(call);
     return switch (resolved.function().kind()) {
       case SCALAR -> resolved;
       case TABLE -> addSetReturningCall(call, resolved);
@@ -117,6 +102,22 @@ final class FunctionAnalyzer {
               : new WindowAnalyzer(scope)
                   .addCall(call, call.window(), resolved, analyzeFilter(call));
     };
+  }
+
+  private static boolean countsDistinctRows(FunctionCall call) {
+    return call.name().equals("count")
+        && call.isDistinct()
+        && call.arguments().size() == 1
+        && call.arguments().getFirst() instanceof RowConstructor row
+        && !row.fields().isEmpty();
+  }
+
+  /** Resolves {@code count(DISTINCT (a, b))} to {@code count(*)} with the fields as arguments. */
+  private Call resolveRowCount(FunctionCall call) {
+    Call count = createCall("count", List.of(), call.position());
+    List<Expression> fields =
+        call.arguments().getFirst().getFields().stream().map(expressions::analyzeValue).toList();
+    return new Call(count.function(), fields, count.type());
   }
 
   /** Resolves a call without registering it, as a function in FROM requires. */
@@ -208,7 +209,7 @@ final class FunctionAnalyzer {
     DataType type = keepsType ? firstType : equality.left().type();
     Expression value =
         coercer.coerce(expressions.analyzeOperand(call.arguments().getFirst()), type);
-    return new Case(List.of(new When(equality, new Constant(type, null))), value, type);
+    return Expressions.createChoice(equality, new Constant(type, null), value);
   }
 
   private static void rejectAggregateClauses(FunctionCall call) {

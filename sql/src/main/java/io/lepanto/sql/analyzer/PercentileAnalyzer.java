@@ -12,13 +12,12 @@ import io.lepanto.sql.ast.ValueExpression.FunctionCall;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.Call;
-import io.lepanto.sql.plan.Expression.Case;
 import io.lepanto.sql.plan.Expression.Cast;
 import io.lepanto.sql.plan.Expression.Comparison;
 import io.lepanto.sql.plan.Expression.ComparisonOperator;
 import io.lepanto.sql.plan.Expression.Constant;
 import io.lepanto.sql.plan.Expression.Or;
-import io.lepanto.sql.plan.Expression.When;
+import io.lepanto.sql.plan.Expressions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,9 +55,7 @@ final class PercentileAnalyzer {
             : expressions.analyzeValue(item.expression());
     Expression filter = functions.analyzeFilter(call);
     if (filter != null) {
-      value =
-          new Case(
-              List.of(new When(filter, value)), new Constant(value.type(), null), value.type());
+      value = Expressions.createOptional(filter, value);
     }
     ExpressionAnalyzer.requireRepeatable(value, call.name(), position);
     Group group =
@@ -93,14 +90,8 @@ final class PercentileAnalyzer {
     Expression failure =
         functions.createFailure(
             SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "percentile value is not between 0 and 1");
-    // The failure yields no value; it is a boolean only so that it can be a condition.
-    return new Case(
-        List.of(
-            new When(
-                new Case(List.of(new When(isInvalid, failure)), Constant.TRUE, DataType.BOOLEAN),
-                fraction)),
-        new Constant(DataType.DOUBLE, null),
-        DataType.DOUBLE);
+    return Expressions.createOptional(
+        Expressions.createChoice(isInvalid, failure, Constant.TRUE), fraction);
   }
 
   private static Expression createDouble(double value) {
@@ -111,8 +102,7 @@ final class PercentileAnalyzer {
     Expression rank =
         group.createCall("ceil", group.createCall("*", fraction, group.createPosition(false)));
     Expression isZero = new Comparison(ComparisonOperator.EQUAL, rank, createDouble(0));
-    return group.selectValue(
-        new Case(List.of(new When(isZero, createDouble(1))), rank, DataType.DOUBLE));
+    return group.selectValue(Expressions.createChoice(isZero, createDouble(1), rank));
   }
 
   private Expression interpolateValues(Group group, Expression fraction) {
@@ -127,10 +117,8 @@ final class PercentileAnalyzer {
     Expression blend =
         group.createCall(
             "+", first, group.createCall("*", weight, group.createCall("-", second, first)));
-    return new Case(
-        List.of(new When(new Comparison(ComparisonOperator.EQUAL, first, second), first)),
-        blend,
-        DataType.DOUBLE);
+    return Expressions.createChoice(
+        new Comparison(ComparisonOperator.EQUAL, first, second), first, blend);
   }
 
   /** Builds expressions over the rows of a group, which are ordered by {@code key}. */

@@ -159,6 +159,44 @@ final class TableBuilder {
             "lepanto_dropped_" + index, columns.get(index).type(), true, null, true));
   }
 
+  void setDefault(int index, @Nullable SourceExpression defaultValue) {
+    ColumnDescriptor column = columns.get(index);
+    if (defaultValue != null) {
+      WritePlanner.analyzeDefault(context, defaultValue.expression(), column);
+    }
+    columns.set(
+        index,
+        new ColumnDescriptor(
+            column.name(),
+            column.type(),
+            column.isNullable(),
+            defaultValue == null ? null : defaultValue.text(),
+            false));
+  }
+
+  void setNullable(int index, boolean isNullable) {
+    ColumnDescriptor column = columns.get(index);
+    if (isNullable && (primaryKey.contains(index) || distributionKey.contains(index))) {
+      String key = primaryKey.isEmpty() ? "distribution" : "primary";
+      throw createError(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "column \"%s\" is in a %s key".formatted(column.name(), key));
+    }
+    needsNewStorage |= column.isNullable() && !isNullable;
+    columns.set(
+        index,
+        new ColumnDescriptor(column.name(), column.type(), isNullable, column.defaultSql(), false));
+  }
+
+  /** Returns whether the constraint existed. */
+  boolean dropConstraint(String constraintName) {
+    if (primaryKeyName.equals(constraintName)) {
+      throw DatabaseException.createUnsupported("dropping a primary key");
+    }
+    return uniqueKeys.remove(constraintName) != null
+        || checks.removeIf(check -> check.name().equals(constraintName));
+  }
+
   void addConstraint(Constraint constraint) {
     needsNewStorage = true; // Copying the rows validates them.
     switch (constraint) {
@@ -196,12 +234,7 @@ final class TableBuilder {
     }
     primaryKey = resolveKeyColumns(key.columns(), "key", key.position());
     primaryKeyName = chooseConstraintName(key.name(), List.of(), "pkey");
-    for (int index : primaryKey) {
-      ColumnDescriptor column = columns.get(index);
-      columns.set(
-          index,
-          new ColumnDescriptor(column.name(), column.type(), false, column.defaultSql(), false));
-    }
+    primaryKey.forEach(index -> setNullable(index, false));
     if (columns.contains(ROW_ID)) {
       hideColumn(columns.indexOf(ROW_ID));
     }

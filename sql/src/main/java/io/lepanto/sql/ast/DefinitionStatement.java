@@ -53,6 +53,16 @@ public sealed interface DefinitionStatement extends Statement {
   /** {@code ADD} with a table constraint. */
   record AddConstraint(Constraint constraint) implements Alteration {}
 
+  /** {@code DROP CONSTRAINT}. */
+  record DropConstraint(String name, boolean ifExists) implements Alteration {}
+
+  /** {@code SET DEFAULT}, or {@code DROP DEFAULT} if {@code defaultValue} is null. */
+  record AlterDefault(Identifier column, @Nullable SourceExpression defaultValue)
+      implements Alteration {}
+
+  /** {@code SET NOT NULL} or {@code DROP NOT NULL}. */
+  record AlterNullability(Identifier column, boolean isNullable) implements Alteration {}
+
   /** A column of a new table. */
   record ColumnDefinition(
       Identifier name, TypeName type, boolean isNotNull, @Nullable SourceExpression defaultValue) {}

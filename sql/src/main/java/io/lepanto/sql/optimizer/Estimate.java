@@ -39,8 +39,4 @@ record Estimate(
         ? getColumn(reference.column()).distinctCount()
         : 0;
   }
-
-  Estimate withRowCount(double newRowCount) {
-    return new Estimate(newRowCount, columns, distribution, isReplicated);
-  }
 }

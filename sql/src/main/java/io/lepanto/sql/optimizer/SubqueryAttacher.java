@@ -208,11 +208,7 @@ final class SubqueryAttacher {
     attachOptionalRow(project.input(), hasRow);
     Map<Column, Expression> definitions = getNewDefinitions(project);
     definitions.replaceAll(
-        (column, value) ->
-            new Case(
-                List.of(new When(new ColumnReference(hasRow), value)),
-                new Constant(column.type(), null),
-                column.type()));
+        (_, value) -> Expressions.createOptional(new ColumnReference(hasRow), value));
     plan = Plans.appendColumns(plan, definitions);
   }
 

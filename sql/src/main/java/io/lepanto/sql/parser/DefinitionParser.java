@@ -4,12 +4,15 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.ast.DefinitionStatement.AddColumn;
 import io.lepanto.sql.ast.DefinitionStatement.AddConstraint;
+import io.lepanto.sql.ast.DefinitionStatement.AlterDefault;
+import io.lepanto.sql.ast.DefinitionStatement.AlterNullability;
 import io.lepanto.sql.ast.DefinitionStatement.Alteration;
 import io.lepanto.sql.ast.DefinitionStatement.CheckConstraint;
 import io.lepanto.sql.ast.DefinitionStatement.ColumnDefinition;
 import io.lepanto.sql.ast.DefinitionStatement.Constraint;
 import io.lepanto.sql.ast.DefinitionStatement.Distribution;
 import io.lepanto.sql.ast.DefinitionStatement.DropColumn;
+import io.lepanto.sql.ast.DefinitionStatement.DropConstraint;
 import io.lepanto.sql.ast.DefinitionStatement.KeyConstraint;
 import io.lepanto.sql.ast.DefinitionStatement.SourceExpression;
 import io.lepanto.sql.ast.Identifier;
@@ -266,6 +269,20 @@ final class DefinitionParser {
         name, ifExists, tokens.parseList(() -> parseAlteration(name)));
   }
 
+  private Alteration parseColumnAlteration(Identifier column) {
+    if (tokens.acceptTokens("set", "default")) {
+      return new AlterDefault(column, parseWithSource(expressions::parseExpression));
+    }
+    if (tokens.acceptTokens("drop", "default")) {
+      return new AlterDefault(column, null);
+    }
+    boolean isNullable = tokens.acceptTokens("drop", "not", "null");
+    tokens.refuseFeature(
+        !isNullable && !tokens.acceptTokens("set", "not", "null"),
+        "altering a column other than by DEFAULT or NOT NULL");
+    return new AlterNullability(column, isNullable);
+  }
+
   private Alteration parseAlteration(RelationName table) {
     if (tokens.acceptTokens("add")) {
       if (isAtTableConstraint()) {
@@ -277,7 +294,16 @@ final class DefinitionParser {
       ColumnDefinition column = parseColumn(table, constraints);
       return new AddColumn(column, List.copyOf(constraints), ifNotExists);
     }
-    tokens.refuseKeywords("drop", "constraint");
+    if (tokens.acceptTokens("drop", "constraint")) {
+      boolean ifExists = tokens.acceptTokens("if", "exists");
+      Alteration alteration = new DropConstraint(tokens.readIdentifier().name(), ifExists);
+      parseCascade(); // Nothing can depend on a constraint.
+      return alteration;
+    }
+    if (tokens.acceptTokens("alter")) {
+      tokens.acceptTokens("column");
+      return parseColumnAlteration(tokens.readIdentifier());
+    }
     if (!tokens.acceptTokens("drop")) {
       throw createKeywordError(OTHER_TABLE_KEYWORDS, "alter table ... %s");
     }

@@ -4,11 +4,13 @@ import io.lepanto.common.type.DataType;
 import io.lepanto.sql.function.FunctionSignature.Volatility;
 import io.lepanto.sql.plan.Expression.And;
 import io.lepanto.sql.plan.Expression.Call;
+import io.lepanto.sql.plan.Expression.Case;
 import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression.Comparison;
 import io.lepanto.sql.plan.Expression.ComparisonOperator;
 import io.lepanto.sql.plan.Expression.Constant;
 import io.lepanto.sql.plan.Expression.Or;
+import io.lepanto.sql.plan.Expression.When;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,6 +44,17 @@ public final class Expressions {
   /** Inverts {@link #splitConjuncts}. */
   public static @Nullable Expression combineConjuncts(Collection<Expression> conjuncts) {
     return conjuncts.isEmpty() ? null : combineOperands(true, conjuncts);
+  }
+
+  /** Returns {@code CASE WHEN condition THEN ifTrue ELSE otherwise END}. */
+  public static Expression createChoice(
+      Expression condition, Expression ifTrue, Expression otherwise) {
+    return new Case(List.of(new When(condition, ifTrue)), otherwise, ifTrue.type());
+  }
+
+  /** Returns {@code CASE WHEN condition THEN value END}. */
+  public static Expression createOptional(Expression condition, Expression value) {
+    return createChoice(condition, value, new Constant(value.type(), null));
   }
 
   public static Expression createBigintEquality(Column column, long value) {

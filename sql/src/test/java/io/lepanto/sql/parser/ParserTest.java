@@ -117,7 +117,7 @@ class ParserTest {
         "CREATE TABLE t (a int UNIQUE DEFERRABLE)",
         "CREATE TABLE t (a int) PARTITION BY RANGE (a)",
         "CREATE TABLE t (a int) WITH (fillfactor = 50)",
-        "ALTER TABLE t ALTER a SET NOT NULL",
+        "ALTER TABLE t ALTER a TYPE text",
         "COPY t FROM '/path'",
         "EXPLAIN (FORMAT json) SELECT 1",
         "ROLLBACK TO s",
