@@ -98,7 +98,10 @@ active proctype protocol() {
   STEP(decisionMessage && hasStalePrimary && !acknowledgement, acknowledgement = 1)
 #endif
 
-  /* The decider. Its pending records are applied in any order, or lost. */
+  /*
+   * The decider. Its pending records are applied in any order, or lost. IS_REFUSED is tested in log
+   * order, which CommitFence does at the time of the append.
+   */
   STEP(commitRequest, commitRequest = 0)
   STEP(commitRequest, commitRequest = 0; isCommitPending = 1)
   STEP(isCommitPending, isCommitPending = 0)
