@@ -34,3 +34,10 @@ without huge pages used 60% of a core in the event loop, and with them 47%.
 
 G1 with huge pages and shallow inlining. G1 pauses where ZGC would not, but a 15 ms target is far inside the 200 ms limit.
 On a machine whose `shmem_enabled` is `advise`, ZGC deserves another measurement.
+
+## Pre-touching
+
+With a growing heap, the first run on a fresh machine had young pauses of up to 178 ms, 13 false suspicions and 2,073
+purchases over 200 ms. Later runs on the same machine paused for at most 68 ms, which points at the host's first touch of
+each page. The heap is therefore fixed in size and touched at start-up, and a local node's default fell from 6 to 3 GiB
+to keep that quick.

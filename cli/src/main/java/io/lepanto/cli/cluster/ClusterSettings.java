@@ -22,7 +22,7 @@ public record ClusterSettings(int nodeCount, int basePort, ResourceLimits limits
   private static final int AUTOMATIC_PORT_RANGE = 480;
   private static final int PORT_SEARCH_ATTEMPTS = 50;
   private static final int MIN_DEFAULT_MEMORY_MEGABYTES = 256;
-  private static final int MAX_DEFAULT_MEMORY_MEGABYTES = 6144;
+  private static final int MAX_DEFAULT_MEMORY_MEGABYTES = 3072;
 
   public ClusterSettings {
     // Validates the node count and the port range.

@@ -31,21 +31,7 @@ public final class NodeCommandLine {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(buildIdentityOption(configurationFile));
-    command.addAll(
-        heapMegabytes == 0
-            ? List.of("-XX:MaxRAMPercentage=50", "-XX:ErgoHeapSizeLimit=30g")
-            : List.of("-Xmx" + heapMegabytes + "m"));
-    // ZGC's heap is shared memory, which Linux does not give huge pages by default. In a virtual
-    // machine that doubles the cost of a commit; see journal/garbage-collector.md.
-    boolean isSmallHeap = heapMegabytes != 0 && heapMegabytes < MIN_G1_HEAP_MEGABYTES;
-    command.addAll(
-        isSmallHeap
-            ? List.of("-XX:+UseSerialGC")
-            : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15", "-XX:+UseTransparentHugePages"));
-    if (!isSmallHeap) {
-      command.add(
-          heapMegabytes == 0 ? "-XX:InitialRAMPercentage=12" : "-Xms" + heapMegabytes / 2 + "m");
-    }
+    command.addAll(buildHeapOptions(heapMegabytes));
     // Shallower inlining halves the compiler's CPU time in the first minute of traffic.
     command.addAll(List.of("-XX:MaxInlineLevel=6", "-XX:InlineSmallCode=800"));
     command.add("-XX:+UseCompactObjectHeaders");
@@ -69,6 +55,27 @@ public final class NodeCommandLine {
   /** Returns the option that identifies a node's process, early enough not to be truncated. */
   static String buildIdentityOption(Path configurationFile) {
     return "-Dlepanto.node=" + configurationFile;
+  }
+
+  /**
+   * A page fault in a virtual machine can cost tens of microseconds, so the heap has huge pages and
+   * is touched before the node serves. See journal/garbage-collector.md.
+   */
+  private static List<String> buildHeapOptions(int heapMegabytes) {
+    if (heapMegabytes != 0 && heapMegabytes < MIN_G1_HEAP_MEGABYTES) {
+      return List.of("-Xmx" + heapMegabytes + "m", "-XX:+UseSerialGC");
+    }
+    List<String> options = new ArrayList<>();
+    options.addAll(
+        heapMegabytes == 0
+            ? List.of(
+                "-XX:InitialRAMPercentage=50",
+                "-XX:MaxRAMPercentage=50",
+                "-XX:ErgoHeapSizeLimit=30g")
+            : List.of("-Xms" + heapMegabytes + "m", "-Xmx" + heapMegabytes + "m"));
+    options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15"));
+    options.addAll(List.of("-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch"));
+    return options;
   }
 
   private static String buildClassPath() {
