@@ -144,6 +144,9 @@ final class SimulatedCluster implements FaultInjector.Cluster {
 
   private String describeReplicas() {
     StringBuilder text = new StringBuilder();
+    simulation.getNodes().stream()
+        .filter(node -> !node.isRunning())
+        .forEach(node -> text.append("node %d is not running\n".formatted(node.getNodeId())));
     processes.forEach(
         (nodeId, process) ->
             process.service().getReplicaStatuses().stream()

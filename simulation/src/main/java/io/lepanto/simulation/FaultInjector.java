@@ -98,9 +98,9 @@ public final class FaultInjector {
 
   private void repairCluster() {
     network.healPartitions();
-    simulation.getNodes().forEach(node -> node.getDisk().losePowerAfter(0));
     // Outlasts every scheduled repair, and gives the scrub time to find damage.
     simulation.runFor(Duration.ofSeconds(4));
+    simulation.getNodes().forEach(node -> node.getDisk().cancelPendingFaults());
     simulation.getNodes().forEach(this::startIfStopped);
     cluster.waitUntilRecovered();
   }

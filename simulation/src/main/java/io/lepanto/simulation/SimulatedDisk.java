@@ -98,6 +98,12 @@ public final class SimulatedDisk implements Disk {
     shouldFailNextSync = true;
   }
 
+  /** Cancels a power loss or a sync failure that has been requested but has not happened yet. */
+  public synchronized void cancelPendingFaults() {
+    operationsUntilPowerLoss = 0;
+    shouldFailNextSync = false;
+  }
+
   /** Makes writes that would grow the total size beyond {@code bytes} fail with 53100. */
   public synchronized void setCapacityBytes(long bytes) {
     capacityBytes = bytes;
