@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
 
 /** Clients on every node that run {@link RandomTransaction}s, and the checks at the end. */
@@ -69,7 +70,22 @@ final class RandomWorkload {
     }
     cluster.waitUntilRecovered();
     writeEveryRow();
-    history.checkAgainst(readFinalWriters());
+    history.checkAgainst(readFinalWritersAfterRepair());
+  }
+
+  /** These reads may be the first to meet a damaged file, whose copy is then rebuilt. */
+  private Map<RowId, List<Integer>> readFinalWritersAfterRepair() {
+    try {
+      return readFinalWriters();
+    } catch (CompletionException failure) {
+      SqlState sqlState = DatabaseException.fromThrowable(failure).getSqlState();
+      if (!cluster.hasDiskFault()
+          || (sqlState != SqlState.DATA_CORRUPTED && sqlState != SqlState.CANNOT_CONNECT_NOW)) {
+        throw failure;
+      }
+      cluster.waitUntilRecovered();
+      return readFinalWriters();
+    }
   }
 
   private void startClient(Process process) {

@@ -79,6 +79,7 @@ final class TransactionCluster implements FaultInjector.Cluster {
   private final Simulation simulation;
   private final Map<Integer, Process> processes = new TreeMap<>();
   private Consumer<Process> startListener = _ -> {};
+  private boolean hasDiskFault;
 
   TransactionCluster(long seed, int nodeCount) {
     simulation = new Simulation(seed, nodeCount);
@@ -109,7 +110,11 @@ final class TransactionCluster implements FaultInjector.Cluster {
 
   @Override
   public void recordDiskFault() {
-    // No invariant of transactions is relaxed after the loss of one disk.
+    hasDiskFault = true;
+  }
+
+  boolean hasDiskFault() {
+    return hasDiskFault;
   }
 
   @Override
