@@ -12,6 +12,7 @@ import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.LongVector;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -328,7 +329,7 @@ final class FragmentStoreTest {
 
   @Test
   void asksForCheckpointOnceDroppedTableIsReclaimable() {
-    fixture.loadRows(SCHEMA, createRows(0, 3000, 1, 2000), 2);
+    fixture.loadRows(SCHEMA, createRows(0, 10_000, 1, 2000), 2);
     fixture.checkpoint();
     WriteSet drop = new WriteSet();
     drop.dropTable(TABLE_ID);
@@ -338,6 +339,17 @@ final class FragmentStoreTest {
     assertThat(fixture.store.needsCheckpoint()).isTrue();
     fixture.checkpoint();
     assertThat(fixture.store.needsCheckpoint()).isFalse();
+    assertThat(fixture.node.getDisk().listFiles()).containsExactly("store/MANIFEST");
+  }
+
+  @Test
+  void stopsWritingWhenClosedDuringCheckpoint() {
+    fixture.putRows(SCHEMA, createRows(0, 4000, 1, 2000), 2);
+    CompletableFuture<StoreCheckpoint> checkpoint = fixture.store.createCheckpoint(1, new byte[0]);
+    fixture.await(fixture.store.close());
+    long writtenBytes = countDiskBytes();
+    StoreFixture.assertFails(SqlState.CANNOT_CONNECT_NOW, () -> fixture.await(checkpoint));
+    assertThat(countDiskBytes()).isEqualTo(writtenBytes).isLessThan(2_000_000);
   }
 
   @Test
@@ -423,6 +435,7 @@ final class FragmentStoreTest {
         .inlineFiles()
         .forEach((name, content) -> disk.replaceFile("copy/" + name, content, IoPriority.QUERY));
     checkpoint.releaseAction().run();
+    fixture.simulation.runFor(Duration.ofSeconds(1));
     fixture.await(fixture.store.close());
     assertThat(disk.listDirectory("store")).containsExactly("MANIFEST");
     fixture.engine.verifyStore("copy");

@@ -15,9 +15,11 @@ import io.lepanto.storage.table.DeleteResolver;
 import io.lepanto.storage.table.DeleteVector;
 import io.lepanto.storage.table.Memtable;
 import io.lepanto.storage.table.ResolvedRun;
+import io.lepanto.storage.table.Run;
 import io.lepanto.storage.table.RunMerger;
 import io.lepanto.storage.table.SegmentRun;
 import io.lepanto.storage.table.TableState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +28,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one checkpoint. The constructor captures a state on the event loop; {@link #writeFiles}
- * then resolves its tombstones, flushes its memtables and replaces the manifest.
+ * Writes one checkpoint. The constructor captures a state on the event loop; calls of {@link
+ * #writeStep} then resolve its tombstones, flush its memtables and replace the manifest.
  */
 final class CheckpointWriter {
   private final StoreDirectory directory;
@@ -43,6 +45,11 @@ final class CheckpointWriter {
   private final List<DataFile> createdFiles = new ArrayList<>();
   private final List<Flush> flushes = new ArrayList<>();
   private final Map<Long, SavedDeletes> savedDeletes = new TreeMap<>();
+
+  private final ArrayDeque<ResolvedRun> unflushedRuns = new ArrayDeque<>();
+  private boolean isResolved;
+  private @Nullable RunMerger merger;
+  private @Nullable Result result;
 
   /** A memtable and the run that replaces it, which is null if no version remains. */
   record Flush(Memtable memtable, @Nullable SegmentRun output) {}
@@ -76,70 +83,116 @@ final class CheckpointWriter {
             (tableId, table) -> runsByTable.put(tableId, ResolvedRun.captureRuns(table.runs())));
   }
 
-  /** Blocks until the checkpoint is durable. A failure leaves the previous one in place. */
-  Result writeFiles() {
+  /**
+   * Does the next part of the work, and returns the bytes that it flushed. Blocks. A failure leaves
+   * the previous checkpoint in place.
+   */
+  long writeStep() {
     try {
-      List<Manifest.Table> tables = state.tables().values().stream().map(this::writeTable).toList();
-      List<Manifest.Staged> staged = new ArrayList<>();
-      state
-          .stagedSegments()
-          .forEach(
-              (stagedId, segment) ->
-                  staged.add(new Manifest.Staged(stagedId, listFile(segment.getFile()), true)));
-      partialSegments.forEach(
-          (stagedId, partial) ->
-              staged.add(
-                  new Manifest.Staged(
-                      stagedId, listFile(createFile(partial.encodeFile())), false)));
-      directory.getDisk().syncDirectory(directory.path());
-      List<FileDescription> files =
-          listedFiles.values().stream().map(DataFile::getDescription).toList();
-      Manifest manifest = new Manifest(header, files, tables, staged);
-      return new Result(
-          manifest, manifest.writeFile(directory), createdFiles, flushes, savedDeletes);
+      if (!isResolved) {
+        resolveTombstones();
+      }
+      if (!unflushedRuns.isEmpty()) {
+        return flushRows(unflushedRuns.getFirst());
+      }
+      result = writeManifest();
+      return 0;
     } catch (DatabaseException failure) {
       // After an I/O error the new manifest may be in place, so only recovery may delete files.
       if (failure.getSqlState() != SqlState.IO_ERROR) {
+        if (merger != null) {
+          merger.abandonOutput();
+        }
         createdFiles.forEach(DataFile::delete);
       }
       throw failure;
     }
   }
 
-  private Manifest.Table writeTable(TableState table) {
-    List<ResolvedRun> captured = requireNonNull(runsByTable.get(table.schema().tableId()));
+  /** Returns the checkpoint once a step has made it durable. */
+  @Nullable Result findResult() {
+    return result;
+  }
+
+  /** Gives up between steps without modifying the directory. */
+  void closeFiles() {
+    if (merger != null) {
+      merger.closeOutput();
+    }
+    createdFiles.forEach(DataFile::close);
+  }
+
+  private TableState getTable(Run run) {
+    return requireNonNull(state.tables().get(run.getSchema().tableId()));
+  }
+
+  private void resolveTombstones() {
+    isResolved = true;
+    state
+        .tables()
+        .forEach(
+            (tableId, table) -> {
+              List<ResolvedRun> captured = requireNonNull(runsByTable.get(tableId));
+              List<ResolvedRun> runs =
+                  DeleteResolver.resolveRuns(captured, table.tombstones(), BlockAccess.BACKGROUND);
+              runsByTable.put(tableId, runs);
+              runs.stream()
+                  .filter(resolved -> resolved.run() instanceof Memtable)
+                  .forEach(unflushedRuns::add);
+            });
+  }
+
+  private long flushRows(ResolvedRun resolved) {
+    Memtable memtable = (Memtable) resolved.run();
+    RunMerger current = merger;
+    if (current == null) {
+      current =
+          new RunMerger(
+              directory, memtable.getSchema(), List.of(resolved), state.horizon(), _ -> false);
+      merger = current;
+    }
+    long startBytes = current.getWrittenBytes();
+    if (!current.mergeRows(Long.MAX_VALUE)) {
+      SegmentRun output = current.finishRun(getTable(memtable).generation());
+      merger = null;
+      unflushedRuns.removeFirst();
+      flushes.add(new Flush(memtable, output));
+      if (output != null) {
+        createdFiles.add(output.getSegment().getFile());
+        requireNonNull(runsByTable.get(memtable.getSchema().tableId()))
+            .add(new ResolvedRun(output, output.getDeleteVector()));
+      }
+    }
+    return current.getWrittenBytes() - startBytes;
+  }
+
+  private Result writeManifest() {
+    List<Manifest.Table> tables = state.tables().values().stream().map(this::listTable).toList();
+    List<Manifest.Staged> staged = new ArrayList<>();
+    state
+        .stagedSegments()
+        .forEach(
+            (stagedId, segment) ->
+                staged.add(new Manifest.Staged(stagedId, listFile(segment.getFile()), true)));
+    partialSegments.forEach(
+        (stagedId, partial) ->
+            staged.add(
+                new Manifest.Staged(stagedId, listFile(createFile(partial.encodeFile())), false)));
+    directory.getDisk().syncDirectory(directory.path());
+    List<FileDescription> files =
+        listedFiles.values().stream().map(DataFile::getDescription).toList();
+    Manifest manifest = new Manifest(header, files, tables, staged);
+    return new Result(manifest, manifest.writeFile(directory), createdFiles, flushes, savedDeletes);
+  }
+
+  private Manifest.Table listTable(TableState table) {
     List<Manifest.SegmentEntry> segments = new ArrayList<>();
-    for (ResolvedRun resolved :
-        DeleteResolver.resolveRuns(captured, table.tombstones(), BlockAccess.BACKGROUND)) {
-      switch (resolved.run()) {
-        case SegmentRun run -> segments.add(listSegment(run, resolved.deletes()));
-        case Memtable memtable -> {
-          SegmentRun output = flushMemtable(resolved, table.generation());
-          flushes.add(new Flush(memtable, output));
-          if (output != null) {
-            createdFiles.add(output.getSegment().getFile());
-            segments.add(listSegment(output, output.getDeleteVector()));
-          }
-        }
+    for (ResolvedRun resolved : requireNonNull(runsByTable.get(table.schema().tableId()))) {
+      if (resolved.run() instanceof SegmentRun run) {
+        segments.add(listSegment(run, resolved.deletes()));
       }
     }
     return new Manifest.Table(table.schema(), table.dropTimestamp(), segments);
-  }
-
-  private @Nullable SegmentRun flushMemtable(ResolvedRun memtable, long generation) {
-    if (memtable.run().getVersionCount() == 0) {
-      return null;
-    }
-    RunMerger merger =
-        new RunMerger(
-            directory, memtable.run().getSchema(), List.of(memtable), state.horizon(), _ -> false);
-    try {
-      merger.mergeRows(Long.MAX_VALUE);
-      return merger.finishRun(generation);
-    } catch (DatabaseException failure) {
-      merger.abandonOutput();
-      throw failure;
-    }
   }
 
   private Manifest.SegmentEntry listSegment(SegmentRun run, DeleteVector deletes) {

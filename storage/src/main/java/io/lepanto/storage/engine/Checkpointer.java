@@ -1,29 +1,48 @@
 package io.lepanto.storage.engine;
 
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.storage.StoreCheckpoint;
 import io.lepanto.storage.table.TableState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
-/** Starts a store's checkpoints, and installs their results. Event loop only. */
+/**
+ * Starts a store's checkpoints, paces them, and installs their results. Event loop only.
+ *
+ * <p>A flush at full speed would queue many megabytes ahead of the log's syncs. So it writes
+ * somewhat faster than the memtables filled, and drops its pauses only when memory is short.
+ */
 final class Checkpointer {
+  private static final double INGEST_RATE_FACTOR = 1.5;
+  private static final double MIN_BYTES_PER_NANO = 0.016;
+
   private final StoreContents contents;
   private final StoreFiles files;
+  private final NodeEnvironment environment;
   private final Compactor compactor;
+  private final BooleanSupplier hasSpareMemory;
   private Map<Long, SavedDeletes> savedDeletes;
   private boolean isRunning;
+  private long lastStartNanos;
 
   Checkpointer(
       StoreContents contents,
       StoreFiles files,
       Compactor compactor,
-      Map<Long, SavedDeletes> savedDeletes) {
+      Map<Long, SavedDeletes> savedDeletes,
+      BooleanSupplier hasSpareMemory) {
     this.contents = contents;
     this.files = files;
     this.compactor = compactor;
     this.savedDeletes = savedDeletes;
+    this.hasSpareMemory = hasSpareMemory;
+    environment = files.getDirectory().environment();
+    lastStartNanos = environment.clock().getNanos();
   }
 
   boolean isRunning() {
@@ -40,25 +59,69 @@ final class Checkpointer {
     long horizon = contents.getState().horizon();
     contents.updateTables(
         table -> table.dropTimestamp() <= horizon ? null : table.freezeMemtable());
-    long reclaimedBytes = contents.getReclaimableBytes();
     Manifest.Header header =
         new Manifest.Header(logIndex, horizon, contents.getLastCommitTimestamp(), attachment);
-    CheckpointWriter writer =
-        new CheckpointWriter(files.getDirectory(), header, contents, savedDeletes);
-    CompletableFuture<StoreCheckpoint> checkpoint = new CompletableFuture<>();
-    files.runTask(
-        writer::writeFiles,
-        result -> {
-          isRunning = false;
-          contents.addReclaimableBytes(-reclaimedBytes);
-          checkpoint.complete(installResult(result));
-        },
-        failure -> {
-          isRunning = false;
-          files.reportFailure(failure);
-          checkpoint.completeExceptionally(failure);
-        });
-    return checkpoint;
+    long startNanos = environment.clock().getNanos();
+    double ingestRate = contents.getMemtableBytes() / (startNanos - lastStartNanos + 1.0);
+    lastStartNanos = startNanos;
+    PacedCheckpoint checkpoint =
+        new PacedCheckpoint(
+            new CheckpointWriter(files.getDirectory(), header, contents, savedDeletes),
+            Math.max(MIN_BYTES_PER_NANO, INGEST_RATE_FACTOR * ingestRate));
+    checkpoint.runStep();
+    return checkpoint.result;
+  }
+
+  private final class PacedCheckpoint {
+    private final CheckpointWriter writer;
+    private final double bytesPerNano;
+    private final CompletableFuture<StoreCheckpoint> result = new CompletableFuture<>();
+    private final long reclaimedBytes = contents.getReclaimableBytes();
+    private final long lease = files.acquireLease();
+
+    PacedCheckpoint(CheckpointWriter writer, double bytesPerNano) {
+      this.writer = writer;
+      this.bytesPerNano = bytesPerNano;
+    }
+
+    void runStep() {
+      if (files.isClosed()) {
+        environment.backgroundExecutor().execute(writer::closeFiles);
+        fail(files.createClosedError());
+        return;
+      }
+      long startNanos = environment.clock().getNanos();
+      files.runTask(
+          writer::writeStep,
+          byteCount -> finishStep(byteCount, startNanos),
+          failure -> {
+            files.reportFailure(failure);
+            fail(failure);
+          });
+    }
+
+    private void finishStep(long byteCount, long startNanos) {
+      CheckpointWriter.Result written = writer.findResult();
+      if (written == null) {
+        long pauseNanos =
+            startNanos + (long) (byteCount / bytesPerNano) - environment.clock().getNanos();
+        Duration pause =
+            Duration.ofNanos(hasSpareMemory.getAsBoolean() ? Math.max(0, pauseNanos) : 0);
+        environment.eventLoop().schedule(pause, this::runStep);
+        return;
+      }
+      isRunning = false;
+      contents.addReclaimableBytes(-reclaimedBytes);
+      StoreCheckpoint checkpoint = installResult(written);
+      files.releaseLease(lease);
+      result.complete(checkpoint);
+    }
+
+    private void fail(DatabaseException failure) {
+      isRunning = false;
+      files.releaseLease(lease);
+      result.completeExceptionally(failure);
+    }
   }
 
   private StoreCheckpoint installResult(CheckpointWriter.Result result) {

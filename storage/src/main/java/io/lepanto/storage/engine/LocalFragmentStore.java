@@ -52,6 +52,7 @@ final class LocalFragmentStore implements FragmentStore {
   private final LongAdder scannedBytes = new LongAdder();
   private final NavigableMap<Long, Integer> pinCounts = new TreeMap<>();
   private long requestedHorizon;
+  private long checkpointThresholdBytes;
 
   /** Recovers the store in {@code directory}. Blocks. */
   LocalFragmentStore(StoreDirectory directory, StorageConfiguration configuration) {
@@ -60,8 +61,11 @@ final class LocalFragmentStore implements FragmentStore {
     StoreRecovery recovery = new StoreRecovery(files);
     recovered = recovery.recoverContents(contents);
     compactor = new Compactor(contents, files, configuration.compactionPauseRatio());
-    checkpointer = new Checkpointer(contents, files, compactor, recovery.getSavedDeletes());
     memtableLimitBytes = configuration.memtableBytes();
+    checkpointer =
+        new Checkpointer(
+            contents, files, compactor, recovery.getSavedDeletes(), this::canAcceptBulkWrites);
+    checkpointThresholdBytes = drawCheckpointThreshold();
   }
 
   @Override
@@ -175,7 +179,7 @@ final class LocalFragmentStore implements FragmentStore {
   @Override
   public boolean needsCheckpoint() {
     return !checkpointer.isRunning()
-        && (contents.getMemtableBytes() >= memtableLimitBytes
+        && (contents.getMemtableBytes() >= checkpointThresholdBytes
             || contents.getReclaimableBytes() >= RECLAIM_FACTOR * memtableLimitBytes
             || contents.getMaxMemtableCount() >= MAX_MEMTABLE_COUNT
             || !canAcceptBulkWrites());
@@ -193,6 +197,7 @@ final class LocalFragmentStore implements FragmentStore {
 
   @Override
   public CompletableFuture<StoreCheckpoint> createCheckpoint(long logIndex, byte[] attachment) {
+    checkpointThresholdBytes = drawCheckpointThreshold();
     return checkpointer.createCheckpoint(logIndex, attachment);
   }
 
@@ -228,14 +233,19 @@ final class LocalFragmentStore implements FragmentStore {
     return files.close();
   }
 
+  /** Copies that receive writes at one rate would otherwise all flush at the same moment. */
+  private long drawCheckpointThreshold() {
+    return (long)
+        (memtableLimitBytes * files.getDirectory().environment().random().nextDouble(0.5, 1));
+  }
+
   private long getUnflushedBytes() {
     return contents.getMemtableBytes() + contents.getUnwrittenBytes();
   }
 
   private void checkOpen() {
     if (files.isClosed()) {
-      throw new DatabaseException(
-          SqlState.CANNOT_CONNECT_NOW, "store is closed: directory=" + files.getDirectory().path());
+      throw files.createClosedError();
     }
   }
 

@@ -34,6 +34,7 @@ final class StoreFiles {
   private final NavigableMap<Long, DataFile> liveFiles = new TreeMap<>();
   private final ArrayDeque<RetiredFile> retiredFiles = new ArrayDeque<>();
   private final TreeSet<Long> openLeases = new TreeSet<>();
+  private final FileDeleter deleter = new FileDeleter(this);
   private long nextLease;
   private int runningTaskCount;
   private @Nullable CompletableFuture<Void> closed;
@@ -80,6 +81,11 @@ final class StoreFiles {
   void releaseLease(long lease) {
     openLeases.remove(lease);
     releaseUnusedFiles();
+  }
+
+  DatabaseException createClosedError() {
+    return new DatabaseException(
+        SqlState.CANNOT_CONNECT_NOW, "store is closed: directory=" + directory.path());
   }
 
   boolean isClosed() {
@@ -158,11 +164,10 @@ final class StoreFiles {
       unused.add(retiredFiles.removeFirst().file());
     }
     if (closed == null) {
-      if (!unused.isEmpty()) {
-        runWriteTask(() -> unused.forEach(DataFile::delete));
-      }
+      deleter.deleteFiles(unused);
       return;
     }
+    unused.addAll(deleter.takePendingFiles());
     if (openLeases.isEmpty()) {
       unused.addAll(liveFiles.values());
       liveFiles.clear();

@@ -88,8 +88,7 @@ public final class DataFile {
       byte[] bytes = content;
       if (bytes != null) {
         try (DiskFile output = directory.getDisk().createFile(path)) {
-          output.write(0, ByteBuffer.wrap(bytes), IoPriority.BACKGROUND);
-          output.sync();
+          DataFileWriter.writeDurably(output, 0, bytes, bytes.length);
         }
         handle = directory.getDisk().openFile(path);
         content = null;
@@ -170,6 +169,20 @@ public final class DataFile {
   public void delete() {
     close();
     directory.getDisk().deletePath(path);
+  }
+
+  /** Shortens a file without readers, or deletes it and returns true if nothing would remain. */
+  public boolean shortenOrDelete(long newSize) {
+    boolean isDeleted = newSize == 0 || isInMemory();
+    if (isDeleted) {
+      delete();
+    } else {
+      close();
+      try (DiskFile file = directory.getDisk().openFile(path)) {
+        file.truncate(newSize);
+      }
+    }
+    return isDeleted;
   }
 
   private void checkChecksum(long offset, int actual, int expected) {

@@ -8,6 +8,9 @@ import java.util.zip.CRC32C;
 
 /** Writes a new {@link DataFile} sequentially. Its methods block. */
 public final class DataFileWriter {
+  /** The most that one sync writes, which bounds how long it can delay a sync of the log. */
+  public static final int SYNC_BYTES = 1 << 20;
+
   private final StoreDirectory directory;
   private final long fileId;
   private final DiskFile output;
@@ -32,15 +35,28 @@ public final class DataFileWriter {
     }
   }
 
+  /** Writes and syncs {@code data[0, length)} at {@code position}, a piece at a time. */
+  static void writeDurably(DiskFile file, long position, byte[] data, int length) {
+    for (int offset = 0; offset < length; offset += SYNC_BYTES) {
+      ByteBuffer piece = ByteBuffer.wrap(data, offset, Math.min(SYNC_BYTES, length - offset));
+      file.write(position + offset, piece, IoPriority.BACKGROUND);
+      file.sync();
+    }
+  }
+
+  public long getSize() {
+    return size;
+  }
+
+  /** Appends and syncs {@code data[0, length)}. */
   public void appendBytes(byte[] data, int length) {
-    output.write(size, ByteBuffer.wrap(data, 0, length), IoPriority.BACKGROUND);
+    writeDurably(output, size, data, length);
     checksum.update(data, 0, length);
     size += length;
   }
 
-  /** Syncs the file, but not its directory, and opens it for reading. */
+  /** Opens the complete file for reading. Its directory is not synced. */
   public DataFile finishFile() {
-    output.sync();
     output.close();
     return DataFile.open(directory, new FileDescription(fileId, size, (int) checksum.getValue()));
   }

@@ -33,7 +33,7 @@ public final class SegmentWriter {
   /** Bounds the memory that reading a group's byte strings takes, wide values included. */
   private static final long MAX_GROUP_STRING_BYTES = 32 << 20;
 
-  private static final int DRAIN_BYTES = 1 << 20;
+  private static final int DRAIN_BYTES = DataFileWriter.SYNC_BYTES / 2;
 
   private final TableSchema schema;
   private final KeyEncoder keyEncoder;

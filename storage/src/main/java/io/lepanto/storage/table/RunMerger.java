@@ -61,10 +61,14 @@ public final class RunMerger {
     writer = new SegmentWriter(schema, fileWriter, shouldCopyValues);
   }
 
-  /** Merges about {@code maxRowCount} rows, and returns whether any may remain. */
+  /**
+   * Merges until the next write to the file, or about {@code maxRowCount} rows; returns whether any
+   * may remain.
+   */
   public boolean mergeRows(long maxRowCount) {
     long firstRow = rowCount;
-    while (rowCount - firstRow < maxRowCount) {
+    long startBytes = getWrittenBytes();
+    while (rowCount - firstRow < maxRowCount && getWrittenBytes() == startBytes) {
       MergeInput smallest = null;
       MergeInput second = null;
       for (MergeInput input : inputs) {
@@ -86,7 +90,11 @@ public final class RunMerger {
     return true;
   }
 
-  /** Syncs the output and returns it as a run of {@code generation}, or null if it has no rows. */
+  public long getWrittenBytes() {
+    return fileWriter.getSize();
+  }
+
+  /** Closes the output and returns it as a run of {@code generation}, or null if it has no rows. */
   public @Nullable SegmentRun finishRun(long generation) {
     if (rowCount == 0) {
       abandonOutput();
