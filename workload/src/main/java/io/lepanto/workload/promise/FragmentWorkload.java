@@ -19,9 +19,10 @@ import java.util.stream.IntStream;
  * terminal client for each fragment writes continuously, and a fault schedule adds its own probes.
  */
 final class FragmentWorkload implements Workload {
-  /** The kind of the operations that must never commit. */
-  static final String REFUSED_KIND = "probe of a lost fragment";
+  /** Begins the kind of each operation that a fault schedule sends. */
+  static final String PROBE_PREFIX = "probe ";
 
+  private static final String REFUSED_KIND = PROBE_PREFIX + "of a lost fragment";
   private static final Duration AVAILABILITY_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration REFUSAL_LIMIT = Duration.ofSeconds(1);
   private static final Duration STALL_THRESHOLD = Duration.ofMillis(200);
@@ -107,13 +108,14 @@ final class FragmentWorkload implements Workload {
   boolean checkWrite(ClientSession session, int gateway, int fragment, Findings findings)
       throws InterruptedException {
     return checkAvailable(
-        session, gateway, findings, () -> writeProbe(session, "probe write", fragment));
+        session, gateway, findings, () -> writeProbe(session, PROBE_PREFIX + "write", fragment));
   }
 
   /** Requires that a scan of all fragments succeeds through {@code gateway}. */
   boolean checkScan(ClientSession session, int gateway, Findings findings)
       throws InterruptedException {
-    return checkAvailable(session, gateway, findings, () -> scanProbes(session, "probe scan"));
+    return checkAvailable(
+        session, gateway, findings, () -> scanProbes(session, PROBE_PREFIX + "scan"));
   }
 
   /** Requires that a write, a point read and a full scan that need {@code fragment} are refused. */

@@ -12,10 +12,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -29,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class PromiseCheck {
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration FINAL_READ_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int MAX_THINK_TIME_MILLIS = 10;
   private static final int MAX_MILLIS_ON_ONE_NODE = 2000;
 
@@ -101,13 +101,14 @@ public final class PromiseCheck {
           }
         }
         Thread.sleep(Duration.ofNanos(endNanos - System.nanoTime()));
+        checkProgress();
       } finally {
         isStopping = true;
       }
     }
     log.accept("load has stopped");
     checkWorkloads();
-    checkAttempts();
+    checkSqlStates();
     return new PromiseReport(
         findings.getResults(), history.getOperations(), fragments.findStalls());
   }
@@ -158,6 +159,24 @@ public final class PromiseCheck {
     }
   }
 
+  /** Keeps the load running until every kind of transaction has committed again. */
+  private void checkProgress() throws InterruptedException {
+    long startMicros = history.getMicros();
+    long deadlineNanos = System.nanoTime() + PROGRESS_TIMEOUT.toNanos();
+    List<Attempt> pending;
+    do {
+      Thread.sleep(POLL_INTERVAL);
+      pending =
+          history.findKindsWithoutCommit(startMicros).stream()
+              .filter(attempt -> !attempt.kind().startsWith(FragmentWorkload.PROBE_PREFIX))
+              .toList();
+    } while (!pending.isEmpty() && System.nanoTime() - deadlineNanos < 0);
+    pending.forEach(
+        attempt ->
+            findings.addViolation(
+                Property.PROGRESS, "no commit of this kind after the faults: " + attempt));
+  }
+
   private void checkWorkloads() throws InterruptedException {
     long deadlineNanos = System.nanoTime() + FINAL_READ_TIMEOUT.toNanos();
     try (ClientSession session = openSession(FINAL_READ_TIMEOUT)) {
@@ -188,8 +207,7 @@ public final class PromiseCheck {
     findings.addViolation(Property.INTEGRITY, "an answer has an impossible shape: " + trace);
   }
 
-  private void checkAttempts() {
-    Map<String, Attempt> bestAttempts = new TreeMap<>();
+  private void checkSqlStates() {
     for (Operation<?, ?> operation : history.getOperations()) {
       Attempt attempt = operation.attempt();
       String sqlState = attempt.sqlState();
@@ -198,14 +216,7 @@ public final class PromiseCheck {
           && !sqlState.startsWith("08")) {
         findings.addViolation(Property.DOCUMENTED_ERRORS, operation.toString());
       }
-      bestAttempts.merge(attempt.kind(), attempt, (best, next) -> best.isCommitted() ? best : next);
     }
-    bestAttempts.remove(FragmentWorkload.REFUSED_KIND);
-    bestAttempts.values().stream()
-        .filter(attempt -> !attempt.isCommitted())
-        .forEach(
-            attempt ->
-                findings.addViolation(Property.PROGRESS, "this kind never committed: " + attempt));
   }
 
   private ClientSession openSession(Duration responseTimeout) {

@@ -17,7 +17,7 @@ public enum Property {
   REFUSAL_LATENCY("A refusal takes at most a second"),
   RECOVERY("Nodes stay up and recover without an operator"),
   DOCUMENTED_ERRORS("Every error has a documented SQLSTATE"),
-  PROGRESS("Every kind of transaction commits");
+  PROGRESS("Every kind of transaction commits after the faults");
 
   private final String description;
 
