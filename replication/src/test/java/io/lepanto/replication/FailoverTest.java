@@ -221,6 +221,17 @@ class FailoverTest {
   }
 
   @Test
+  void keepsRolesWhenAllDisksStallTogether() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 5);
+    for (SimulatedNode node : cluster.getSimulation().getNodes()) {
+      node.stallDisk(Duration.ofMillis(100 + 15L * node.getNodeId()));
+    }
+    cluster.getSimulation().runFor(SECOND);
+    assertThat(cluster.getService(0).getPlacementMap().getPlacement().fragments())
+        .allMatch(fragment -> fragment.epoch() == 1);
+  }
+
+  @Test
   void tellsDistantNodesOfPausedNodeWithinOneSecond() {
     SimulatedCluster cluster = new SimulatedCluster(1, 48);
     cluster.getNode(24).pause();

@@ -38,6 +38,7 @@ public final class FailureDetector {
   private static final long NEARBY_INTERVAL_NANOS = 10 * TICK_NANOS;
   private static final Duration WATCHDOG_INTERVAL = TICK_INTERVAL.multipliedBy(2);
   private static final long MAX_EVENT_LOOP_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long MIN_DISK_ALLOWANCE_NANOS = Duration.ofMillis(30).toNanos();
   private static final int NEARBY_DISTANCE = 4;
   private static final int LIVENESS_TIMEOUT_FACTOR = 7;
 
@@ -101,6 +102,9 @@ public final class FailureDetector {
   private final long stabilityNanos;
   private final List<Peer> peers;
   private volatile long lastTickNanos;
+
+  /** The longest recent stall of this node's own disk, which loses a tenth at each tick. */
+  private long ownDiskStallNanos;
 
   public FailureDetector(
       NodeEnvironment environment,
@@ -173,7 +177,8 @@ public final class FailureDetector {
     long latenessNanos = Math.max(0, nowNanos - lastTickNanos - TICK_NANOS);
     lastTickNanos = nowNanos;
     timeout.decay(TICK_NANOS + latenessNanos);
-    timeout.recordDelay(Math.max(latenessNanos, host.getDiskStallNanos()));
+    timeout.recordDelay(latenessNanos);
+    ownDiskStallNanos = Math.max(host.getDiskStallNanos(), ownDiskStallNanos * 9 / 10);
     for (Peer peer : peers) {
       if (peer.nodeId != self.nodeId()) {
         // While this node was stalled it could hear nobody, which is no evidence against them.
@@ -239,7 +244,7 @@ public final class FailureDetector {
     Peer peer = peers.get(sourceNodeId);
     boolean isSameRun = heartbeat.sender().equals(findIdentity(sourceNodeId));
     if (isSameRun) {
-      timeout.recordDelay(Math.max(getLatenessNanos(peer), heartbeat.diskStallNanos()));
+      timeout.recordDelay(getLatenessNanos(peer));
     } else {
       handleLossOfContact(peer);
     }
@@ -277,8 +282,10 @@ public final class FailureDetector {
   private void updateVerdicts(Peer peer) {
     Heartbeat heartbeat = peer.heartbeat;
     long latenessNanos = getLatenessNanos(peer);
-    long diskStallNanos = heartbeat == null ? 0 : heartbeat.diskStallNanos();
-    boolean isHealthy = Math.max(latenessNanos, diskStallNanos) <= timeout.getNanos();
+    // Nodes that share a device stall together, and then no failover can help.
+    long diskAllowanceNanos = Math.max(MIN_DISK_ALLOWANCE_NANOS, 2 * ownDiskStallNanos);
+    long diskDelayNanos = heartbeat == null ? 0 : heartbeat.diskStallNanos() - diskAllowanceNanos;
+    boolean isHealthy = Math.max(latenessNanos, diskDelayNanos) <= timeout.getNanos();
     if (!isHealthy || !peer.isHealthy || heartbeat == null || !heartbeat.hearsReceiver()) {
       peer.contactStartNanos = getNanos();
     }

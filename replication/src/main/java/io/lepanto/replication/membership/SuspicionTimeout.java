@@ -30,7 +30,7 @@ final class SuspicionTimeout {
     return (long) timeoutNanos;
   }
 
-  /** Records the lateness of a heartbeat, a timer or a disk write. */
+  /** Records the lateness of a heartbeat or a timer. */
   void recordDelay(long delayNanos) {
     if (delayNanos < MAX_STALL_NANOS) {
       double limitNanos = MAX_DELAY_FACTOR * (double) minimumNanos;
