@@ -1,0 +1,23 @@
+# Keeping a brief slowdown from becoming a lasting overload
+
+## Problem
+
+At 15,000 purchases/s on 8 nodes, a stall of a few hundred milliseconds could leave the cluster saturated for the rest of the
+run. Once all 2,000 terminals have a purchase outstanding, latency is at least 2,000 / 15,000 s = 133 ms. That is above the
+50 ms hedge delay, so every purchase was sent twice and then read back, which more than doubles the work.
+
+## Options
+
+| Option | Assessment |
+| --- | --- |
+| No hedging | A paused gateway then costs its terminals the whole attempt timeout. |
+| A budget of hedges for each terminal | A terminal that has spent it misses the 200 ms limit in a real failure. Not built. |
+| A hedge delay of at least three times the terminal's average latency | Built. It stays at 50 ms while the cluster is healthy. |
+| A lower OS priority for query threads | Not built: the guest was only about 70% busy during the report, so priority had nothing to arbitrate. |
+| Throttling queries by the event loop's lateness | Built, as `AdmissionController`. |
+
+## Result
+
+Before, at commit 520b368, one of two runs collapsed and the other had a p99 of 644 ms, on a host that was stealing CPU time.
+After, at bd5254b, three of three held the rate, with a p99 of 149 to 316 ms. Early lock release landed between those commits
+too, so the gain of each of the three changes by itself was not measured.
