@@ -94,7 +94,7 @@ final class QueryGenerator {
     if (random.nextInt(8) > 0) {
       return query;
     }
-    int limit = random.nextInt(12);
+    int limit = random.nextInt(30);
     String offset = random.nextInt(3) == 0 ? " OFFSET " + random.nextInt(4) : "";
     return new Relation(
         query.sql() + generateOrdering(types.size()) + " LIMIT " + limit + offset,
@@ -112,7 +112,7 @@ final class QueryGenerator {
       conjuncts.add(
           generateComparison(from.columns(), limits.outerColumns(), random.nextInt(4) > 0));
     }
-    for (int count = random.nextInt(5) / 2; count > 0; count--) {
+    for (int count = random.nextInt(9) / 4; count > 0; count--) {
       conjuncts.add(general.generateExpression(Type.BOOLEAN, 1 + random.nextInt(2)));
     }
     String clauses =
@@ -234,10 +234,10 @@ final class QueryGenerator {
       maxRowCount = (left.maxRowCount() + 1) * (right.maxRowCount() + 1);
     }
     List<Value> columns = concatenateColumns(left.columns(), right.columns());
-    if (random.nextInt(5) == 0) {
+    if (random.nextInt(8) == 0) {
       condition += " AND " + generateComparison(left.columns(), right.columns(), true);
     }
-    if (random.nextInt(4) == 0) {
+    if (random.nextInt(6) == 0) {
       condition +=
           " AND " + new ExpressionGenerator(random, columns).generateExpression(Type.BOOLEAN, 1);
     }

@@ -2,30 +2,24 @@ package io.lepanto.integration.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lepanto.cli.cluster.ClusterSettings;
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.client.PostgresServer;
+import io.lepanto.integration.SharedServers;
 import io.lepanto.integration.query.DifferentialRunner.Outcome;
-import io.lepanto.server.ResourceLimits;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.extension.ExtendWith;
 
 /** Runs a fixed sample of {@link DifferentialRunner}'s queries on a cluster of three nodes. */
+@ExtendWith(SharedServers.class)
 class RandomQueryTest {
   private static final int QUERY_COUNT = 300;
 
   @Test
-  void answersLikePostgres(@TempDir Path directory) throws Exception {
-    ResourceLimits limits = new ResourceLimits(512, 0, 0, ResourceLimits.DEFAULT_MAX_CONNECTIONS);
-    PostgresServer server = PostgresServer.startServer();
-    try (LocalCluster cluster =
-            LocalCluster.startTemporaryCluster(
-                directory, ClusterSettings.createOnFreePorts(3, limits));
-        Connection lepanto = cluster.openConnection(1);
+  void answersLikePostgres(LocalCluster cluster, PostgresServer server) throws Exception {
+    try (Connection lepanto = cluster.openConnection(1);
         Connection postgres = server.openConnection()) {
       DifferentialRunner runner = new DifferentialRunner(lepanto, postgres, 0);
       List<String> mismatches = new ArrayList<>();
@@ -34,8 +28,6 @@ class RandomQueryTest {
       }
       assertThat(mismatches).isEmpty();
       assertThat(runner.countOutcomes(Outcome.EQUAL_ROWS)).isGreaterThan(QUERY_COUNT / 2);
-    } finally {
-      server.stopServer();
     }
   }
 }

@@ -53,7 +53,7 @@ final class RandomTables {
           new Table("empty", 0, ", PRIMARY KEY (id)", ""),
           new Table("tiny", 3, ", PRIMARY KEY (id)", ""),
           new Table("copied", 9, ", PRIMARY KEY (id)", "DISTRIBUTED REPLICATED"),
-          new Table("keyless", 25, "", "DISTRIBUTED BY (k)"),
+          new Table("heap", 25, "", "DISTRIBUTED BY (k)"),
           new Table("by_text", 40, "", "DISTRIBUTED BY (s, k)"),
           new Table("composite", 60, ", PRIMARY KEY (v, id)", "DISTRIBUTED BY (v)"),
           new Table("medium", 300, ", PRIMARY KEY (id)", ""),

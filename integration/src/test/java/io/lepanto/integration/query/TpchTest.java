@@ -2,9 +2,8 @@ package io.lepanto.integration.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lepanto.cli.cluster.ClusterSettings;
 import io.lepanto.cli.cluster.LocalCluster;
-import io.lepanto.server.ResourceLimits;
+import io.lepanto.integration.SharedServers;
 import java.io.IOException;
 import java.math.MathContext;
 import java.nio.file.Path;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -23,8 +23,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Compares the answers to TPC-H with DuckDB's, under every {@link Strategy}. The system property
  * {@code tpch.scale} sets the scale factor.
  */
+@ExtendWith(SharedServers.class)
 class TpchTest {
-  private static final int NODE_COUNT = 3;
 
   /** DuckDB divides in floating point, so its last digits differ. */
   private static final MathContext COMPARED_DIGITS = new MathContext(13);
@@ -33,11 +33,8 @@ class TpchTest {
   private static Connection duckDb;
 
   @BeforeAll
-  static void loadDatabases(@TempDir Path directory) throws Exception {
-    ResourceLimits limits = new ResourceLimits(512, 0, 0, ResourceLimits.DEFAULT_MAX_CONNECTIONS);
-    cluster =
-        LocalCluster.startTemporaryCluster(
-            directory, ClusterSettings.createOnFreePorts(NODE_COUNT, limits));
+  static void loadDatabases(LocalCluster sharedCluster, @TempDir Path directory) throws Exception {
+    cluster = sharedCluster;
     duckDb = DriverManager.getConnection("jdbc:duckdb:");
     try (Connection lepanto = cluster.openConnection(0)) {
       TpchData.loadTables(
@@ -46,8 +43,8 @@ class TpchTest {
   }
 
   @AfterAll
-  static void closeDatabases() throws SQLException {
-    cluster.close();
+  static void closeDuckDb() throws SQLException {
+
     duckDb.close();
   }
 
@@ -60,7 +57,7 @@ class TpchTest {
   void answersLikeDuckDb(int queryNumber) throws IOException, SQLException {
     List<String> expected = fetchRows(duckDb, TpchData.prepareQuery(duckDb, queryNumber));
     assertThat(expected).isNotEmpty();
-    try (Connection lepanto = cluster.openConnection(queryNumber % NODE_COUNT)) {
+    try (Connection lepanto = cluster.openConnection(queryNumber % cluster.getNodeCount())) {
       String query = TpchData.prepareQuery(lepanto, queryNumber);
       for (Strategy strategy : Strategy.values()) {
         strategy.applySettings(lepanto);

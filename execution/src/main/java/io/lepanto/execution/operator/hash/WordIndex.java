@@ -9,23 +9,28 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A linear-probing hash table from 64-bit words to ids, which joins, aggregations and filters
- * share. A word is either a whole key or the hash of one. Lookups work on batches, in branch-free
- * passes whose cache misses overlap.
+ * share. A word is either a whole key or the hash of one.
  *
- * <p>Lookups may run concurrently, each with its own {@link Scratch}.
+ * <p>The upper bits of a word's 32-bit hash are its first slot. The other bits are a tag that the
+ * slot stores above the id, so a lookup reads a stored word only when it almost certainly matches.
+ * Lookups work on batches, in passes that have one random access each, so that cache misses
+ * overlap. They may run concurrently, each with its own {@link Scratch}.
  */
 public final class WordIndex {
   /** The id of an absent word. */
   public static final int ABSENT = -1;
 
-  /** The number of words whose slots {@link #createChained} computes at once. */
-  private static final int LINK_BATCH_SIZE = 2048;
-
-  /** A table of up to this many slots fits the L2 cache, and is at most a quarter full. */
+  /** A table of up to this many slots is at most a quarter full, and a larger one half full. */
   private static final int MAX_SPARSE_SLOT_COUNT = 1 << 17;
 
-  /** Each slot holds an id plus one, or zero if it is empty. */
+  /** The number of words that a task of {@link #createChained} hashes at once. */
+  private static final int LINK_BATCH_SIZE = 2048;
+
+  /** Zero if empty, and otherwise a tag above {@code slotBits} bits with an id plus one. */
   private int[] slots;
+
+  /** The binary logarithm of the number of slots. */
+  private int slotBits;
 
   /** The word of each id, at the id plus one, so that an empty slot needs no branch. */
   private long[] words;
@@ -37,20 +42,83 @@ public final class WordIndex {
 
   /** The working arrays of one thread. */
   public static final class Scratch {
-    private int[] slotIndexes = new int[0];
+    /** For each row, its hash, in whose upper bits a lookup leaves the slot at which it ended. */
+    private int[] positions = new int[0];
+
     private int[] pendingRows = new int[0];
     private long[] foundWords = new long[0];
   }
 
   /** Creates an index that holds {@code capacity} ids without growing. */
   public WordIndex(int capacity) {
-    slots = new int[computeSlotCount(capacity)];
+    slotBits = computeSlotBits(capacity);
+    slots = new int[1 << slotBits];
     words = new long[capacity + 1];
   }
 
-  /** Returns an upper bound of {@link #getRetainedBytes} for a fixed {@code capacity}. */
+  /**
+   * Creates an index that maps each of {@code keys[0, count)} to a row that has it, and links the
+   * other rows with that word into a chain. It then supports only lookups.
+   *
+   * <p>Each of {@code regionCount} tasks fills its own range of slots, so none needs an atomic
+   * operation.
+   *
+   * @param isSkipped if not null, flags the rows to leave out
+   * @param nextRows must hold {@link #ABSENT}, and receives the row that follows each in its chain
+   */
+  public static WordIndex createChained(
+      OperatorContext context,
+      int regionCount,
+      long[] keys,
+      int count,
+      boolean @Nullable [] isSkipped,
+      int[] nextRows) {
+    WordIndex index = new WordIndex(count);
+    System.arraycopy(keys, 0, index.words, 1, count);
+    Queue<Integer> deferredRows = new ConcurrentLinkedQueue<>();
+    context.runTasks(
+        regionCount,
+        region -> {
+          int startSlot = (int) ((long) index.slots.length * region / regionCount);
+          int endSlot = (int) ((long) index.slots.length * (region + 1) / regionCount);
+          int[] hashes = new int[Math.min(count, LINK_BATCH_SIZE)];
+          int[] offsets = new int[hashes.length];
+          int[] entries = new int[hashes.length];
+          for (int start = 0; start < count; start += LINK_BATCH_SIZE) {
+            context.checkpoint();
+            int batchSize = Math.min(count - start, LINK_BATCH_SIZE);
+            computeHashes(keys, start, batchSize, hashes);
+            int selectedCount = index.selectRegion(hashes, batchSize, startSlot, endSlot, offsets);
+            Batches.gatherInts(hashes, offsets, selectedCount, hashes);
+            // The entries may be stale when their row is linked, but loading them fills the cache.
+            index.loadFirstSlots(hashes, selectedCount, entries);
+            for (int selected = 0; selected < selectedCount; selected++) {
+              int row = start + offsets[selected];
+              if ((isSkipped == null || !isSkipped[row])
+                  && !index.linkRow(row, hashes[selected], endSlot, nextRows)) {
+                deferredRows.add(row);
+              }
+            }
+          }
+        });
+    for (int row : deferredRows) {
+      int hash = computeHash(keys[row]);
+      index.storeLink(row, hash, index.findSlot(keys[row], hash), nextRows);
+    }
+    return index;
+  }
+
+  /** Returns an upper bound of {@link #getRetainedBytes} for a large, fixed {@code capacity}. */
   public static long estimateBytes(long capacity) {
     return capacity * (Long.BYTES + 4L * Integer.BYTES);
+  }
+
+  /** Replaces {@code ids[row]} with {@code replacement} where {@code nulls[row]} is true. */
+  public static void replaceNulls(boolean[] nulls, int count, int[] ids, int replacement) {
+    for (int row = 0; row < count; row++) {
+      int mask = nulls[row] ? 1 : 0;
+      ids[row] ^= (ids[row] ^ replacement) & -mask;
+    }
   }
 
   public long getRetainedBytes() {
@@ -79,14 +147,17 @@ public final class WordIndex {
 
   /** Stores the id of each of {@code keys[0, count)}, or {@link #ABSENT}, in {@code ids}. */
   public void findIds(long[] keys, int count, int[] ids, Scratch scratch) {
-    scratch.slotIndexes = Batches.ensureLength(scratch.slotIndexes, count);
+    scratch.positions = Batches.ensureLength(scratch.positions, count);
     scratch.pendingRows = Batches.ensureLength(scratch.pendingRows, count);
-    scratch.foundWords = Batches.ensureLength(scratch.foundWords, count);
-    computeSlotIndexes(keys, count, scratch.slotIndexes, getHashShift());
-    int pendingCount = probeFirstSlots(keys, count, ids, scratch);
+    computeHashes(keys, 0, count, scratch.positions);
+    loadFirstSlots(scratch.positions, count, ids);
+    int pendingCount = selectOtherTags(scratch.positions, count, ids, scratch.pendingRows);
     while (pendingCount > 0) {
-      pendingCount = probeNextSlots(keys, pendingCount, ids, scratch);
+      pendingCount = loadNextSlots(scratch.positions, pendingCount, ids, scratch.pendingRows);
     }
+    scratch.foundWords = Batches.ensureLength(scratch.foundWords, count);
+    loadWords(ids, count, scratch.foundWords);
+    verifyWords(keys, scratch.positions, scratch.foundWords, count, ids);
   }
 
   /**
@@ -112,175 +183,134 @@ public final class WordIndex {
     }
     int absentCount = Batches.selectNegative(ids, count, addedRows);
     if (ensureCapacity(size + absentCount)) {
-      computeSlotIndexes(keys, count, scratch.slotIndexes, getHashShift());
+      computeHashes(keys, 0, count, scratch.positions);
     }
-    return addWords(keys, absentCount, ids, addedRows, scratch.slotIndexes);
+    return addWords(keys, absentCount, ids, addedRows, scratch.positions);
   }
 
-  /** Replaces {@code ids[row]} with {@code replacement} where {@code nulls[row]} is true. */
-  public static void replaceNulls(boolean[] nulls, int count, int[] ids, int replacement) {
+  private void loadFirstSlots(int[] positions, int count, int[] entries) {
     for (int row = 0; row < count; row++) {
-      int mask = nulls[row] ? 1 : 0;
-      ids[row] ^= (ids[row] ^ replacement) & -mask;
+      entries[row] = slots[positions[row] >>> -slotBits];
     }
   }
 
-  /**
-   * Creates an index that maps each of {@code keys[0, count)} to a row that has it, and links the
-   * other rows with that word into a chain. It then supports only lookups.
-   *
-   * <p>Each of {@code regionCount} tasks fills its own range of slots, so none needs an atomic
-   * operation or shares a cache line for long.
-   *
-   * @param isSkipped if not null, flags the rows to leave out
-   * @param nextRows must hold {@link #ABSENT}, and receives the row that follows each in its chain
-   */
-  public static WordIndex createChained(
-      OperatorContext context,
-      int regionCount,
-      long[] keys,
-      int count,
-      boolean @Nullable [] isSkipped,
-      int[] nextRows) {
-    WordIndex index = new WordIndex(count);
-    System.arraycopy(keys, 0, index.words, 1, count);
-    Queue<Integer> deferredRows = new ConcurrentLinkedQueue<>();
-    context.runTasks(
-        regionCount,
-        region -> {
-          int startSlot = (int) ((long) index.slots.length * region / regionCount);
-          int endSlot = (int) ((long) index.slots.length * (region + 1) / regionCount);
-          int[] slotIndexes = new int[Math.min(count, LINK_BATCH_SIZE)];
-          int[] rows = new int[slotIndexes.length];
-          for (int start = 0; start < count; start += LINK_BATCH_SIZE) {
-            context.checkpoint();
-            int rowCount =
-                index.selectRegion(
-                    start,
-                    Math.min(count - start, LINK_BATCH_SIZE),
-                    startSlot,
-                    endSlot,
-                    slotIndexes,
-                    rows);
-            for (int position = 0; position < rowCount; position++) {
-              int row = start + rows[position];
-              if ((isSkipped == null || !isSkipped[row])
-                  && !index.linkRow(row, slotIndexes[rows[position]], endSlot, nextRows)) {
-                deferredRows.add(row);
-              }
-            }
-          }
-        });
-    for (int row : deferredRows) {
-      int slotIndex = computeSlotIndex(keys[row], index.getHashShift());
-      while (!index.linkRow(row, slotIndex, index.slots.length, nextRows)) {
-        slotIndex = 0;
+  private int selectOtherTags(int[] positions, int count, int[] entries, int[] pendingRows) {
+    int pendingCount = 0;
+    for (int row = 0; row < count; row++) {
+      int otherTagCount = countOtherTag(entries[row], positions[row]);
+      pendingRows[pendingCount] = row;
+      pendingCount += otherTagCount;
+    }
+    return pendingCount;
+  }
+
+  private int loadNextSlots(int[] positions, int count, int[] entries, int[] pendingRows) {
+    for (int index = 0; index < count; index++) {
+      int row = pendingRows[index];
+      positions[row] += 1 << -slotBits;
+      entries[row] = slots[positions[row] >>> -slotBits];
+    }
+    int pendingCount = 0;
+    for (int index = 0; index < count; index++) {
+      int row = pendingRows[index];
+      int otherTagCount = countOtherTag(entries[row], positions[row]);
+      pendingRows[pendingCount] = row;
+      pendingCount += otherTagCount;
+    }
+    return pendingCount;
+  }
+
+  /** Returns 1 if {@code entry} is occupied and lacks the tag of {@code position}, or else 0. */
+  private int countOtherTag(int entry, int position) {
+    int tagDifference = (entry ^ (position << slotBits)) >>> slotBits;
+    return (-tagDifference & -(entry & (slots.length - 1))) >>> 31;
+  }
+
+  /** Turns entries into ids, and loads the word of each. */
+  private void loadWords(int[] entries, int count, long[] foundWords) {
+    int idMask = slots.length - 1;
+    for (int row = 0; row < count; row++) {
+      entries[row] = (entries[row] & idMask) - 1;
+    }
+    for (int row = 0; row < count; row++) {
+      foundWords[row] = words[entries[row] + 1];
+    }
+  }
+
+  /** Continues the rare lookups that stopped at the tag of another word. */
+  private void verifyWords(long[] keys, int[] positions, long[] foundWords, int count, int[] ids) {
+    long difference = 0;
+    for (int row = 0; row < count; row++) {
+      difference |= (foundWords[row] ^ keys[row]) & (~ids[row] >> 31);
+    }
+    for (int row = 0; row < count && difference != 0; row++) {
+      if (((foundWords[row] ^ keys[row]) & (~ids[row] >> 31)) != 0) {
+        ids[row] = (slots[findSlot(keys[row], positions[row])] & (slots.length - 1)) - 1;
       }
     }
-    return index;
   }
 
-  /** Selects, relative to {@code start}, the rows whose first slot is in a range. */
-  private int selectRegion(
-      int start, int count, int startSlot, int endSlot, int[] slotIndexes, int[] rows) {
-    int hashShift = getHashShift();
-    for (int offset = 0; offset < count; offset++) {
-      slotIndexes[offset] = computeSlotIndex(words[start + offset + 1], hashShift);
+  /** Returns the first slot from {@code position} on that is empty or has {@code word}. */
+  private int findSlot(long word, int position) {
+    int slotIndex = position >>> -slotBits;
+    while (isOtherWord(slots[slotIndex], word, position)) {
+      slotIndex = (slotIndex + 1) & (slots.length - 1);
     }
+    return slotIndex;
+  }
+
+  private boolean isOtherWord(int entry, long word, int position) {
+    return entry != 0
+        && ((entry ^ (position << slotBits)) >>> slotBits != 0
+            || words[entry & (slots.length - 1)] != word);
+  }
+
+  private int addWords(long[] keys, int absentCount, int[] ids, int[] rows, int[] positions) {
+    int addedCount = 0;
+    for (int index = 0; index < absentCount; index++) {
+      int row = rows[index];
+      int slotIndex = findSlot(keys[row], positions[row]);
+      int wordIndex = slots[slotIndex] & (slots.length - 1);
+      if (wordIndex == 0) {
+        wordIndex = size + addedCount + 1;
+        slots[slotIndex] = (positions[row] << slotBits) | wordIndex;
+        words[wordIndex] = keys[row];
+        rows[addedCount++] = row;
+      }
+      ids[row] = wordIndex - 1;
+    }
+    size += addedCount;
+    return addedCount;
+  }
+
+  /** Stores the indexes of the hashes whose first slot is in a range; returns their number. */
+  private int selectRegion(int[] hashes, int count, int startSlot, int endSlot, int[] selection) {
     int selectedCount = 0;
-    for (int offset = 0; offset < count; offset++) {
-      rows[selectedCount] = offset;
-      selectedCount +=
-          (~(slotIndexes[offset] - startSlot) & (slotIndexes[offset] - endSlot)) >>> 31;
+    for (int index = 0; index < count; index++) {
+      int slotIndex = hashes[index] >>> -slotBits;
+      selection[selectedCount] = index;
+      selectedCount += (~(slotIndex - startSlot) & (slotIndex - endSlot)) >>> 31;
     }
     return selectedCount;
   }
 
   /** Makes {@code row} the head of its chain; returns false if that needs a slot past the end. */
-  private boolean linkRow(int row, int firstSlot, int endSlot, int[] nextRows) {
-    for (int slotIndex = firstSlot; slotIndex < endSlot; slotIndex++) {
-      int entry = slots[slotIndex];
-      if (entry == 0 || words[entry] == words[row + 1]) {
-        slots[slotIndex] = row + 1;
-        if (entry != 0) {
-          nextRows[row] = entry - 1;
-        }
+  private boolean linkRow(int row, int hash, int endSlot, int[] nextRows) {
+    for (int slotIndex = hash >>> -slotBits; slotIndex < endSlot; slotIndex++) {
+      if (!isOtherWord(slots[slotIndex], words[row + 1], hash)) {
+        storeLink(row, hash, slotIndex, nextRows);
         return true;
       }
     }
     return false;
   }
 
-  /** Each loop has one random access, since a dependent second one would not overlap. */
-  private int probeFirstSlots(long[] keys, int count, int[] ids, Scratch scratch) {
-    int[] slotIndexes = scratch.slotIndexes;
-    int[] pendingRows = scratch.pendingRows;
-    long[] foundWords = scratch.foundWords;
-    for (int row = 0; row < count; row++) {
-      ids[row] = slots[slotIndexes[row]] - 1;
+  private void storeLink(int row, int hash, int slotIndex, int[] nextRows) {
+    // Tasks share the cache lines of nextRows, so unique keys leave them unwritten.
+    if (slots[slotIndex] != 0) {
+      nextRows[row] = (slots[slotIndex] & (slots.length - 1)) - 1;
     }
-    for (int row = 0; row < count; row++) {
-      foundWords[row] = words[ids[row] + 1];
-    }
-    int pendingCount = 0;
-    for (int row = 0; row < count; row++) {
-      int collisionCount = countCollision(ids[row] + 1, foundWords[row] ^ keys[row]);
-      pendingRows[pendingCount] = row;
-      pendingCount += collisionCount;
-    }
-    return pendingCount;
-  }
-
-  private int probeNextSlots(long[] keys, int count, int[] ids, Scratch scratch) {
-    int[] slotIndexes = scratch.slotIndexes;
-    int[] pendingRows = scratch.pendingRows;
-    long[] foundWords = scratch.foundWords;
-    int slotMask = slots.length - 1;
-    for (int index = 0; index < count; index++) {
-      int row = pendingRows[index];
-      int slotIndex = (slotIndexes[row] + 1) & slotMask;
-      slotIndexes[row] = slotIndex;
-      ids[row] = slots[slotIndex] - 1;
-    }
-    for (int index = 0; index < count; index++) {
-      foundWords[index] = words[ids[pendingRows[index]] + 1];
-    }
-    int pendingCount = 0;
-    for (int index = 0; index < count; index++) {
-      int row = pendingRows[index];
-      int collisionCount = countCollision(ids[row] + 1, foundWords[index] ^ keys[row]);
-      pendingRows[pendingCount] = row;
-      pendingCount += collisionCount;
-    }
-    return pendingCount;
-  }
-
-  /** Returns 1 if neither argument is zero, and otherwise 0. */
-  private static int countCollision(int entry, long difference) {
-    return (int) ((difference | -difference) >>> 63) & (-entry >>> 31);
-  }
-
-  private int addWords(long[] keys, int absentCount, int[] ids, int[] rows, int[] slotIndexes) {
-    int addedCount = 0;
-    int slotMask = slots.length - 1;
-    for (int index = 0; index < absentCount; index++) {
-      int row = rows[index];
-      long key = keys[row];
-      int slotIndex = slotIndexes[row];
-      int entry;
-      while ((entry = slots[slotIndex]) != 0 && words[entry] != key) {
-        slotIndex = (slotIndex + 1) & slotMask;
-      }
-      if (entry == 0) {
-        entry = size + addedCount + 1;
-        slots[slotIndex] = entry;
-        words[entry] = key;
-        rows[addedCount++] = row;
-      }
-      ids[row] = entry - 1;
-    }
-    size += addedCount;
-    return addedCount;
+    slots[slotIndex] = (hash << slotBits) | (row + 1);
   }
 
   /** Returns whether the slots were rebuilt. */
@@ -288,42 +318,34 @@ public final class WordIndex {
     if (capacity >= words.length) {
       words = Arrays.copyOf(words, Math.max(capacity + 1, 2 * words.length));
     }
-    int slotCount = computeSlotCount(capacity);
-    if (slotCount <= slots.length) {
+    if (computeSlotBits(capacity) <= slotBits) {
       return false;
     }
-    slots = new int[slotCount];
-    int hashShift = getHashShift();
+    slotBits = computeSlotBits(capacity);
+    slots = new int[1 << slotBits];
     for (int id = 0; id < size; id++) {
       if (id != nullId) {
-        int slotIndex = computeSlotIndex(words[id + 1], hashShift);
-        while (slots[slotIndex] != 0) {
-          slotIndex = (slotIndex + 1) & (slotCount - 1);
-        }
-        slots[slotIndex] = id + 1;
+        int hash = computeHash(words[id + 1]);
+        slots[findSlot(words[id + 1], hash)] = (hash << slotBits) | (id + 1);
       }
     }
     return true;
   }
 
-  private int getHashShift() {
-    return Long.numberOfLeadingZeros(slots.length - 1);
+  private static int computeSlotBits(int capacity) {
+    int halfFullBits = Integer.SIZE + 1 - Integer.numberOfLeadingZeros(Math.max(capacity, 16) - 1);
+    return 1 << halfFullBits < MAX_SPARSE_SLOT_COUNT ? halfFullBits + 1 : halfFullBits;
   }
 
-  private static int computeSlotCount(int capacity) {
-    int halfFullCount = Integer.highestOneBit(Math.max(capacity, 16) - 1) << 2;
-    return halfFullCount < MAX_SPARSE_SLOT_COUNT ? 2 * halfFullCount : halfFullCount;
-  }
-
-  private static void computeSlotIndexes(long[] keys, int count, int[] slotIndexes, int hashShift) {
-    for (int row = 0; row < count; row++) {
-      slotIndexes[row] = computeSlotIndex(keys[row], hashShift);
+  private static void computeHashes(long[] keys, int start, int count, int[] hashes) {
+    for (int index = 0; index < count; index++) {
+      hashes[index] = computeHash(keys[start + index]);
     }
   }
 
   /** One multiplication would cluster strided keys and bit masks, so there are two. */
-  private static int computeSlotIndex(long word, int hashShift) {
+  private static int computeHash(long word) {
     long mixed = word * 0x9e3779b97f4a7c15L;
-    return (int) (((mixed ^ (mixed >>> 32)) * 0xd6e8feb86659fd93L) >>> hashShift);
+    return (int) (((mixed ^ (mixed >>> 32)) * 0xd6e8feb86659fd93L) >>> 32);
   }
 }
