@@ -36,6 +36,7 @@ class PromisesTest {
         FaultKind.KILL_ALL,
         FaultKind.TWO_APART,
         FaultKind.TWO_ADJACENT,
+        FaultKind.TWO_ADJACENT_PAUSED,
         FaultKind.KILL_THEN_DISK_LOSS);
   }
 

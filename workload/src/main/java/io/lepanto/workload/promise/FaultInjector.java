@@ -79,13 +79,8 @@ final class FaultInjector {
         checkServing(Set.of(nodeId));
         launchNodes(nodeId);
       }
-      case PAUSE -> {
-        log.accept("pause node " + nodeId);
-        target.pauseNode(nodeId);
-        checkServing(Set.of(nodeId));
-        log.accept("resume node " + nodeId);
-        target.resumeNode(nodeId);
-      }
+      case PAUSE -> pauseNodes(List.of(nodeId));
+      case TWO_ADJACENT_PAUSED -> pauseNodes(List.of(nodeId, addInRing(nodeId, 1)));
       case SHORT_PAUSES -> pauseRandomNodes();
       case OLD_DISK -> {
         return restoreOldDisk(chooseDiskVictim());
@@ -130,7 +125,6 @@ final class FaultInjector {
       }
       case TWO_ADJACENT -> {
         killNodes(nodeId, addInRing(nodeId, 1));
-        Thread.sleep(DETECTION_DELAY);
         checkServing(Set.of(nodeId, addInRing(nodeId, 1)));
         launchNodes(nodeId, addInRing(nodeId, 1));
       }
@@ -146,6 +140,18 @@ final class FaultInjector {
       }
     }
     return true;
+  }
+
+  private void pauseNodes(List<Integer> nodeIds) throws IOException, InterruptedException {
+    log.accept("pause nodes " + nodeIds);
+    for (int nodeId : nodeIds) {
+      target.pauseNode(nodeId);
+    }
+    checkServing(Set.copyOf(nodeIds));
+    log.accept("resume nodes " + nodeIds);
+    for (int nodeId : nodeIds) {
+      target.resumeNode(nodeId);
+    }
   }
 
   private void pauseRandomNodes() throws IOException, InterruptedException {
@@ -189,6 +195,9 @@ final class FaultInjector {
         IntStream.range(0, nodeCount).filter(id -> !downIds.contains(id)).boxed().toList();
     List<Integer> lostFragments =
         downIds.stream().filter(id -> downIds.contains(addInRing(id, 1))).toList();
+    if (!lostFragments.isEmpty()) {
+      Thread.sleep(DETECTION_DELAY);
+    }
     for (int gateway : gateways) {
       for (int fragment : lostFragments) {
         probes.checkRefused(session, gateway, fragment, findings);

@@ -24,6 +24,8 @@ public enum FaultKind {
   TWO_APART(5),
   /** Kills nodes i and i + 1, which hold both copies of fragment i. */
   TWO_ADJACENT(5),
+  /** Pauses nodes i and i + 1, so that no closed connection announces the failure. */
+  TWO_ADJACENT_PAUSED(5),
   /** Kills node i, keeps selling, kills node i + 1 and erases its disk, and restarts both. */
   KILL_THEN_DISK_LOSS(5);
 

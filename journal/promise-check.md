@@ -1,0 +1,91 @@
+# The promise check
+
+## Problem
+
+The simulators run replication and transactions, but not the protocol, sessions, plan caches, dataflow, real sockets or a
+real file system. They also share their authors' assumptions. The promises needed a check from the client's side. It was
+written from the design and the documents, by a model that wrote none of the engine.
+
+## Method
+
+[docs/guarantees.md](../docs/guarantees.md) lists the workloads, properties and faults. The choices behind them:
+
+- **Most clients send each attempt once.** A retrying client hides a 57P03 that was applied. Every row of a purchase holds
+  its attempt's id, so the final state shows which attempt committed. Some sellers use the terminal client, whose four
+  outcomes are checked in the same way.
+- **Sets beside lists.** A list in one row reveals the order of writers but no phantom. A set with a row for each element
+  makes every read a predicate read. Both feed one dependency graph.
+- **Real time as a chain.** Each acknowledgement is a vertex in a chain, so real-time order adds a linear number of edges.
+- **Half of the clients change nodes** every second or so. Only a request that is sent to a paused node after a newer
+  write was acknowledged can expose a stale read. If all clients moved, all would soon block on that node.
+- **No disk is lost next to a damaged one.** Damage can stay latent, and losing both copies is outside the promise.
+
+## Does the check find anything?
+
+| Planted fault | Result |
+| --- | --- |
+| Hand-built histories, one anomaly each | Each is reported under the expected property. |
+| PostgreSQL 15, serializable | No violation. |
+| PostgreSQL 15, repeatable read | Serializability is violated; snapshots and durability are not. |
+| PostgreSQL 15, read committed | Serializability and snapshots are violated. |
+| Lepanto with its `fsync` call removed, 16 machines, one power loss of all | 2,751 acknowledged writes missing, and eight other properties violated. |
+
+## Runs on one machine
+
+32 cores shared with other work, at load averages of 50 to 140. Heaps of 384 MiB to 1 GiB. Each run has every fault kind
+that existed and that its node count allows, unless it says otherwise. All runs of the command are listed, except two
+short ones that passed while the check was being written.
+
+| Commit | Nodes | Seed | Transactions | Result |
+| --- | --- | --- | --- | --- |
+| c6b1f98 | 5 | 1 | 152,545 | **Failed:** 55P03 reached clients 5 times. |
+| about 72666e3 | 5 | 2, two rounds | 227,343 | **Failed:** 55P03 9 times; one refusal took 2.5 s. |
+| 0742f7c | 2 | 3 | 31,291 | Passed. |
+| 0742f7c | 3 | 4 | 44,316 | Passed. |
+| 0742f7c | 7 | 5 | 115,729 | Passed. |
+| 0742f7c | 4 | 6 | 114,070 | Passed. |
+| a145137 | 5 | 7 | 168,378 | Passed. |
+| 0d66306 | 5 | 8, `two_adjacent_paused` five times | 24,258 | Passed. |
+
+## Runs on separate machines
+
+One-core virtual machines with 4 GiB, default settings, a round trip of about 2 ms, and a four-core client. A power loss
+kills the process without closing its sockets and drops unsynced writes, but tears no 4 KiB block. A stalled disk is capped
+at 10 operations a second. The check ran with `--url`, so it did not judge availability or refusals.
+
+| Commit | Nodes | Faults | Transactions | Result |
+| --- | --- | --- | --- | --- |
+| 0742f7c | 5 | Power loss of one node and of all; a partition and a one-way partition; a pause; a stalled disk | 39,287 | Passed. |
+| 759e553 | 16 | Power loss of one node, of two adjacent nodes, and twice of all; node i off, then node i + 1's disk erased; five partitions (one node, one way in each direction, one link, two halves); a pause; a stalled disk | 215,456 | Passed. |
+| 759e553 | 16 | Clocks up to 45 s apart | 35,945 | Passed. |
+| 5b657ea | 16 | 350 s of random faults about 3 s apart: power loss, partitions (also odd from even nodes, one way), pauses, stalled and full disks, 20% packet loss, clock jumps of up to 30 s on every node | 252,260 | Passed. |
+| a145137 | 16 | Node i off for 170 s, then node i + 1's disk erased; a disk full for 130 s, with a power loss meanwhile; three power losses of all, one during the recovery from the last and one with a disk erased | 208,365 | Passed. |
+
+No run of unmodified code, here or above, lost a write or gave a wrong answer.
+
+## What failed
+
+- **55P03 instead of 57P03.** An interactive transaction that met rows in doubt got an internal SQLSTATE, which a client
+  takes for a permanent rejection. Fixed in `transaction`; not seen since.
+- **A slow refusal.** With two adjacent nodes dead, one full scan took 2.5 s to fail, at a load average above 100. The likely
+  cause was a stalled snapshot round that later ones queued behind. Such a round now delays the next by at most 20 ms.
+  It has not recurred, but it was never reproduced either.
+- **A terminal stuck on one side of a partition.** When the ring was cut in halves for 8 s, a healthy fragment's terminal
+  waited 10.9 s. The terminal client never left two nodes that both answered 57P03. It now replaces a connection after
+  1, 2, 4... seconds of refusals.
+- **The check's own progress property** required one commit of each kind at any time. On two contended cores, a two-node
+  cluster was up for about 11 s of its run, and one kind had a single attempt there, which ended with 40001. That made it
+  a timing assertion. Its replacement requires a commit of each kind *after* the last fault, and waits up to two minutes.
+- **A wrong guess.** A 23 s stall of four healthy fragments looked like a failover bug. The whole machine had run out of
+  memory, and the client had stalled too.
+
+## What falls short
+
+- **Latency.** Writes over 200 ms were common, with and without faults. The mix saturates one-core nodes (97% CPU on five
+  of them at about 230 transactions a second), and JIT compilers took about half of a node's CPU time in its first minute.
+  These runs say nothing in favour of the 200 ms target.
+- **Restart time.** After a power loss of all 16 machines, sales resumed after 16 to 26 s. Most of that is the JVM's start
+  and the warm-up.
+- **Small data.** Tables stay within tens of megabytes, so rebuilds take seconds and no query spills.
+- **Clock jumps.** The design allows a query to see the later of two unrelated transactions but not the earlier, just after
+  a forward jump. The check would report that as a cycle, and did not, but its few scans make that a weak result.
