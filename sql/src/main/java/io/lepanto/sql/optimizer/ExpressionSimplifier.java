@@ -57,6 +57,10 @@ final class ExpressionSimplifier {
       case Not not -> negateCondition(not.operand());
       case Comparison comparison -> foldConstants(simplifyComparison(comparison));
       case Case choice -> simplifyCase(choice);
+      case Call call
+          when PlanProperties.isStrict(call)
+              && call.arguments().stream().anyMatch(ExpressionSimplifier::isNull) ->
+          new Constant(call.type(), null);
       default -> foldConstants(expression);
     };
   }
@@ -78,6 +82,10 @@ final class ExpressionSimplifier {
     } catch (DatabaseException e) {
       return expression; // It fails again at run time, but only if a row reaches it.
     }
+  }
+
+  private static boolean isNull(Expression expression) {
+    return expression instanceof Constant constant && constant.value() == null;
   }
 
   private static boolean usesTimeZone(DataType type) {
@@ -149,12 +157,12 @@ final class ExpressionSimplifier {
     if (isScalarInput(left) && !isScalarInput(right)) {
       return simplifyComparison(new Comparison(operator.getCommutator(), right, left));
     }
-    if (right instanceof Constant constant && constant.value() == null && !operator.isStrict()) {
+    if (isNull(right) && !operator.isStrict()) {
       return operator == ComparisonOperator.DISTINCT
           ? negateCondition(foldConstants(new IsNull(left)))
           : new IsNull(left);
     }
-    if (right instanceof Constant constant && constant.value() == null) {
+    if (isNull(right)) {
       return new Constant(DataType.BOOLEAN, null);
     }
     // Comparing the column itself lets zone maps and key lookups apply.

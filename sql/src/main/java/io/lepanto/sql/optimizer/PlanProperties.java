@@ -40,6 +40,11 @@ import org.jspecify.annotations.Nullable;
 final class PlanProperties {
   private PlanProperties() {}
 
+  /** Returns whether a NULL argument makes {@code call} NULL. Signatures do not declare that. */
+  static boolean isStrict(Call call) {
+    return call.function().isOperator() && !call.function().name().equals("||");
+  }
+
   /** Returns whether {@code expression} is NULL whenever all of {@code columns} are. */
   private static boolean propagatesNull(Expression expression, Collection<Column> columns) {
     return switch (expression) {
@@ -51,10 +56,8 @@ final class PlanProperties {
           comparison.operator().isStrict()
               && (propagatesNull(comparison.left(), columns)
                   || propagatesNull(comparison.right(), columns));
-      // Signatures do not declare strictness, but every operator other than concatenation has it.
       case Call call ->
-          call.function().isOperator()
-              && !call.function().name().equals("||")
+          isStrict(call)
               && call.arguments().stream().anyMatch(argument -> propagatesNull(argument, columns));
       default -> false;
     };
