@@ -26,6 +26,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- The JVMs that share a module's test classes: one for every eight cores, and at least one. -->
+    <test.forkCount>0.125C</test.forkCount>
   </properties>
 
   <dependencyManagement>
@@ -249,6 +251,14 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <forkCount>${test.forkCount}</forkCount>
+          <properties>
+            <!-- Turns a hang into a failure with a thread dump. -->
+            <configurationParameters>
+              junit.jupiter.execution.timeout.default=15m
+              junit.jupiter.execution.timeout.threaddump.enabled=true
+            </configurationParameters>
+          </properties>
         </configuration>
       </plugin>
       <plugin>

@@ -44,12 +44,5 @@
       <artifactId>tpch</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>io.lepanto</groupId>
-      <artifactId>lepanto-client</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

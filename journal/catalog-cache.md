@@ -35,6 +35,10 @@ These were compared by reasoning; only the last was built.
 
 ## What failed
 
+A gateway first read and locked the catalog only in its own fragment. When that fragment was lost, the
+gateway refused statements on fragments that were serving. `CopySelector` now skips fragments without a
+live copy, and a catalog read moves on after 57P03, since a live node may hold an empty or old copy.
+
 `ALTER TABLE ... ADD PRIMARY KEY` always ended in 40001, which `pgbench -i` exposed. It copies the old
 table, and that scan checked the old version against the catalog row that the same transaction had just
 replaced. The load of DDL now has no version check, because its relations are already locked.

@@ -4,9 +4,9 @@ import io.lepanto.common.io.LocalDisk;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.execution.catalog.CatalogProcedures;
 import io.lepanto.execution.catalog.CatalogTable;
+import io.lepanto.execution.catalog.CopySelector;
 import io.lepanto.execution.dataflow.LocalStatisticsProvider;
 import io.lepanto.execution.dataflow.QueryCoordinator;
-import io.lepanto.execution.keyed.KeyedExecutor;
 import io.lepanto.execution.keyed.KeyedProcedures;
 import io.lepanto.execution.memory.MemoryPool;
 import io.lepanto.execution.session.SessionManager;
@@ -75,9 +75,8 @@ public final class Node implements AutoCloseable {
             configuration.rpcAddresses(),
             credentials.clusterSecret(),
             limits.getNetworkBytesPerSecond());
-    environment =
-        runtime.createEnvironment(
-            network, new LocalDisk(configuration.dataDirectory(), limits.getDiskBytesPerSecond()));
+    LocalDisk disk = new LocalDisk(configuration.dataDirectory(), limits.getDiskBytesPerSecond());
+    environment = runtime.createEnvironment(network, disk);
     NetworkRpc rpc = new NetworkRpc(environment);
     TransactionService transactions =
         new TransactionService(
@@ -95,7 +94,15 @@ public final class Node implements AutoCloseable {
     resources.push(replication::close);
     resources.push(runtime);
     transactions.start(replication.getPlacementMap());
-    sessionManager = createSessionManager(rpc, transactions, memory);
+    QueryCoordinator coordinator =
+        QueryCoordinator.start(
+            environment,
+            rpc,
+            replication.getPlacementMap(),
+            transactions.getFragmentAccess(),
+            new MemoryPool(memory.queryBytes()),
+            Runtime.getRuntime().availableProcessors());
+    sessionManager = createSessionManager(rpc, transactions, coordinator, memory);
     rpc.start();
     replication.start();
 
@@ -103,7 +110,7 @@ public final class Node implements AutoCloseable {
         new StatusServer(
             getListenAddress(configuration.httpPort()),
             this::getStatus,
-            NodeMetrics.createRegistry(sessionManager, replication)));
+            NodeMetrics.createRegistry(sessionManager, coordinator, disk, network, replication)));
     resources.push(this::stopSessions);
     resources.push(
         new PgWireServer(
@@ -153,20 +160,15 @@ public final class Node implements AutoCloseable {
   }
 
   private SessionManager createSessionManager(
-      NetworkRpc rpc, TransactionService transactions, MemoryBudget memory) {
-    QueryCoordinator coordinator =
-        QueryCoordinator.start(
-            environment,
-            rpc,
-            replication.getPlacementMap(),
-            transactions.getFragmentAccess(),
-            new MemoryPool(memory.queryBytes()),
-            Runtime.getRuntime().availableProcessors());
+      NetworkRpc rpc,
+      TransactionService transactions,
+      QueryCoordinator coordinator,
+      MemoryBudget memory) {
     return new SessionManager(
         environment,
         rpc,
         transactions.getTransactionManager(),
-        new KeyedExecutor(transactions.getTransactionManager(), environment.nodeId()),
+        new CopySelector(replication.getPlacementMap(), environment.nodeId()),
         coordinator,
         new LocalStatisticsProvider(transactions.getFragmentAccess(), environment.nodeCount()),
         new SessionManager.Limits(

@@ -1,9 +1,13 @@
 package io.lepanto.server;
 
+import io.lepanto.common.io.LocalDisk;
+import io.lepanto.common.io.RateLimiter;
+import io.lepanto.execution.dataflow.QueryCoordinator;
 import io.lepanto.execution.session.SessionManager;
 import io.lepanto.execution.session.SessionMetrics;
 import io.lepanto.replication.ReplicaStatus;
 import io.lepanto.replication.ReplicationService;
+import io.lepanto.rpc.netty.NettyNetwork;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -25,7 +29,11 @@ final class NodeMetrics {
   }
 
   static PrometheusRegistry createRegistry(
-      SessionManager sessionManager, ReplicationService replication) {
+      SessionManager sessionManager,
+      QueryCoordinator coordinator,
+      LocalDisk disk,
+      NettyNetwork network,
+      ReplicationService replication) {
     NodeMetrics metrics = new NodeMetrics(replication);
     for (SessionMetrics.Event event : SessionMetrics.Event.values()) {
       metrics.addCounter(
@@ -40,6 +48,14 @@ final class NodeMetrics {
         "heap_used_bytes",
         "Heap in use, garbage included",
         () -> ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
+    metrics.addCounter(
+        "spilled_bytes",
+        "Bytes that ended queries wrote to temporary files",
+        coordinator::getSpilledBytes);
+    metrics.addLimiterCounters("disk", "read from and written to the disk", disk.getRateLimiter());
+    metrics.addLimiterCounters("network_sent", "sent to other nodes", network.getSendLimiter());
+    metrics.addLimiterCounters(
+        "network_received", "received from other nodes", network.getReceiveLimiter());
     metrics.addCounter("cpu_seconds", "CPU time of the process", NodeMetrics::getCpuSeconds);
     metrics.addReplicaGauge(
         "in_sync", "1 if both home copies are current", status -> status.isInSync() ? 1 : 0);
@@ -47,6 +63,14 @@ final class NodeMetrics {
     metrics.addReplicaGauge("last_index", "Last log entry", ReplicaStatus::lastIndex);
     metrics.addReplicaGauge("applied_index", "Last applied entry", ReplicaStatus::appliedIndex);
     return metrics.registry;
+  }
+
+  private void addLimiterCounters(String name, String description, RateLimiter limiter) {
+    addCounter(name + "_bytes", "Bytes " + description, limiter::getReservedBytes);
+    addCounter(
+        name + "_throttled_seconds",
+        "Sum of the delays that the throttle imposed on bytes " + description,
+        () -> limiter.getDelayNanos() / 1e9);
   }
 
   private void addCounter(String name, String help, DoubleSupplier value) {

@@ -4,11 +4,16 @@ import com.sun.management.OperatingSystemMXBean;
 import io.lepanto.server.NodeConfiguration;
 import io.lepanto.server.ResourceLimits;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.OptionalInt;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -24,12 +29,21 @@ public record ClusterSettings(int nodeCount, int basePort, ResourceLimits limits
   private static final int MIN_DEFAULT_MEMORY_MEGABYTES = 256;
   private static final int MAX_DEFAULT_MEMORY_MEGABYTES = 3072;
 
+  /** Above the HTTP ports of an automatically placed cluster. */
+  private static final int RESERVATION_PORT_OFFSET = 1500;
+
+  /** Sockets that are bound but do not listen. They last as long as this process. */
+  private static final Queue<Socket> RESERVATIONS = new ConcurrentLinkedQueue<>();
+
   public ClusterSettings {
     // Validates the node count and the port range.
     NodeConfiguration.createLocal(Path.of(""), 0, nodeCount, basePort, limits);
   }
 
-  /** Returns settings whose ports are free at the time of the call. */
+  /**
+   * Returns settings whose ports are free. Until this process ends, no other call in any process
+   * chooses them, even while the nodes are down.
+   */
   public static ClusterSettings createOnFreePorts(int nodeCount, ResourceLimits limits) {
     for (int attempt = 0; attempt < PORT_SEARCH_ATTEMPTS; attempt++) {
       // Later attempts search further, but stay below the ephemeral ports.
@@ -37,7 +51,10 @@ public record ClusterSettings(int nodeCount, int basePort, ResourceLimits limits
       int basePort = FIRST_AUTOMATIC_PORT + ThreadLocalRandom.current().nextInt(range);
       ClusterSettings settings = new ClusterSettings(nodeCount, basePort, limits);
       if (IntStream.range(0, nodeCount)
-          .allMatch(id -> findUsedPort(settings.createConfiguration(Path.of(""), id)).isEmpty())) {
+          .allMatch(
+              id ->
+                  findUsedPort(settings.createConfiguration(Path.of(""), id)).isEmpty()
+                      && reservePort(basePort + RESERVATION_PORT_OFFSET + id))) {
         return settings;
       }
     }
@@ -79,6 +96,21 @@ public record ClusterSettings(int nodeCount, int basePort, ResourceLimits limits
         getMachineMemoryMegabytes() / 3 / nodeCount,
         MIN_DEFAULT_MEMORY_MEGABYTES,
         MAX_DEFAULT_MEMORY_MEGABYTES);
+  }
+
+  private static boolean reservePort(int port) {
+    try {
+      Socket socket = new Socket();
+      try {
+        socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+      } catch (IOException _) {
+        socket.close();
+        return false;
+      }
+      return RESERVATIONS.add(socket);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
   }
 
   private static boolean isPortFree(String address, int port) {

@@ -62,6 +62,10 @@ public final class DatabaseException extends RuntimeException {
     return withField(ErrorField.POSITION, Integer.toString(position));
   }
 
+  public DatabaseException withCause(Throwable cause) {
+    return new DatabaseException(report, cause);
+  }
+
   public SqlState getSqlState() {
     return report.sqlState();
   }

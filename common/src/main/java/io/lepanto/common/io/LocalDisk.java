@@ -27,6 +27,10 @@ public final class LocalDisk implements Disk {
     createDirectoryDurably(this.root);
   }
 
+  public RateLimiter getRateLimiter() {
+    return rateLimiter;
+  }
+
   @Override
   public DiskFile createFile(String path) {
     // Unlinking first keeps the old content intact for readers that still have it open.

@@ -1,6 +1,7 @@
 package io.lepanto.common.io;
 
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * A token bucket for bytes that never blocks: a reservation returns how long its caller must wait.
@@ -14,6 +15,8 @@ public final class RateLimiter {
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final Clock clock;
+  private final LongAdder reservedBytes = new LongAdder();
+  private final LongAdder delayNanos = new LongAdder();
   private volatile long bytesPerSecond;
 
   /** The time at which all reserved bytes will have been paid for. */
@@ -35,6 +38,22 @@ public final class RateLimiter {
 
   /** Reserves {@code byteCount} bytes and returns the nanoseconds to wait before using them. */
   public long reserveBytes(long byteCount, boolean isUrgent) {
+    long waitNanos = takeTokens(byteCount, isUrgent);
+    reservedBytes.add(byteCount);
+    delayNanos.add(waitNanos);
+    return waitNanos;
+  }
+
+  public long getReservedBytes() {
+    return reservedBytes.sum();
+  }
+
+  /** Returns the sum of all results of {@link #reserveBytes}. */
+  public long getDelayNanos() {
+    return delayNanos.sum();
+  }
+
+  private long takeTokens(long byteCount, boolean isUrgent) {
     long rate = bytesPerSecond;
     if (rate == UNLIMITED) {
       return 0;

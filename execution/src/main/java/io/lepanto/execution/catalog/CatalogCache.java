@@ -40,11 +40,14 @@ public final class CatalogCache {
   private final NodeEnvironment environment;
   private final Rpc rpc;
   private final TransactionManager transactions;
+  private final CopySelector copies;
   private final AtomicLong generation = new AtomicLong();
   private volatile @Nullable Load lastLoad;
   private volatile CatalogSnapshot lastCatalog = CatalogSnapshot.EMPTY;
 
-  public CatalogCache(NodeEnvironment environment, Rpc rpc, TransactionManager transactions) {
+  public CatalogCache(
+      NodeEnvironment environment, Rpc rpc, TransactionManager transactions, CopySelector copies) {
+    this.copies = copies;
     this.environment = environment;
     this.rpc = rpc;
     this.transactions = transactions;
@@ -100,8 +103,9 @@ public final class CatalogCache {
       load =
           new Load(
               currentGeneration,
-              transactions
-                  .readLatest(new ProcedureCall(environment.nodeId(), request))
+              copies
+                  .readAnyFragment(
+                      fragmentId -> transactions.readLatest(new ProcedureCall(fragmentId, request)))
                   .thenApply(result -> decodeCatalog(result.response())));
       lastLoad = load;
     }

@@ -36,14 +36,14 @@ public final class CatalogWriter {
   private static final int ID_BLOCK_SIZE = 64;
 
   private final TransactionManager transactions;
-  private final int homeFragmentId;
+  private final CopySelector copies;
   private final int fragmentCount;
   private long nextId;
   private long idLimit;
 
-  public CatalogWriter(TransactionManager transactions, int homeFragmentId, int fragmentCount) {
+  public CatalogWriter(TransactionManager transactions, CopySelector copies, int fragmentCount) {
     this.transactions = transactions;
-    this.homeFragmentId = homeFragmentId;
+    this.copies = copies;
     this.fragmentCount = fragmentCount;
   }
 
@@ -62,7 +62,8 @@ public final class CatalogWriter {
   public void lockRelations(Transaction transaction, List<RelationVersion> relations) {
     // DDL writes every fragment's copy, so a lock on one of them excludes it.
     byte[] request = CatalogProcedures.encodeRequest(new CatalogRequest.LockRelations(relations));
-    Futures.awaitResult(transaction.execute(List.of(new ProcedureCall(homeFragmentId, request))));
+    Futures.awaitResult(
+        transaction.execute(List.of(new ProcedureCall(copies.selectFragment(), request))));
   }
 
   /** Writes the catalog rows of {@code definition}, and creates and alters its physical tables. */

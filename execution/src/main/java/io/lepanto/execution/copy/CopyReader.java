@@ -8,6 +8,7 @@ import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.operator.BatchConsumer;
 import io.lepanto.execution.operator.RowSource;
+import io.lepanto.execution.write.FailingRow;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Supplier;
 
@@ -26,6 +27,7 @@ public final class CopyReader implements RowSource {
   private final RecordScanner scanner;
   private final TypeCodec[] codecs;
   private final RowBatch batch;
+  private final long[] lineNumbers = new long[RowBatch.TARGET_ROW_COUNT];
 
   public CopyReader(String tableName, CopyFormat format, CopySource source) {
     this.tableName = tableName;
@@ -42,9 +44,20 @@ public final class CopyReader implements RowSource {
     boolean hasMoreRows = true;
     while (hasMoreRows) {
       hasMoreRows = fillBatch();
-      consumer.accept(batch);
+      emitBatch(consumer);
     }
     consumer.finish();
+  }
+
+  /** Constraints are checked on this thread, on batches whose rows match those of the input. */
+  private void emitBatch(BatchConsumer consumer) {
+    try {
+      consumer.accept(batch);
+    } catch (DatabaseException e) {
+      throw e.getCause() instanceof FailingRow row
+          ? e.withField(ErrorField.CONTEXT, describeLine(lineNumbers[row.getRowIndex()]))
+          : e;
+    }
   }
 
   /** Replaces the rows of the batch. Returns false if the data has ended. */
@@ -59,6 +72,7 @@ public final class CopyReader implements RowSource {
         appendField(columnIndex);
         batchBytes += scanner.lengths[columnIndex] + 1;
       }
+      lineNumbers[batch.getRowCount()] = scanner.lineNumber;
       batch.setRowCount(batch.getRowCount() + 1);
     }
     return true;
@@ -68,7 +82,7 @@ public final class CopyReader implements RowSource {
     try {
       return scanner.scanRecord();
     } catch (DatabaseException e) {
-      throw e.withField(ErrorField.CONTEXT, describeLine());
+      throw e.withField(ErrorField.CONTEXT, describeLine(scanner.lineNumber));
     }
   }
 
@@ -80,7 +94,7 @@ public final class CopyReader implements RowSource {
     if (length == RecordScanner.MISSING_LENGTH) {
       throw RecordScanner.createFormatError(
               "missing data for column \"%s\"".formatted(format.columnNames().get(columnIndex)))
-          .withField(ErrorField.CONTEXT, describeLine());
+          .withField(ErrorField.CONTEXT, describeLine(scanner.lineNumber));
     }
     try {
       if (length == RecordScanner.NULL_LENGTH) {
@@ -95,12 +109,13 @@ public final class CopyReader implements RowSource {
     }
   }
 
-  private String describeLine() {
-    return "COPY %s, line %d".formatted(tableName, scanner.lineNumber);
+  private String describeLine(long lineNumber) {
+    return "COPY %s, line %d".formatted(tableName, lineNumber);
   }
 
   private String describeField(int columnIndex) {
-    String location = describeLine() + ", column " + format.columnNames().get(columnIndex);
+    String location =
+        describeLine(scanner.lineNumber) + ", column " + format.columnNames().get(columnIndex);
     if (format.options().isBinary()) {
       return location;
     }

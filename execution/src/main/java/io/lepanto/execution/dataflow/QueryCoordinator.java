@@ -119,6 +119,11 @@ public final class QueryCoordinator {
     }
   }
 
+  /** Returns the bytes that this node's ended tasks have written to temporary files. */
+  public long getSpilledBytes() {
+    return taskManager.getSpilledBytes();
+  }
+
   private @Nullable TransactionHandle acquireHandle(TableUsage usage, Transaction transaction) {
     if (!usage.writesRows()) {
       return usage == TableUsage.NONE ? null : await(transaction.getHandle());

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +53,7 @@ final class TaskManager {
   private final int driverCount;
   private final ExchangeService exchanges;
   private final AdmissionController admission;
+  private final LongAdder spilledBytes = new LongAdder();
   private final Map<Long, Task> tasks = new ConcurrentHashMap<>();
 
   /** The queries of which this node is the gateway. */
@@ -136,6 +138,10 @@ final class TaskManager {
     return new TaskId(queryId);
   }
 
+  long getSpilledBytes() {
+    return spilledBytes.sum();
+  }
+
   void startTask(long queryId) {
     Task task = tasks.get(queryId);
     if (task != null && task.isClaimed().compareAndSet(false, true)) {
@@ -171,6 +177,7 @@ final class TaskManager {
     } catch (RuntimeException | Error failure) {
       context.abort(failure);
     }
+    spilledBytes.add(context.getSpillSpace().getSpilledBytes());
     tasks.remove(queryId);
     if (report != null && !isReported.getAndSet(true)) {
       sendReport(task, report);

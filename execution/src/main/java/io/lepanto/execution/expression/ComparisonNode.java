@@ -7,6 +7,7 @@ import io.lepanto.common.vector.DecimalVector;
 import io.lepanto.common.vector.LongVector;
 import io.lepanto.execution.function.ValueOrder;
 import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.KeyTypes;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Comparator;
@@ -75,7 +76,7 @@ final class ComparisonNode extends Node {
     if (leftValues instanceof LongVector longs) {
       compareLongs(longs.getValues(), ((LongVector) rightValues).getValues(), orderMask);
     } else if (leftValues instanceof BytesVector strings
-        && ValueOrder.isNatural(type)
+        && KeyTypes.isCanonical(type)
         && Comparisons.testOrder(orderMask, -1) == Comparisons.testOrder(orderMask, 1)) {
       testEquality(strings, (BytesVector) rightValues, orderMask);
     } else {
@@ -123,7 +124,7 @@ final class ComparisonNode extends Node {
 
   private void compareObjects(ColumnVector leftValues, ColumnVector rightValues, int orderMask) {
     Comparator<Object> comparator =
-        ValueOrder.isNatural(type) ? null : ValueOrder.getComparator(type);
+        KeyTypes.isCanonical(type) ? null : ValueOrder.getComparator(type);
     long[] output = result.getValues();
     for (int index = 0; index < result.getSize(); index++) {
       if (!leftValues.isNull(index) && !rightValues.isNull(index)) {

@@ -9,10 +9,10 @@ import io.lepanto.execution.function.Casts;
 import io.lepanto.execution.function.FunctionRegistry;
 import io.lepanto.execution.function.Kernel;
 import io.lepanto.execution.function.ScalarFunction;
-import io.lepanto.execution.function.ValueOrder;
 import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.KeyTypes;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -126,7 +126,7 @@ final class ExpressionCompiler {
     DataType type = inList.operand().type();
     Node operand = compile(inList.operand());
     List<Node> candidates = compileAll(inList.candidates());
-    if (ValueOrder.isNatural(type) && candidates.stream().allMatch(ScalarNode.class::isInstance)) {
+    if (KeyTypes.isCanonical(type) && candidates.stream().allMatch(ScalarNode.class::isInstance)) {
       MembershipKernel.Source source = context -> ScalarNode.getValues(candidates, context);
       return createPredicate(new MembershipKernel(type.getRepresentation(), source), operand);
     }
@@ -139,7 +139,7 @@ final class ExpressionCompiler {
     Node operand = compile(any.operand());
     Node array = compile(any.array());
     if (any.operator() == Expression.ComparisonOperator.EQUAL
-        && ValueOrder.isNatural(type)
+        && KeyTypes.isCanonical(type)
         && array instanceof ScalarNode scalar) {
       MembershipKernel.Source source =
           context ->

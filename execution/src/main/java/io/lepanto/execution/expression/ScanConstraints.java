@@ -7,9 +7,9 @@ import io.lepanto.common.table.ScanConstraint;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.execution.function.Casts;
 import io.lepanto.execution.function.StatementContext;
-import io.lepanto.execution.function.ValueOrder;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.KeyTypes;
 import io.lepanto.sql.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -169,7 +169,7 @@ public final class ScanConstraints {
   /** Returns the index of the column that {@code expression} yields unchanged, or -1. */
   private int findColumn(Expression expression) {
     return Casts.removeIdentityCasts(expression) instanceof Expression.ColumnReference reference
-            && ValueOrder.isNatural(reference.type())
+            && KeyTypes.isCanonical(reference.type())
         ? columns.indexOf(reference.column())
         : -1;
   }

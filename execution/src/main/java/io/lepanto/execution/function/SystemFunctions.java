@@ -71,6 +71,13 @@ final class SystemFunctions {
   private static void defineSettings(Definitions functions) {
     functions.define("current_setting(text) text stable", SystemFunctions::getSetting);
     functions.define("current_setting(text, bool) text stable", SystemFunctions::getSetting);
+    // The session runs the supported form itself, because it changes the session's state.
+    functions.defineNullable(
+        "set_config(text, text, bool) text volatile",
+        _ -> {
+          throw DatabaseException.createUnsupported(
+              "set_config in anything but a SELECT of only such calls, with constants or parameters,");
+        });
     functions.define(
         "current_user session_user current_role user() text stable",
         call -> call.getContext().settings().getOrDefault("session_authorization", DEFAULT_NAME));

@@ -8,6 +8,7 @@ import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.Interval;
 import io.lepanto.common.type.TypeKind;
 import io.lepanto.common.type.Values;
+import io.lepanto.sql.plan.KeyTypes;
 import java.util.Arrays;
 import java.util.Comparator;
 
@@ -18,16 +19,8 @@ import java.util.Comparator;
 public final class ValueOrder {
   private ValueOrder() {}
 
-  /** Returns whether values of {@code type} compare exactly as their representation does. */
-  public static boolean isNatural(DataType type) {
-    DataType elementType = type.elementType();
-    return elementType == null
-        ? type.kind() != TypeKind.INTERVAL
-        : isNatural(elementType) && elementType.kind() != TypeKind.NUMERIC;
-  }
-
   public static Comparator<Object> getComparator(DataType type) {
-    if (isNatural(type)) {
+    if (KeyTypes.isCanonical(type)) {
       return Values::compare;
     } else if (type.kind() == TypeKind.INTERVAL) {
       return (left, right) ->

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 
 /** Consecutive statements that travel together, as one call for each fragment. */
 final class CallBatch {
@@ -24,10 +25,10 @@ final class CallBatch {
   private final List<FragmentCall> calls;
 
   /** Statements that can run anywhere go to a fragment that others need, or else the local one. */
-  CallBatch(List<RoutedStatement> statements, Messages.Mode mode, int localFragmentId) {
+  CallBatch(List<RoutedStatement> statements, Messages.Mode mode, IntSupplier defaultFragment) {
     this.statements = statements;
     this.mode = mode;
-    int defaultFragmentId = findDefaultFragment(localFragmentId);
+    int defaultFragmentId = findDefaultFragment(defaultFragment);
     Map<Integer, FragmentCall> callsByFragment = new TreeMap<>();
     for (int index = 0; index < statements.size(); index++) {
       RoutedStatement statement = statements.get(index);
@@ -71,14 +72,14 @@ final class CallBatch {
     calls.forEach(call -> call.recordReads(transaction));
   }
 
-  private int findDefaultFragment(int localFragmentId) {
+  private int findDefaultFragment(IntSupplier defaultFragment) {
     for (RoutedStatement statement : statements) {
       int fragmentId = statement.rowsByFragment().keySet().iterator().next();
       if (fragmentId != RoutedStatement.ANY_FRAGMENT) {
         return fragmentId;
       }
     }
-    return localFragmentId;
+    return defaultFragment.getAsInt();
   }
 
   private CompletableFuture<Void> send(

@@ -3,10 +3,10 @@ package io.lepanto.execution.keyed;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.execution.expression.Comparisons;
 import io.lepanto.execution.function.Casts;
-import io.lepanto.execution.function.ValueOrder;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expressions;
+import io.lepanto.sql.plan.KeyTypes;
 import io.lepanto.sql.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -89,7 +89,7 @@ record KeyAccess(
   static boolean isColumn(Expression expression, Column column) {
     return Casts.removeIdentityCasts(expression) instanceof Expression.ColumnReference reference
         && reference.column().id() == column.id()
-        && ValueOrder.isNatural(column.type());
+        && KeyTypes.isCanonical(column.type());
   }
 
   /** Returns whether at most one row of a table with {@code schema} can match. */

@@ -6,6 +6,7 @@ import io.lepanto.transaction.TransactionManager;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 
 /**
  * Runs batches of keyed statements from a gateway. Any thread may call it, it never blocks, and its
@@ -13,12 +14,12 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class KeyedExecutor {
   private final TransactionManager transactions;
-  private final int localFragmentId;
+  private final IntSupplier defaultFragment;
 
-  /** Reads replicated tables from {@code localFragmentId}, unless a batch needs another anyway. */
-  public KeyedExecutor(TransactionManager transactions, int localFragmentId) {
+  /** Reads replicated tables from {@code defaultFragment}, unless a batch needs another anyway. */
+  public KeyedExecutor(TransactionManager transactions, IntSupplier defaultFragment) {
     this.transactions = transactions;
-    this.localFragmentId = localFragmentId;
+    this.defaultFragment = defaultFragment;
   }
 
   /**
@@ -45,7 +46,7 @@ public final class KeyedExecutor {
       totalCost += statement.cost();
       isReadOnly &= invocation.statement().isReadOnly();
     }
-    CallBatch batch = new CallBatch(statements, Messages.Mode.AUTOCOMMIT, localFragmentId);
+    CallBatch batch = new CallBatch(statements, Messages.Mode.AUTOCOMMIT, defaultFragment);
     if (isReadOnly && batch.getFragmentCount() != 1) {
       // Only a snapshot reads several fragments consistently without locks.
       return CompletableFuture.completedFuture(KeyedOutcome.DECLINED);
@@ -89,10 +90,10 @@ public final class KeyedExecutor {
   private CompletableFuture<KeyedOutcome> runInTransaction(
       Transaction transaction, List<RoutedStatement> statements) {
     if (!statements.getFirst().getStatement().isReadOnly()) {
-      return new CallBatch(statements, Messages.Mode.LOCKED, localFragmentId)
+      return new CallBatch(statements, Messages.Mode.LOCKED, defaultFragment)
           .runCalls(transaction::execute);
     }
-    CallBatch batch = new CallBatch(statements, Messages.Mode.SNAPSHOT, localFragmentId);
+    CallBatch batch = new CallBatch(statements, Messages.Mode.SNAPSHOT, defaultFragment);
     return batch
         .runCalls(transaction::readSnapshot)
         .thenApply(

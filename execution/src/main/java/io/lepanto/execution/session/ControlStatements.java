@@ -2,10 +2,16 @@ package io.lepanto.execution.session;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.ByteString;
+import io.lepanto.execution.expression.ExpressionEvaluator;
+import io.lepanto.execution.function.StatementContext;
 import io.lepanto.execution.session.SessionTransaction.State;
 import io.lepanto.sql.ast.SessionStatement;
 import io.lepanto.sql.ast.TransactionStatement;
+import io.lepanto.sql.plan.Expression;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +87,29 @@ final class ControlStatements {
     };
   }
 
+  /** Runs a query that consists of calls of set_config, and returns the new values as its row. */
+  String runSettingChanges(Portal portal) {
+    StatementContext context = state.createContext(portal);
+    List<String> newValues = new ArrayList<>();
+    for (Expression.Call call : portal.getQuery().features().getSettingChanges()) {
+      List<@Nullable Object> arguments = new ArrayList<>();
+      call.arguments()
+          .forEach(
+              argument -> arguments.add(ExpressionEvaluator.evaluateConstant(argument, context)));
+      if (!(arguments.getFirst() instanceof ByteString name)) {
+        throw new DatabaseException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+      }
+      Setting setting = Setting.getByName(name.decodeUtf8());
+      changeSetting(
+          setting,
+          arguments.get(1) instanceof ByteString value ? List.of(value.decodeUtf8()) : List.of(),
+          Objects.equals(arguments.get(2), 1L));
+      newValues.add(state.getTransaction().describeSettings().getValue(setting));
+    }
+    emitRows(Stream.of(newValues), portal);
+    return "SELECT";
+  }
+
   private CompletableFuture<String> setAccessMode(@Nullable Boolean isReadOnly, String tag) {
     if (isReadOnly != null) {
       state.getTransaction().setReadOnly(isReadOnly);
@@ -101,10 +130,15 @@ final class ControlStatements {
             ? Stream.of(Setting.values())
                 .map(setting -> List.of(setting.getDisplayName(), settings.getValue(setting)))
             : Stream.of(List.of(settings.getValue(Setting.getByName(name))));
-    RowChunkBuilder builder = portal.createRowBuilder(settings, portal.output()::addResponse);
+    emitRows(rows, portal);
+    return "SHOW";
+  }
+
+  private void emitRows(Stream<List<String>> rows, Portal portal) {
+    RowChunkBuilder builder =
+        portal.createRowBuilder(state.getSettings(), portal.output()::addResponse);
     rows.forEach(builder::addTextRow);
     builder.finishRows();
-    return "SHOW";
   }
 
   private String deallocateStatements(@Nullable String name) {

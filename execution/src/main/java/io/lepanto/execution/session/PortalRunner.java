@@ -85,6 +85,10 @@ final class PortalRunner {
         output.finishOutput(new ControlStatements(state).runStatement(statement, portal));
         yield Session.DONE;
       }
+      case DataStatement _ when !portal.getQuery().features().getSettingChanges().isEmpty() -> {
+        output.finishOutput(new ControlStatements(state).runSettingChanges(portal));
+        yield Session.DONE;
+      }
       case DataStatement _ -> startQuery(portal);
       case Statement.Explain explain -> {
         CompiledQuery query = portal.getQuery();

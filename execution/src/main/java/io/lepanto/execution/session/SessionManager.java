@@ -6,6 +6,7 @@ import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.io.TrafficClass;
 import io.lepanto.execution.catalog.CatalogCache;
 import io.lepanto.execution.catalog.CatalogWriter;
+import io.lepanto.execution.catalog.CopySelector;
 import io.lepanto.execution.dataflow.QueryCoordinator;
 import io.lepanto.execution.keyed.KeyedExecutor;
 import io.lepanto.rpc.RequestType;
@@ -48,23 +49,23 @@ public final class SessionManager {
       NodeEnvironment environment,
       Rpc rpc,
       TransactionManager transactions,
-      KeyedExecutor keyedExecutor,
+      CopySelector copies,
       QueryCoordinator coordinator,
       StatisticsProvider statistics,
       Limits limits) {
     this.rpc = rpc;
     maxSessionCount = Math.min(limits.maxSessionCount(), SESSION_INDEX_MASK);
     SessionMetrics metrics = new SessionMetrics();
-    CatalogCache catalogCache = new CatalogCache(environment, rpc, transactions);
+    CatalogCache catalogCache = new CatalogCache(environment, rpc, transactions, copies);
     services =
         new SessionServices(
             environment,
             transactions,
             catalogCache,
-            new CatalogWriter(transactions, environment.nodeId(), environment.nodeCount()),
+            new CatalogWriter(transactions, copies, environment.nodeCount()),
             new StatementCompiler(
                 environment, catalogCache, statistics, metrics, limits.planCacheBytes()),
-            keyedExecutor,
+            new KeyedExecutor(transactions, copies::selectFragment),
             coordinator,
             metrics);
     rpc.registerRequestHandler(

@@ -73,23 +73,16 @@ public final class RowValidator {
     }
   }
 
-  /** Fails with 23502 or 23514 unless all {@code rows}, with the table's columns, are valid. */
+  /** Like {@link #validateRow} for each row in turn. The error's cause is a {@link FailingRow}. */
   public void validateRows(RowBatch rows, StatementContext context) {
-    int rowCount = rows.getRowCount();
-    for (int columnIndex : requiredColumns) {
-      ColumnVector column = rows.getColumn(columnIndex);
-      for (int rowIndex = 0; column.mayHaveNulls() && rowIndex < rowCount; rowIndex++) {
-        if (column.isNull(rowIndex)) {
-          throw createNotNullError(columnIndex, rows.getRow(rowIndex), context);
-        }
-      }
+    if (!hasViolation(rows, context)) {
+      return;
     }
-    if (selection.length < rowCount) {
-      selection = new int[rowCount];
-    }
-    for (int index = 0; index < checks.size(); index++) {
-      if (violationFilters.get(index).selectRows(rows, context, selection) > 0) {
-        throw createCheckError(checks.get(index), rows.getRow(selection[0]), context);
+    for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
+      try {
+        validateRow(rows.getRow(rowIndex), context);
+      } catch (DatabaseException error) {
+        throw error.withCause(new FailingRow(rowIndex));
       }
     }
   }
@@ -111,6 +104,23 @@ public final class RowValidator {
         .withField(ErrorField.DETAIL, "Key (" + names + ")=(" + values + ") already exists.")
         .withField(ErrorField.TABLE, table.name())
         .withField(ErrorField.CONSTRAINT, table.primaryKeyName());
+  }
+
+  private boolean hasViolation(RowBatch rows, StatementContext context) {
+    int rowCount = rows.getRowCount();
+    for (int columnIndex : requiredColumns) {
+      ColumnVector column = rows.getColumn(columnIndex);
+      for (int rowIndex = 0; column.mayHaveNulls() && rowIndex < rowCount; rowIndex++) {
+        if (column.isNull(rowIndex)) {
+          return true;
+        }
+      }
+    }
+    if (selection.length < rowCount) {
+      selection = new int[rowCount];
+    }
+    return violationFilters.stream()
+        .anyMatch(filter -> filter.selectRows(rows, context, selection) > 0);
   }
 
   private DatabaseException createNotNullError(

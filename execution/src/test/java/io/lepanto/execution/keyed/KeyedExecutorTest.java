@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KeyedExecutorTest {
   private final TestPlanner planner = new TestPlanner();
   private final InMemoryCluster cluster = new InMemoryCluster();
-  private final KeyedExecutor executor = new KeyedExecutor(cluster, 0);
+  private final KeyedExecutor executor = new KeyedExecutor(cluster, () -> 0);
 
   private final TableDescriptor shops =
       createTable("CREATE TABLE shops (id integer PRIMARY KEY, state text) DISTRIBUTED REPLICATED");

@@ -9,9 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs psql, pgbench and node-postgres. */
 @ExtendWith(SharedServers.class)
@@ -85,6 +88,26 @@ final class CommandLineClientsTest {
                   "\\copy imported FROM " + target,
                   "SELECT count(*) FROM (TABLE exported INTERSECT ALL TABLE imported) common"))
           .endsWith("COPY 20000\nCOPY 20000\n20000\n");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"not_null, '', ''", "checked, '', -1", "indexed, UNIQUE, -1"})
+  void psqlShowsLineOfFirstViolatedConstraint(
+      String table, String columnOption, String badValue, @TempDir Path directory)
+      throws Exception {
+    runPsql(
+        "CREATE TABLE %s_copy (id integer, amount integer NOT NULL CHECK (amount > 0) %s, added_at timestamptz DEFAULT now())"
+            .formatted(table, columnOption));
+    List<String> lines =
+        new ArrayList<>(IntStream.rangeClosed(1, 10_000).mapToObj(id -> id + "," + id).toList());
+    lines.set(8_999, "9000," + badValue);
+    lines.set(9_000, "9001,");
+    Path file = Files.write(directory.resolve("rows.csv"), lines);
+    String command = "\\copy %s_copy (id, amount) FROM '%s' CSV HEADER".formatted(table, file);
+    try (ClientProcess psql = new ClientProcess(cluster, List.of("psql", "-Xc", command))) {
+      assertThat(psql.awaitOutput())
+          .contains("CONTEXT:  COPY %s_copy, line 9000\n".formatted(table));
     }
   }
 

@@ -1,7 +1,7 @@
 package io.lepanto.integration.client;
 
-import static io.lepanto.integration.client.Jdbc.executeSql;
-import static io.lepanto.integration.client.Jdbc.queryValue;
+import static io.lepanto.integration.Jdbc.executeSql;
+import static io.lepanto.integration.Jdbc.queryValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

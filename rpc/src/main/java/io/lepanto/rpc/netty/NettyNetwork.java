@@ -93,6 +93,14 @@ public final class NettyNetwork implements Network {
     Objects.requireNonNull(outboundConnections.get(slot)).addMessage(message);
   }
 
+  public RateLimiter getSendLimiter() {
+    return sendLimiter;
+  }
+
+  public RateLimiter getReceiveLimiter() {
+    return receiveLimiter;
+  }
+
   int getNodeId() {
     return nodeId;
   }

@@ -3,6 +3,7 @@ package io.lepanto.sql.optimizer;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeKind;
+import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.AggregateCall;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
@@ -65,6 +66,7 @@ final class KeyCanonicalizer {
         yield new Sort(appendKeys(sort.input()), keys);
       }
       case Window window -> {
+        window.calls().forEach(call -> checkComparable(call.function(), call.output()));
         List<Column> partitionBy = defineKeys(window.partitionBy());
         List<SortKey> orderBy = defineSortKeys(window.orderBy());
         yield new Window(appendKeys(window.input()), partitionBy, orderBy, window.calls());
@@ -95,9 +97,33 @@ final class KeyCanonicalizer {
         .toList();
   }
 
+  private AggregateCall rewriteCall(AggregateCall call) {
+    checkComparable(call.function(), call.output());
+    return new AggregateCall(
+        call.output(),
+        call.function(),
+        call.arguments(),
+        call.isDistinct(),
+        call.filter(),
+        defineSortKeys(call.orderBy()));
+  }
+
+  /**
+   * Minimum and maximum compare bytes. Those of an interval start with its span, so they suffice.
+   */
+  private static void checkComparable(FunctionSignature function, Column output) {
+    DataType type = output.type();
+    if (List.of("min", "max").contains(function.name())
+        && type.elementType() != null
+        && !KeyTypes.isCanonical(type)) {
+      throw DatabaseException.createUnsupported(function.name() + " of type " + type);
+    }
+  }
+
   private PlanNode rewriteAggregate(Aggregate aggregate) {
     List<Column> keys = defineKeys(aggregate.groupColumns());
-    List<AggregateCall> calls = new ArrayList<>(aggregate.aggregates());
+    List<AggregateCall> calls = new ArrayList<>();
+    aggregate.aggregates().forEach(call -> calls.add(rewriteCall(call)));
     Map<Column, Expression> representatives = new LinkedHashMap<>();
     for (Column column : aggregate.groupColumns()) {
       if (!keys.contains(column)) {

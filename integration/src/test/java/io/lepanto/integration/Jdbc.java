@@ -1,4 +1,4 @@
-package io.lepanto.integration.client;
+package io.lepanto.integration;
 
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -9,17 +9,17 @@ import java.util.List;
 import java.util.StringJoiner;
 
 /** Shorthands for JDBC. */
-final class Jdbc {
+public final class Jdbc {
   private Jdbc() {}
 
-  static void executeSql(Connection connection, String sql) throws SQLException {
+  public static void executeSql(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
     }
   }
 
   /** Returns the first column of the first row. */
-  static String queryValue(Connection connection, String sql) throws SQLException {
+  public static String queryValue(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery(sql)) {
       rows.next();
@@ -28,7 +28,7 @@ final class Jdbc {
   }
 
   /** Returns each row as the values of {@code columnNames}, separated by spaces. */
-  static List<String> readRows(ResultSet rows, String... columnNames) throws SQLException {
+  public static List<String> readRows(ResultSet rows, String... columnNames) throws SQLException {
     try (rows) {
       List<String> lines = new ArrayList<>();
       while (rows.next()) {
