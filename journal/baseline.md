@@ -1,7 +1,7 @@
 # The baseline
 
-Later versions are measured against the tag `baseline`, commit bd5254b6dc4f. It is the first commit on which the demo
-passes and draw night also holds its rate:
+Later versions are measured against the tag `baseline`, commit bd5254b6dc4f. It is the first measured commit on which
+draw night holds its rate:
 
 ```sh
 bin/lepanto bench draw-night --nodes 8 --tickets 20000000 --rate 15000 --terminals 2000

@@ -3,6 +3,8 @@ package io.lepanto.execution.dataflow;
 import io.lepanto.common.io.Clock;
 import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.type.Hashing;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -10,14 +12,21 @@ import java.util.function.BooleanSupplier;
 /**
  * Keeps short transactions ahead of queries. While queries run, it measures how late the event loop
  * is, and sets the share of time in which drivers may run: multiplicative decrease while the loop
- * is late, and additive increase otherwise. An idle loop leaves queries the whole machine, and a
- * floor lets them finish under any load.
+ * is busy and late, and additive increase otherwise. An idle loop leaves queries the whole machine,
+ * and a floor lets them finish under any load.
  */
 final class AdmissionController {
   static final double MIN_SHARE = 0.15;
 
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(4);
-  private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  /** A commit visits event loops about seven times, so this is about 8 ms of its latency. */
+  private static final long TARGET_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(1200);
+
+  /** A loop that used less CPU time than this in a sample has no transactions to protect. */
+  private static final long MIN_BUSY_NANOS = SAMPLE_INTERVAL.toNanos() / 8;
+
   private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final double DECREASE_FACTOR = 0.75;
   private static final double INCREASE_STEP = 0.05;
@@ -56,9 +65,12 @@ final class AdmissionController {
     return (double) phaseNanos < share * (double) PERIOD_NANOS ? 0 : PERIOD_NANOS - phaseNanos;
   }
 
-  void recordDelay(long delayNanos) {
+  /** Adjusts the share, given how late a timer ran and the CPU time of the loop meanwhile. */
+  void recordSample(long delayNanos, long busyNanos) {
     double adjusted =
-        delayNanos > TARGET_DELAY_NANOS ? share * DECREASE_FACTOR : share + INCREASE_STEP;
+        delayNanos > TARGET_DELAY_NANOS && busyNanos > MIN_BUSY_NANOS
+            ? share * DECREASE_FACTOR
+            : share + INCREASE_STEP;
     share = Math.clamp(adjusted, MIN_SHARE, 1);
   }
 
@@ -66,10 +78,11 @@ final class AdmissionController {
     isSampling = hasQueries.getAsBoolean();
     if (isSampling) {
       long dueNanos = clock.getNanos() + SAMPLE_INTERVAL.toNanos();
+      long cpuNanos = THREADS.getCurrentThreadCpuTime();
       eventLoop.schedule(
           SAMPLE_INTERVAL,
           () -> {
-            recordDelay(clock.getNanos() - dueNanos);
+            recordSample(clock.getNanos() - dueNanos, THREADS.getCurrentThreadCpuTime() - cpuNanos);
             scheduleSample();
           });
     }

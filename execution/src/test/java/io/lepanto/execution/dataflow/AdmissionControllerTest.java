@@ -28,15 +28,21 @@ class AdmissionControllerTest {
   @Test
   void throttlesDownToTheFloorWhileTheEventLoopIsLateAndRecoversAfterwards() {
     assertThat(measureRunningShare()).isEqualTo(1);
-    recordDelays(Duration.ofMillis(20));
+    recordSamples(Duration.ofMillis(20), Duration.ofMillis(20));
     assertThat(measureRunningShare()).isCloseTo(AdmissionController.MIN_SHARE, within(0.02));
-    recordDelays(Duration.ofMillis(1));
+    recordSamples(Duration.ZERO, Duration.ofMillis(3));
     assertThat(measureRunningShare()).isEqualTo(1);
   }
 
-  private void recordDelays(Duration delay) {
+  @Test
+  void leavesQueriesAloneWhileALateEventLoopHasNoWork() {
+    recordSamples(Duration.ofMillis(20), Duration.ZERO);
+    assertThat(measureRunningShare()).isEqualTo(1);
+  }
+
+  private void recordSamples(Duration delay, Duration busyTime) {
     for (int sample = 0; sample < 100; sample++) {
-      controller.recordDelay(delay.toNanos());
+      controller.recordSample(delay.toNanos(), busyTime.toNanos());
     }
   }
 
