@@ -47,3 +47,7 @@ optimizer prove co-location; the table is placed at random instead, with a notic
 
 Expected results in the SQL scripts are recorded from PostgreSQL 15, never from Lepanto, and a test replays them on
 PostgreSQL. A mutation fuzzer checks that every mutant of 16 statements gives a well-formed plan or a SQLSTATE.
+
+A first sample of the sqllogictest corpus, 181,128 queries of its `random` and `select` scripts, gave no wrong answer and
+two errors that PostgreSQL does not give. Both were an overflow or a division by zero beside a NULL constant: PostgreSQL
+folds the whole operator to NULL first. The simplifier now does the same.
