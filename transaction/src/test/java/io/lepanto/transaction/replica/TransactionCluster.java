@@ -83,6 +83,7 @@ final class TransactionCluster implements FaultInjector.Cluster {
 
   TransactionCluster(long seed, int nodeCount) {
     simulation = new Simulation(seed, nodeCount);
+    IntStream.range(0, nodeCount).forEach(this::startNode);
     waitUntilRecovered();
   }
 
@@ -132,8 +133,6 @@ final class TransactionCluster implements FaultInjector.Cluster {
       if (simulation.getNanos() > deadlineNanos) {
         Invariant.LIVENESS.check(false, "out of sync: %s", describeUnsyncedNodes());
       }
-      // An injected sync failure stops its node whenever the next sync comes.
-      IntStream.range(0, getNodeCount()).forEach(this::startNode);
       simulation.runFor(Duration.ofMillis(50));
     }
   }
