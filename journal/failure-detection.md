@@ -30,7 +30,7 @@ three seconds to a start.
 ## A busy event loop is not a dead node
 
 Heartbeats first came from the event loop, on the theory that a stalled loop is as bad as a dead process. With eight nodes at
-15,000 purchases/s on the saturated machine, loops fell 90 ms behind all the time. There were 14 suspicions in 33 seconds, and each
+15,000 purchases/s on the saturated machine, loops fell 90 ms behind all the time. There were 12 false suspicions in 33 seconds, and most
 moved a fragment to a node that was just as busy.
 
 A watchdog thread now repeats the last heartbeat while the loop is less than 500 ms behind. SIGSTOP and a collector pause stop

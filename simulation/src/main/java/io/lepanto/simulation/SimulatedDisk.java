@@ -51,6 +51,7 @@ public final class SimulatedDisk implements Disk {
   private boolean hasPower = true;
   private int operationsUntilPowerLoss;
   private boolean shouldFailNextSync;
+  private boolean hasFailedSync;
   private long capacityBytes = 1L << 40;
 
   public SimulatedDisk(RandomGenerator random) {
@@ -86,6 +87,12 @@ public final class SimulatedDisk implements Disk {
 
   public synchronized void restorePower() {
     hasPower = true;
+    hasFailedSync = false;
+  }
+
+  /** Returns whether a sync has failed since power was last restored. */
+  synchronized boolean hasFailedSync() {
+    return hasFailedSync;
   }
 
   /** Loses power just before the {@code operationCount}th later change or sync; 0 cancels. */
@@ -302,6 +309,7 @@ public final class SimulatedDisk implements Disk {
         checkOpen();
         if (shouldFailNextSync) {
           shouldFailNextSync = false;
+          hasFailedSync = true;
           throw new DatabaseException(SqlState.IO_ERROR, "could not sync: path=" + path);
         }
         inode.sync();

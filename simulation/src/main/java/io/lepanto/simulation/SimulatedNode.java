@@ -126,14 +126,16 @@ public final class SimulatedNode implements Clock {
     };
   }
 
-  /** A disk error ends the process. Any other fatal error is a defect and fails the simulation. */
+  /** An injected disk error ends the process. Any other fatal error fails the simulation. */
   private void handleFatalError(SimulatedProcess owner, Throwable failure) {
     if (!owner.isAlive()) {
       return;
     }
     SqlState sqlState = DatabaseException.fromThrowable(failure).getSqlState();
     kill();
-    if (sqlState != SqlState.IO_ERROR && sqlState != SqlState.DISK_FULL) {
+    boolean isInjected =
+        sqlState == SqlState.DISK_FULL || (sqlState == SqlState.IO_ERROR && disk.hasFailedSync());
+    if (!isInjected) {
       // The caller may be inside a future, which would swallow the error.
       simulation.schedule(
           Duration.ZERO,
