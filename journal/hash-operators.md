@@ -79,6 +79,21 @@ Report, CPU milliseconds:
 The last column leaves out G1's own threads. The optimizer accounts for most of the first gain in `frequent_winners` and
 `repeated_combinations`.
 
+**The first report is what users time, and the JIT compiler dominated it.** Wall time of the ten queries after a restart,
+with an empty block cache; a second report took 1.3 to 1.7 s in every case:
+
+| Start-up | First report, seconds |
+| --- | --- |
+| No warm-up of queries | 3.5, 3.9, 4.5, 4.2, 4.0 |
+| Lower minimum invocation counts for tiers 3 and 4 (not kept) | 4.0, 3.9, 3.5 |
+| Synthetic queries for 3 s, which under load allowed only one or two | 3.1, 3.5, 3.3 |
+| Synthetic queries for 10 s (175 queries) | 2.2 (one run) |
+
+The default is at most 6 s and 150 queries, which was not measured itself. It lengthens every start and rejoin by that time.
+
+**Incomplete partition chunks of a fixed 1,024 rows** exhausted a 160 MiB heap with 16 drivers and 128-byte strings. Their size
+now follows the memory limit.
+
 ## Headroom
 
 - `retailer_sales` takes about 900 ns for each row, since two strings are hashed, compared and copied at every step of a

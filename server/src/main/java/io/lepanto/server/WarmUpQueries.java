@@ -1,5 +1,8 @@
 package io.lepanto.server;
 
+import io.lepanto.server.pgwire.LoopbackClient;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -7,8 +10,13 @@ import java.util.List;
  * node's first analytic query (journal/hash-operators.md).
  */
 final class WarmUpQueries {
+  private static final long DEFAULT_DURATION_MILLIS = 6000;
+  private static final int MAX_ROUND_COUNT = 30;
+
+  /** A smaller heap suggests a test cluster, for which a quick start matters more. */
+  private static final long MIN_HEAP_BYTES = 1100 << 20;
   /** Has sorted, random and nullable keys, and more groups than a pre-aggregation keeps. */
-  static final String SCHEMA =
+  private static final String SCHEMA =
       """
       CREATE TABLE labels (id integer PRIMARY KEY, kind text, name text);
       CREATE TABLE events (
@@ -20,7 +28,7 @@ final class WarmUpQueries {
       FROM generate_series(0::bigint, 119999) AS n
       """;
 
-  static final List<String> QUERIES =
+  private static final List<String> QUERIES =
       List.of(
           """
           SELECT kind, name, count(*), sum(size), count(DISTINCT owner)
@@ -44,4 +52,28 @@ final class WarmUpQueries {
           """);
 
   private WarmUpQueries() {}
+
+  /** Returns the time limit, which the JVM option {@code -Dlepanto.queryWarmUpMillis} overrides. */
+  static Duration chooseDuration() {
+    long defaultMillis = Runtime.getRuntime().maxMemory() < MIN_HEAP_BYTES ? 0 : DEFAULT_DURATION_MILLIS;
+    return Duration.ofMillis(Long.getLong("lepanto.queryWarmUpMillis", defaultMillis));
+  }
+
+  /** Unless {@code duration} is zero, runs rounds of the queries on a scratch node until it ends. A failed query only ends this phase, since the warm-up of commits matters more. */
+  static void runQueries(int port, String password, Duration duration) throws IOException {
+    if (duration.isZero()) {
+      return;
+    }
+    long deadlineNanos = System.nanoTime() + duration.toNanos();
+    try (LoopbackClient client = new LoopbackClient(port)) {
+      client.logIn(password);
+      boolean hasSucceeded = client.runQuery(SCHEMA);
+      int roundCount = 0;
+      do {
+        for (String query : QUERIES) {
+          hasSucceeded = hasSucceeded && client.runQuery(query);
+        }
+      } while (hasSucceeded && ++roundCount < MAX_ROUND_COUNT && System.nanoTime() - deadlineNanos < 0);
+    }
+  }
 }

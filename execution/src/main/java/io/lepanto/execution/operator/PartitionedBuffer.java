@@ -16,12 +16,18 @@ public final class PartitionedBuffer implements AutoCloseable {
   private static final int PARTITION_BITS = 6;
   public static final int PARTITION_COUNT = 1 << PARTITION_BITS;
 
-  /** Each writer holds one incomplete chunk of this size for each partition. */
-  private static final int CHUNK_ROW_COUNT = 1024;
+  private static final int MAX_CHUNK_ROW_COUNT = 1024;
+  private static final int MIN_CHUNK_BYTES = 2 << 10;
+  private static final int MAX_CHUNK_BYTES = 128 << 10;
+
+  /** The incomplete chunks, one for each driver and partition, get this fraction of the limit. */
+  private static final int MEMORY_DIVISOR = 16;
 
   private final ChunkStore store;
   private final int[] keyColumns;
   private final int hashShift;
+ private final int chunkBytes;
+ private final int chunkRowCount;
   private final RowBuffer[] partitions = new RowBuffer[PARTITION_COUNT];
 
   /** Takes ownership of {@code store}. The first {@code level} is 0. */
@@ -30,6 +36,10 @@ public final class PartitionedBuffer implements AutoCloseable {
     this.store = store;
     this.keyColumns = keyColumns;
     this.hashShift = level * PARTITION_BITS;
+    OperatorContext context = store.getContext();
+    long driverBytes = context.getMemoryAccount().getLimitBytes() / MEMORY_DIVISOR / context.getDriverCount();
+    chunkBytes = Math.clamp(driverBytes / PARTITION_COUNT, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+    chunkRowCount = Math.clamp(chunkBytes / Long.BYTES / Math.max(1, representations.size()), 1, MAX_CHUNK_ROW_COUNT);
     Arrays.setAll(partitions, _ -> new RowBuffer(store, representations));
   }
 
@@ -57,7 +67,7 @@ public final class PartitionedBuffer implements AutoCloseable {
     private int[] sortedRows = new int[0];
 
     Writer() {
-      Arrays.setAll(writers, index -> partitions[index].createWriter(CHUNK_ROW_COUNT));
+      Arrays.setAll(writers, index -> partitions[index].createWriter(chunkRowCount, chunkBytes));
     }
 
     @Override

@@ -57,7 +57,12 @@ public final class RowBuffer implements RowSource, AutoCloseable {
 
   /** Returns a writer whose chunks have at most {@code chunkRowCount} rows. */
   public Writer createWriter(int chunkRowCount) {
-    return new Writer(chunkRowCount);
+    return createWriter(chunkRowCount, (long) CHUNK_BYTES_PER_ROW * chunkRowCount);
+  }
+
+  /** Returns a writer whose chunks also end with the append that passes {@code chunkBytes}. */
+  Writer createWriter(int chunkRowCount, long chunkBytes) {
+    return new Writer(chunkRowCount, chunkBytes);
   }
 
   public List<Representation> getRepresentations() {
@@ -146,12 +151,14 @@ public final class RowBuffer implements RowSource, AutoCloseable {
   /** Coalesces one driver's rows into chunks. */
   public final class Writer implements BatchConsumer {
     private final int chunkRowCount;
-    private @Nullable RowBatch pending;
+    private final long chunkBytes;
+ private @Nullable RowBatch pending;
 
     /** The least capacity of a new chunk, which is the size of the previous one. */
     private int initialCapacity;
 
-    private Writer(int chunkRowCount) {
+    private Writer(int chunkRowCount, long chunkBytes) {
+ this.chunkBytes = chunkBytes;
       this.chunkRowCount = chunkRowCount;
     }
 
@@ -190,9 +197,9 @@ public final class RowBuffer implements RowSource, AutoCloseable {
           pending.appendSelected(batch, indexes, start, count);
         }
         start += count;
-        long byteLimit = (long) CHUNK_BYTES_PER_ROW * chunkRowCount;
+        
         if (pending.getRowCount() == chunkRowCount
-            || (pending.getRetainedBytes() > byteLimit && pending.getSizeInBytes() > byteLimit)) {
+            || (pending.getRetainedBytes() > chunkBytes && pending.getSizeInBytes() > chunkBytes)) {
           finish();
         }
       }
