@@ -60,7 +60,9 @@ public final class NodeMain {
     System.setErr(new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8));
     String outcome;
     try {
-      long count = WarmUp.runTransactions(configuration.dataDirectory(), WarmUpQueries.chooseDuration(), WARM_UP_DURATION);
+      long count =
+          WarmUp.runTransactions(
+              configuration.dataDirectory(), WarmUpQueries.chooseDuration(), WARM_UP_DURATION);
       outcome = "transactionCount=" + count;
     } catch (IOException | RuntimeException e) {
       outcome = "failure=" + e;

@@ -66,15 +66,17 @@ final class WarmUp implements AutoCloseable {
   }
 
   /**
-   * Runs {@link WarmUpQueries} for at most {@code queryDuration}, and then transactions for {@code duration}, and returns the number of transactions that succeeded. The scratch
-   * files are in a subdirectory of {@code parentDirectory}, which is removed.
+   * Runs {@link WarmUpQueries} for at most {@code queryDuration}, and then transactions for {@code
+   * duration}, and returns the number of transactions that succeeded. The scratch files are in a
+   * subdirectory of {@code parentDirectory}, which is removed.
    */
-  static long runTransactions(Path parentDirectory, Duration queryDuration, Duration duration) throws IOException {
+  static long runTransactions(Path parentDirectory, Duration queryDuration, Duration duration)
+      throws IOException {
     try (WarmUp warmUp = new WarmUp(parentDirectory)) {
       List<Integer> ports = chooseFreePorts();
       warmUp.startNodes(ports);
       WarmUpQueries.runQueries(ports.getFirst(), warmUp.password, queryDuration);
- warmUp.connectClients(ports);
+      warmUp.connectClients(ports);
       warmUp.runRounds(duration.dividedBy(2), false);
       warmUp.runRounds(duration.dividedBy(2), true);
       return warmUp.successCount;

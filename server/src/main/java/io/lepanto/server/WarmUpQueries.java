@@ -15,6 +15,7 @@ final class WarmUpQueries {
 
   /** A smaller heap suggests a test cluster, for which a quick start matters more. */
   private static final long MIN_HEAP_BYTES = 1100 << 20;
+
   /** Has sorted, random and nullable keys, and more groups than a pre-aggregation keeps. */
   private static final String SCHEMA =
       """
@@ -55,11 +56,15 @@ final class WarmUpQueries {
 
   /** Returns the time limit, which the JVM option {@code -Dlepanto.queryWarmUpMillis} overrides. */
   static Duration chooseDuration() {
-    long defaultMillis = Runtime.getRuntime().maxMemory() < MIN_HEAP_BYTES ? 0 : DEFAULT_DURATION_MILLIS;
+    long defaultMillis =
+        Runtime.getRuntime().maxMemory() < MIN_HEAP_BYTES ? 0 : DEFAULT_DURATION_MILLIS;
     return Duration.ofMillis(Long.getLong("lepanto.queryWarmUpMillis", defaultMillis));
   }
 
-  /** Unless {@code duration} is zero, runs rounds of the queries on a scratch node until it ends. A failed query only ends this phase, since the warm-up of commits matters more. */
+  /**
+   * Unless {@code duration} is zero, runs rounds of the queries on a scratch node until it ends. A
+   * failed query only ends this phase, since the warm-up of commits matters more.
+   */
   static void runQueries(int port, String password, Duration duration) throws IOException {
     if (duration.isZero()) {
       return;
@@ -73,7 +78,9 @@ final class WarmUpQueries {
         for (String query : QUERIES) {
           hasSucceeded = hasSucceeded && client.runQuery(query);
         }
-      } while (hasSucceeded && ++roundCount < MAX_ROUND_COUNT && System.nanoTime() - deadlineNanos < 0);
+      } while (hasSucceeded
+          && ++roundCount < MAX_ROUND_COUNT
+          && System.nanoTime() - deadlineNanos < 0);
     }
   }
 }

@@ -11,7 +11,8 @@ import org.junit.jupiter.api.io.TempDir;
 class WarmUpTest {
   @Test
   void commitsTransactionsAndRemovesItsFiles(@TempDir Path directory) throws IOException {
-    assertThat(WarmUp.runTransactions(directory, Duration.ofMillis(1), Duration.ofMillis(500))).isPositive();
+    assertThat(WarmUp.runTransactions(directory, Duration.ofMillis(1), Duration.ofMillis(500)))
+        .isPositive();
     assertThat(directory).isEmptyDirectory();
   }
 }

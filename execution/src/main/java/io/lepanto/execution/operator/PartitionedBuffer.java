@@ -26,8 +26,8 @@ public final class PartitionedBuffer implements AutoCloseable {
   private final ChunkStore store;
   private final int[] keyColumns;
   private final int hashShift;
- private final int chunkBytes;
- private final int chunkRowCount;
+  private final int chunkBytes;
+  private final int chunkRowCount;
   private final RowBuffer[] partitions = new RowBuffer[PARTITION_COUNT];
 
   /** Takes ownership of {@code store}. The first {@code level} is 0. */
@@ -37,9 +37,12 @@ public final class PartitionedBuffer implements AutoCloseable {
     this.keyColumns = keyColumns;
     this.hashShift = level * PARTITION_BITS;
     OperatorContext context = store.getContext();
-    long driverBytes = context.getMemoryAccount().getLimitBytes() / MEMORY_DIVISOR / context.getDriverCount();
+    long driverBytes =
+        context.getMemoryAccount().getLimitBytes() / MEMORY_DIVISOR / context.getDriverCount();
     chunkBytes = Math.clamp(driverBytes / PARTITION_COUNT, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
-    chunkRowCount = Math.clamp(chunkBytes / Long.BYTES / Math.max(1, representations.size()), 1, MAX_CHUNK_ROW_COUNT);
+    chunkRowCount =
+        Math.clamp(
+            chunkBytes / Long.BYTES / Math.max(1, representations.size()), 1, MAX_CHUNK_ROW_COUNT);
     Arrays.setAll(partitions, _ -> new RowBuffer(store, representations));
   }
 

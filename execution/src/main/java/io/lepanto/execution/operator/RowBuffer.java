@@ -152,13 +152,13 @@ public final class RowBuffer implements RowSource, AutoCloseable {
   public final class Writer implements BatchConsumer {
     private final int chunkRowCount;
     private final long chunkBytes;
- private @Nullable RowBatch pending;
+    private @Nullable RowBatch pending;
 
     /** The least capacity of a new chunk, which is the size of the previous one. */
     private int initialCapacity;
 
     private Writer(int chunkRowCount, long chunkBytes) {
- this.chunkBytes = chunkBytes;
+      this.chunkBytes = chunkBytes;
       this.chunkRowCount = chunkRowCount;
     }
 
@@ -197,7 +197,7 @@ public final class RowBuffer implements RowSource, AutoCloseable {
           pending.appendSelected(batch, indexes, start, count);
         }
         start += count;
-        
+
         if (pending.getRowCount() == chunkRowCount
             || (pending.getRetainedBytes() > chunkBytes && pending.getSizeInBytes() > chunkBytes)) {
           finish();
