@@ -35,7 +35,8 @@ class SqlAndImportCommandTest {
   static void startCluster() throws Exception {
     cluster =
         LocalCluster.startTemporaryCluster(
-            directory, ClusterSettings.createOnFreePorts(2, new ResourceLimits(384, 0, 0, 100)));
+            directory,
+            ClusterSettings.createOnFreePorts(2, new ResourceLimits(384, 0, 0, 100, 30_000)));
     runCommand(
         "sql",
         "CREATE TABLE shops (id integer PRIMARY KEY, shop_name text, opened_on date, fee numeric(8,2))");

@@ -1,9 +1,7 @@
 package io.lepanto.integration;
 
-import io.lepanto.cli.cluster.ClusterSettings;
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.client.PostgresServer;
-import io.lepanto.server.ResourceLimits;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -17,8 +15,7 @@ import org.junit.jupiter.api.extension.ParameterResolver;
  */
 public final class SharedServers implements ParameterResolver {
   private static final int NODE_COUNT = 3;
-  private static final ResourceLimits LIMITS =
-      new ResourceLimits(512, 0, 0, ResourceLimits.DEFAULT_MAX_CONNECTIONS);
+  private static final int MEMORY_MEGABYTES = 512;
 
   private record Postgres(PostgresServer server) implements AutoCloseable {
     @Override
@@ -43,9 +40,8 @@ public final class SharedServers implements ParameterResolver {
         context,
         LocalCluster.class,
         () ->
-            LocalCluster.startTemporaryCluster(
-                Path.of(System.getProperty("java.io.tmpdir")),
-                ClusterSettings.createOnFreePorts(NODE_COUNT, LIMITS)));
+            Clusters.startStableCluster(
+                Path.of(System.getProperty("java.io.tmpdir")), NODE_COUNT, MEMORY_MEGABYTES));
   }
 
   private static <T> T getOrStart(ExtensionContext context, Class<T> type, Callable<T> starter) {

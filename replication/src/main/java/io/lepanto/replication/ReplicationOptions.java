@@ -30,4 +30,15 @@ public record ReplicationOptions(
           64 << 20,
           1 << 30,
           48 << 20);
+
+  public ReplicationOptions withSuspicionTimeout(Duration timeout) {
+    return new ReplicationOptions(
+        timeout,
+        stabilityPeriod,
+        historyCopyDelay,
+        logSegmentBytes,
+        checkpointIntervalBytes,
+        retainedLogBytes,
+        rebuildBytesPerSecond);
+  }
 }

@@ -10,7 +10,6 @@ import io.lepanto.execution.dataflow.QueryCoordinator;
 import io.lepanto.execution.keyed.KeyedProcedures;
 import io.lepanto.execution.memory.MemoryPool;
 import io.lepanto.execution.session.SessionManager;
-import io.lepanto.replication.ReplicationOptions;
 import io.lepanto.replication.ReplicationService;
 import io.lepanto.rpc.NetworkRpc;
 import io.lepanto.rpc.netty.NettyNetwork;
@@ -88,7 +87,10 @@ public final class Node implements AutoCloseable {
             new CatalogProcedures(new KeyedProcedures()));
     replication =
         new ReplicationService(
-            environment, rpc, ReplicationOptions.DEFAULTS, transactions.getStateMachineFactory());
+            environment,
+            rpc,
+            limits.getReplicationOptions(),
+            transactions.getStateMachineFactory());
     // The logs can be closed only after the threads that write them have stopped.
     resources.pop();
     resources.push(replication::close);
@@ -101,7 +103,7 @@ public final class Node implements AutoCloseable {
             replication.getPlacementMap(),
             transactions.getFragmentAccess(),
             new MemoryPool(memory.queryBytes()),
-            Runtime.getRuntime().availableProcessors());
+            memory.getDriverCount());
     sessionManager = createSessionManager(rpc, transactions, coordinator, memory);
     rpc.start();
     replication.start();

@@ -100,7 +100,8 @@ public record NodeConfiguration(
                 settings.readInt("memory_mb", 0),
                 settings.readInt("disk_mb_per_second", 0),
                 settings.readInt("network_mb_per_second", 0),
-                settings.readInt("max_connections", ResourceLimits.DEFAULT_MAX_CONNECTIONS)));
+                settings.readInt("max_connections", ResourceLimits.DEFAULT_MAX_CONNECTIONS),
+                settings.readInt("suspicion_timeout_ms", 0)));
     settings.rejectUnreadSettings();
     return configuration;
   }
@@ -124,6 +125,7 @@ public record NodeConfiguration(
       writeSetting(writer, "disk_mb_per_second", limits.diskMegabytesPerSecond());
       writeSetting(writer, "network_mb_per_second", limits.networkMegabytesPerSecond());
       writeSetting(writer, "max_connections", limits.maxConnections());
+      writeSetting(writer, "suspicion_timeout_ms", limits.suspicionTimeoutMillis());
     }
   }
 

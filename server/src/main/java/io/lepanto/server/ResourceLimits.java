@@ -1,5 +1,8 @@
 package io.lepanto.server;
 
+import io.lepanto.replication.ReplicationOptions;
+import java.time.Duration;
+
 /**
  * The resources that one node may use.
  *
@@ -9,12 +12,15 @@ package io.lepanto.server;
  * @param networkMegabytesPerSecond the throttle on traffic between nodes, in 10^6 bytes per second
  *     each way; 0 means none
  * @param maxConnections the number of client connections above which new ones fail with 53300
+ * @param suspicionTimeoutMillis the least lateness of a peer that causes a failover; 0 means the
+ *     default
  */
 public record ResourceLimits(
     int memoryMegabytes,
     int diskMegabytesPerSecond,
     int networkMegabytesPerSecond,
-    int maxConnections) {
+    int maxConnections,
+    int suspicionTimeoutMillis) {
   public static final int DEFAULT_MAX_CONNECTIONS = 50_000;
   public static final ResourceLimits DEFAULT = new ResourceLimits(0, 0, 0, DEFAULT_MAX_CONNECTIONS);
 
@@ -27,6 +33,36 @@ public record ResourceLimits(
     ConfigurationException.checkRange(
         "network_mb_per_second", networkMegabytesPerSecond, 0, maximum);
     ConfigurationException.checkRange("max_connections", maxConnections, 1, maximum);
+    ConfigurationException.checkRange("suspicion_timeout_ms", suspicionTimeoutMillis, 0, maximum);
+  }
+
+  public ResourceLimits(
+      int memoryMegabytes,
+      int diskMegabytesPerSecond,
+      int networkMegabytesPerSecond,
+      int maxConnections) {
+    this(memoryMegabytes, diskMegabytesPerSecond, networkMegabytesPerSecond, maxConnections, 0);
+  }
+
+  public ResourceLimits withMemory(int megabytes) {
+    return new ResourceLimits(
+        megabytes,
+        diskMegabytesPerSecond,
+        networkMegabytesPerSecond,
+        maxConnections,
+        suspicionTimeoutMillis);
+  }
+
+  public ResourceLimits withSuspicionTimeout(int millis) {
+    return new ResourceLimits(
+        memoryMegabytes, diskMegabytesPerSecond, networkMegabytesPerSecond, maxConnections, millis);
+  }
+
+  ReplicationOptions getReplicationOptions() {
+    return suspicionTimeoutMillis == 0
+        ? ReplicationOptions.DEFAULTS
+        : ReplicationOptions.DEFAULTS.withSuspicionTimeout(
+            Duration.ofMillis(suspicionTimeoutMillis));
   }
 
   /** Returns the memory budget, which never exceeds the maximum heap of this JVM. */

@@ -26,7 +26,8 @@ final class NodeConfigurationTest {
   @Test
   void readsWhatItWrites() throws IOException {
     NodeConfiguration expected =
-        NodeConfiguration.createLocal(directory, 2, 4, 6000, new ResourceLimits(512, 200, 125, 9));
+        NodeConfiguration.createLocal(
+            directory, 2, 4, 6000, new ResourceLimits(512, 200, 125, 9, 500));
     expected.writeFile(directory.resolve("node.properties"));
     assertThat(NodeConfiguration.readFile(directory.resolve("node.properties")))
         .isEqualTo(expected);

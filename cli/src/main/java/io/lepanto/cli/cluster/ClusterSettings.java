@@ -70,11 +70,7 @@ public record ClusterSettings(int nodeCount, int basePort, ResourceLimits limits
 
   NodeConfiguration createConfiguration(Path clusterDirectory, int nodeId) {
     ResourceLimits nodeLimits =
-        new ResourceLimits(
-            limits.memoryMegabytes() == 0 ? getDefaultMemoryMegabytes() : limits.memoryMegabytes(),
-            limits.diskMegabytesPerSecond(),
-            limits.networkMegabytesPerSecond(),
-            limits.maxConnections());
+        limits.memoryMegabytes() == 0 ? limits.withMemory(getDefaultMemoryMegabytes()) : limits;
     return NodeConfiguration.createLocal(clusterDirectory, nodeId, nodeCount, basePort, nodeLimits);
   }
 

@@ -17,7 +17,7 @@ public final class RateLimiter {
   private final Clock clock;
   private final LongAdder reservedBytes = new LongAdder();
   private final LongAdder delayNanos = new LongAdder();
-  private volatile long bytesPerSecond;
+  private final long bytesPerSecond;
 
   /** The time at which all reserved bytes will have been paid for. */
   private long totalPaidAtNanos;
@@ -29,11 +29,6 @@ public final class RateLimiter {
     this.bytesPerSecond = validateRate(bytesPerSecond);
     totalPaidAtNanos = clock.getNanos() - BURST_NANOS;
     urgentPaidAtNanos = totalPaidAtNanos;
-  }
-
-  /** Changes the rate of later reservations. */
-  public void setBytesPerSecond(long bytesPerSecond) {
-    this.bytesPerSecond = validateRate(bytesPerSecond);
   }
 
   /** Reserves {@code byteCount} bytes and returns the nanoseconds to wait before using them. */
@@ -54,11 +49,10 @@ public final class RateLimiter {
   }
 
   private long takeTokens(long byteCount, boolean isUrgent) {
-    long rate = bytesPerSecond;
-    if (rate == UNLIMITED) {
+    if (bytesPerSecond == UNLIMITED) {
       return 0;
     }
-    long costNanos = (long) (byteCount * 1e9 / (double) rate);
+    long costNanos = (long) (byteCount * 1e9 / (double) bytesPerSecond);
     long now = clock.getNanos();
     synchronized (this) {
       totalPaidAtNanos = Math.max(totalPaidAtNanos, now - BURST_NANOS) + costNanos;

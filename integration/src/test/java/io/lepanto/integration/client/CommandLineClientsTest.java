@@ -159,7 +159,15 @@ final class CommandLineClientsTest {
 
   @Test
   void nodePostgresRunsQueriesAndCursors() throws Exception {
-    runCommand(cluster, "npm", "ci", "--prefix", "src/test/node", "--no-audit", "--no-fund");
+    runCommand(
+        cluster,
+        "npm",
+        "ci",
+        "--prefix",
+        "src/test/node",
+        "--prefer-offline",
+        "--no-audit",
+        "--no-fund");
     assertThat(runCommand(cluster, "node", "src/test/node/client.js")).isEqualTo("passed\n");
   }
 

@@ -5,10 +5,9 @@ import static io.lepanto.integration.Jdbc.queryValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lepanto.cli.cluster.ClusterSettings;
 import io.lepanto.cli.cluster.LocalCluster;
+import io.lepanto.integration.Clusters;
 import io.lepanto.server.NodeStatus;
-import io.lepanto.server.ResourceLimits;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -21,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Checks what a node offers its clients when it cannot use its own copies. */
 @Timeout(300)
 class DegradedClusterTest {
-  private static final ResourceLimits LIMITS = new ResourceLimits(256, 0, 0, 10);
   private static final Duration SYNC_TIMEOUT = Duration.ofMinutes(2);
 
   @TempDir Path directory;
@@ -70,9 +68,7 @@ class DegradedClusterTest {
   }
 
   private LocalCluster startClusterWithTables(int nodeCount) throws Exception {
-    LocalCluster cluster =
-        LocalCluster.startTemporaryCluster(
-            directory, ClusterSettings.createOnFreePorts(nodeCount, LIMITS));
+    LocalCluster cluster = Clusters.startStableCluster(directory, nodeCount, 256);
     cluster.awaitInSync(SYNC_TIMEOUT);
     try (Connection connection = cluster.openConnection(0)) {
       executeSql(

@@ -2,9 +2,8 @@ package io.lepanto.integration.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lepanto.cli.cluster.ClusterSettings;
 import io.lepanto.cli.cluster.LocalCluster;
-import io.lepanto.server.ResourceLimits;
+import io.lepanto.integration.Clusters;
 import io.lepanto.workload.data.Dataset;
 import io.lepanto.workload.data.DatasetParameters;
 import io.lepanto.workload.data.Draws;
@@ -33,8 +32,6 @@ import org.junit.jupiter.api.io.TempDir;
  * Loads the same CSV files into Lepanto, through psql, and into DuckDB, and compares the report.
  */
 class PsqlReportTest {
-  private static final ResourceLimits LIMITS =
-      new ResourceLimits(512, 0, 0, ResourceLimits.DEFAULT_MAX_CONNECTIONS);
   private static final String END_OF_ANSWER = "end of answer";
 
   @TempDir Path directory;
@@ -111,9 +108,7 @@ class PsqlReportTest {
   private List<String> runPsql(List<String> script) throws IOException, InterruptedException {
     Path scriptFile = Files.write(directory.resolve("report.sql"), script);
     Path outputFile = directory.resolve("output.txt");
-    try (LocalCluster cluster =
-        LocalCluster.startTemporaryCluster(
-            directory, ClusterSettings.createOnFreePorts(3, LIMITS))) {
+    try (LocalCluster cluster = Clusters.startStableCluster(directory, 3, 512)) {
       ProcessBuilder command =
           new ProcessBuilder(
               "psql",

@@ -21,16 +21,6 @@ record RowCollector(List<List<Object>> rows) implements RowWriter {
   }
 
   @Override
-  public void writeSmallint(int value) {
-    writeBigint(value);
-  }
-
-  @Override
-  public void writeInteger(int value) {
-    writeBigint(value);
-  }
-
-  @Override
   public void writeBigint(long value) {
     rows.getLast().add(value);
   }

@@ -3,7 +3,7 @@ package io.lepanto.workload.data;
 /**
  * Purchases of one draw with their tickets, in columns. The generator overwrites a batch, so that
  * it allocates nothing per row. The tickets of purchase {@code p} are the indexes from {@code
- * getFirstTicket(p)} up to {@code getFirstTicket(p + 1)}, and their line numbers start at 1.
+ * firstTickets[p]} up to {@code firstTickets[p + 1]}, and their line numbers start at 1.
  */
 public final class PurchaseBatch {
   private final long[] purchaseIds;
@@ -67,10 +67,6 @@ public final class PurchaseBatch {
   /** Returns microseconds since the Unix epoch. */
   public long getSoldAtMicros(int purchase) {
     return soldAtMicros[purchase];
-  }
-
-  public int getFirstTicket(int purchase) {
-    return firstTickets[purchase];
   }
 
   public int getLineNumber(int purchase, int ticket) {

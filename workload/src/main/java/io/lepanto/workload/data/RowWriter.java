@@ -11,9 +11,13 @@ public interface RowWriter {
 
   void writeNull();
 
-  void writeSmallint(int value);
+  default void writeSmallint(int value) {
+    writeBigint(value);
+  }
 
-  void writeInteger(int value);
+  default void writeInteger(int value) {
+    writeBigint(value);
+  }
 
   void writeBigint(long value);
 

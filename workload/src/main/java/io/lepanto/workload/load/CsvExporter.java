@@ -56,16 +56,6 @@ public final class CsvExporter {
     }
 
     @Override
-    public void writeSmallint(int value) {
-      writeBigint(value);
-    }
-
-    @Override
-    public void writeInteger(int value) {
-      writeBigint(value);
-    }
-
-    @Override
     public void writeBigint(long value) {
       fields.add(Long.toString(value));
     }

@@ -1,0 +1,108 @@
+package io.lepanto.integration.node;
+
+import static io.lepanto.integration.Jdbc.executeSql;
+import static io.lepanto.integration.Jdbc.queryValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lepanto.cli.cluster.LocalCluster;
+import io.lepanto.integration.Clusters;
+import io.lepanto.server.ResourceLimits;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks the memory, disk and network limits on two nodes, each of which stores every row. */
+class ResourceLimitsTest {
+  private static final int PAYLOAD_BYTES = 128;
+
+  @TempDir Path directory;
+
+  @Test
+  void storesAndQueriesMoreDataThanMemory() throws Exception {
+    int memoryMegabytes = 160;
+    int rowCount = 2_000_000;
+    assertThat((long) rowCount * PAYLOAD_BYTES).isGreaterThan((long) memoryMegabytes << 20);
+    try (LocalCluster cluster = Clusters.startStableCluster(directory, 2, memoryMegabytes);
+        Connection connection = cluster.openConnection(0)) {
+      loadTable(connection, rowCount);
+      String expectedCount = Integer.toString(rowCount);
+      assertSpills(cluster, "SELECT count(DISTINCT payload) FROM wide", expectedCount);
+      assertSpills(
+          cluster,
+          "SELECT count(*) FROM wide a JOIN wide b USING (payload) WHERE a.id + b.id = 2 * a.id",
+          expectedCount);
+      assertSpills(
+          cluster,
+          "SELECT payload FROM wide ORDER BY payload OFFSET " + (rowCount - 1),
+          queryValue(connection, "SELECT max(payload) FROM wide"));
+    }
+  }
+
+  /** A transfer above the burst size is delayed, however slowly the transfers follow each other. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "0, 1"})
+  void delaysOnlyThrottledTransfers(int diskLimit, int networkLimit) throws Exception {
+    int rowCount = 20_000;
+    try (LocalCluster cluster =
+            Clusters.startStableCluster(
+                directory, 2, new ResourceLimits(256, diskLimit, networkLimit, 10));
+        Connection connection = cluster.openConnection(0)) {
+      loadTable(connection, rowCount);
+      for (String resource : new String[] {"disk", "network_sent", "network_received"}) {
+        // Hexadecimal digits cannot be compressed to less than half.
+        assertThat(sumCounter(cluster, resource + "_bytes"))
+            .as(resource)
+            .isGreaterThan(rowCount * PAYLOAD_BYTES / 2.0);
+        assertThat(sumCounter(cluster, resource + "_throttled_seconds") > 0)
+            .as(resource + " is throttled")
+            .isEqualTo((resource.equals("disk") ? diskLimit : networkLimit) > 0);
+      }
+    }
+  }
+
+  private static void loadTable(Connection connection, int rowCount) throws SQLException {
+    executeSql(connection, "CREATE TABLE wide (id integer PRIMARY KEY, payload text)");
+    executeSql(
+        connection,
+        """
+        INSERT INTO wide SELECT n, md5(n || 'a') || md5(n || 'b') || md5(n || 'c') || md5(n || 'd')
+        FROM generate_series(1, %d) n"""
+            .formatted(rowCount));
+  }
+
+  private static void assertSpills(LocalCluster cluster, String query, String expectedValue)
+      throws Exception {
+    double previousBytes = sumCounter(cluster, "spilled_bytes");
+    try (Connection connection = cluster.openConnection(1)) {
+      assertThat(queryValue(connection, query)).as(query).isEqualTo(expectedValue);
+    }
+    assertThat(sumCounter(cluster, "spilled_bytes")).as(query).isGreaterThan(previousBytes);
+  }
+
+  private static double sumCounter(LocalCluster cluster, String name) throws IOException {
+    String prefix = "lepanto_" + name + "_total ";
+    double sum = 0;
+    for (int nodeId = 0; nodeId < cluster.getNodeCount(); nodeId++) {
+      URI uri = URI.create("http://127.0.0.1:%d/metrics".formatted(cluster.getHttpPort(nodeId)));
+      try (InputStream body = uri.toURL().openConnection(Proxy.NO_PROXY).getInputStream()) {
+        sum +=
+            new String(body.readAllBytes(), StandardCharsets.UTF_8)
+                .lines()
+                .filter(line -> line.startsWith(prefix))
+                .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
+                .findFirst()
+                .orElseThrow();
+      }
+    }
+    return sum;
+  }
+}
