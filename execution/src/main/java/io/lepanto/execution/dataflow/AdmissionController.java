@@ -21,8 +21,8 @@ final class AdmissionController {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(4);
 
-  /** A commit visits event loops about seven times, so this is about 8 ms of its latency. */
-  private static final long TARGET_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(1200);
+  /** A lower target only lengthened queries; see journal/overload.md. */
+  private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   /** A loop that used less CPU time than this in a sample has no transactions to protect. */
   private static final long MIN_BUSY_NANOS = SAMPLE_INTERVAL.toNanos() / 8;
