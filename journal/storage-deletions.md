@@ -22,7 +22,8 @@ where it may not read the disk to find the row's position.
   show half of an update.
 - A transaction's own writes reuse all of this, as private generations whose vectors are never published.
 - A cold read repeats itself in the background, which loads all its blocks in one round. A read larger than the cache would have
-  repeated for ever; it now fails with 54000.
+  repeated for ever; it now fails with 54000. The first version of that check tried once, and a later run of 300 seeds caught it
+  refusing a read of 150 KB with a cache of 256 KB: loading one block had evicted another. It now tries four times.
 
 **Evidence.** The model test passed 500 seeds with scalar decoding and 500 with SIMD. Six bugs were then planted, and the model and
 damage tests (45 cases) run against each:

@@ -42,6 +42,8 @@ final class LocalFragmentStore implements FragmentStore {
   /** Every point read of a table may visit each of its memtables. */
   private static final int MAX_MEMTABLE_COUNT = 32;
 
+  private static final int MAX_LOAD_ROUNDS = 4;
+
   private final StoreFiles files;
   private final StoreContents contents;
   private final Compactor compactor;
@@ -274,20 +276,27 @@ final class LocalFragmentStore implements FragmentStore {
     }
   }
 
-  /** Caches the blocks of a read in the background, or fails with 54000 if they cannot all fit. */
+  /**
+   * Caches the blocks of a read in the background, or fails with 54000 if they cannot all fit. A
+   * large read may evict blocks that it has just found in the cache, so it takes several rounds.
+   */
   private ReadResult loadBlocks(TableState table, PointReader.Request request) {
-    PointReader reader = new PointReader(BlockAccess.FOREGROUND);
-    ReadResult rows = reader.readRows(table, request);
     long capacityBytes = files.getDirectory().blockCache().getCapacityBytes();
-    try {
-      return reader.getBytesRead() < capacityBytes / 2
-          ? rows
-          : new PointReader(BlockAccess.NON_BLOCKING).readRows(table, request);
-    } catch (ColdBlockException _) {
-      throw new DatabaseException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a read by key does not fit the block cache: requiredBytes=%d, capacityBytes=%d"
-              .formatted(reader.getBytesRead(), capacityBytes));
+    for (int round = 1; ; round++) {
+      PointReader reader = new PointReader(BlockAccess.FOREGROUND);
+      ReadResult rows = reader.readRows(table, request);
+      try {
+        return reader.getBytesRead() < capacityBytes / 2
+            ? rows
+            : new PointReader(BlockAccess.NON_BLOCKING).readRows(table, request);
+      } catch (ColdBlockException _) {
+        if (round == MAX_LOAD_ROUNDS) {
+          throw new DatabaseException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "a read by key does not fit the block cache: requiredBytes=%d, capacityBytes=%d"
+                  .formatted(reader.getBytesRead(), capacityBytes));
+        }
+      }
     }
   }
 
