@@ -44,14 +44,6 @@ public final class RowFilter {
   }
 
   /**
-   * Compacts the strictly ascending {@code selection[0, count)} to the matching rows, and returns
-   * their count.
-   */
-  public int narrowSelection(RowBatch batch, StatementContext context, int[] selection, int count) {
-    return count == 0 ? 0 : root.selectRows(new Frame(batch, context), selection, count, selection);
-  }
-
-  /**
    * Returns the matching rows, possibly as {@code batch} itself. The result is read-only, and valid
    * until the next call or until {@code batch} changes.
    */

@@ -135,11 +135,9 @@ class ExpressionEvaluatorTest {
           assertThat(constraint.allowsRow(batch.getRow(row)::get)).as(sql).isTrue();
         }
       }
-      int[] selection = IntStream.range(0, ROW_COUNT / 2).map(index -> 2 * index).toArray();
-      int count =
-          RowFilter.compile(condition, layout)
-              .narrowSelection(batch, CONTEXT, selection, selection.length);
-      assertThat(IntStream.of(selection).limit(count).boxed().toList())
+      int[] selection = new int[ROW_COUNT];
+      int count = RowFilter.compile(condition, layout).selectRows(batch, CONTEXT, selection);
+      assertThat(IntStream.of(selection).limit(count).filter(row -> row % 2 == 0).boxed().toList())
           .as(sql)
           .isEqualTo(expectedRows);
     }

@@ -1,0 +1,41 @@
+# A test suite that does not depend on the machine
+
+## Problem
+
+The first run of the whole suite took 1,076 s on 32 shared cores with a load average of 40 to 110. The
+`integration` module took 851 s of that, in one JVM, and the promise checks alone 345 s.
+
+One test failed. A psql script got 40001 from a failover although no node had failed: a starved
+process misses the 60 ms suspicion timeout.
+
+## Options for needless failovers
+
+| Option | Result |
+| --- | --- |
+| Retry after 40001 in every test | Not built. It would hide real conflicts, and psql scripts cannot retry. |
+| A JVM option for all test nodes | Not built. It would also change the timing of the fault tests. |
+| The node setting `suspicion_timeout_ms`, 30 s in tests without injected stalls | Chosen. |
+
+## Parallel JVMs
+
+Clusters chose ports that were free at that moment. With parallel JVMs, a second cluster could take the
+port of a node that was starting or had been killed. Each node's ports are now guarded by a bound socket
+on another port, which the kernel releases when the test's process ends.
+
+## What the new tests found
+
+- `ORDER BY` inside an aggregate put `'24 hours'` before `'1 day'` and ignored the next key, because only
+  the keys of sorts, windows, groups and joins were normalized. `min` and `max` of `numeric[]` compared
+  bytes too, and are now refused.
+- `count(DISTINCT text)` over 2,000,000 values of 128 bytes ended a node with OutOfMemoryError:
+
+| Heap | Drivers | Result |
+| --- | --- | --- |
+| 160 MiB | 16 | OutOfMemoryError |
+| 160 MiB | 2 | Correct, 6.6 s |
+| 256 MiB | 4 | Correct, 3.6 s |
+| 512 MiB | 16 | Correct, 3.0 s |
+
+These are single runs on two nodes of the loaded machine. They suggest memory for each driver that no
+account sees, but the heap dump was not analyzed. A node now runs one driver for each 16 MiB of query
+memory at most. That bounds the effect; much wider rows have not been tried.
