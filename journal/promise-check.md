@@ -28,7 +28,7 @@ written from the design and the documents, by a model that wrote none of the eng
 | PostgreSQL 15, serializable | No violation. |
 | PostgreSQL 15, repeatable read | Serializability is violated; snapshots and durability are not. |
 | PostgreSQL 15, read committed | Serializability and snapshots are violated. |
-| Lepanto with its `fsync` call removed, 16 machines, one power loss of all | 2,751 acknowledged writes missing, and eight other properties violated. |
+| Lepanto with its `fsync` call removed, 16 machines, one power loss of all | 2,751 acknowledged writes missing, and nine other properties violated. |
 
 ## Runs on one machine
 
@@ -72,7 +72,8 @@ No run of unmodified code, here or above, lost a write or gave a wrong answer.
   It has not recurred, but it was never reproduced either.
 - **A terminal stuck on one side of a partition.** When the ring was cut in halves for 8 s, a healthy fragment's terminal
   waited 10.9 s. The terminal client never left two nodes that both answered 57P03. It now replaces a connection after
-  1, 2, 4... seconds of refusals.
+  1, 2, 4... seconds of refusals. Later partitions of 4 s still stalled some terminals for 3 to 8 s, since a replaced
+  connection waits up to 3 s to log in and may land on the same side.
 - **The check's own progress property** required one commit of each kind at any time. On two contended cores, a two-node
   cluster was up for about 11 s of its run, and one kind had a single attempt there, which ended with 40001. That made it
   a timing assertion. Its replacement requires a commit of each kind *after* the last fault, and waits up to two minutes.
@@ -86,6 +87,6 @@ No run of unmodified code, here or above, lost a write or gave a wrong answer.
   These runs say nothing in favour of the 200 ms target.
 - **Restart time.** After a power loss of all 16 machines, sales resumed after 16 to 26 s. Most of that is the JVM's start
   and the warm-up.
-- **Small data.** Tables stay within tens of megabytes, so rebuilds take seconds and no query spills.
+- **Small data.** No table exceeds half a million rows, so rebuilds take seconds, and long rebuilds and spills are untested.
 - **Clock jumps.** The design allows a query to see the later of two unrelated transactions but not the earlier, just after
   a forward jump. The check would report that as a cycle, and did not, but its few scans make that a weak result.

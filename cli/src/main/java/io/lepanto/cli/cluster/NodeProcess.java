@@ -70,7 +70,7 @@ final class NodeProcess {
   /** Returns the process if it is running or paused. */
   Optional<ProcessHandle> findProcess() throws IOException {
     // The command line of a process that has only just been launched may not be readable yet.
-    Optional<ProcessHandle> child = launchedProcess.filter(ProcessHandle::isAlive);
+    Optional<ProcessHandle> child = launchedProcess.filter(process -> !isTerminated(process));
     if (child.isPresent()) {
       return child;
     }
