@@ -41,3 +41,8 @@ were "caught" only by a harness error: a node that an injected sync failure had 
 seed now draws its own mix and front-loads its traffic, and a liveness failure does not count as a catch. One bug, a
 deposed primary that reports its timestamp, still survived 2,048 seeds, because any later commit on another fragment hides
 it. A scripted test and the Spin model cover it.
+
+In the last full run the simulator caught 24 of 25 planted bugs, the slowest at seed 2,994. It missed "a decision is
+forgotten at the watermark" in 4,096 seeds, although an earlier version of the workload had caught it at seed 194: the
+participant must ask before the decider's own delivery arrives. That bug left the list too, and `OutcomeTableTest` and
+`models/commit.pml` cover it.

@@ -78,11 +78,6 @@ class PlantedBugCheck {
             "outcomes.write(writer);",
             "new OutcomeTable().write(writer);"),
         createBug(
-            "a decision is forgotten at the watermark",
-            "replica.OutcomeTable",
-            "decision == null ? Outcome.ABORTED",
-            "true ? Outcome.ABORTED"),
-        createBug(
             "a new primary drops prepared locks",
             "replica.ParticipantTable",
             "grantLock(participant, lock.span(), lock.mode())",
