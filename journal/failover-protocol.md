@@ -48,6 +48,12 @@ The failover model has three nodes, three epochs, two restarts and one lost disk
 above, which needs four nodes. Committing without the epoch's marker also passed (23.6 million states), so the model
 gives no evidence for that rule; it is kept because the order of logs that recovery uses depends on it, as in Raft.
 
+## Seeds
+
+Seeds 0 to 36,000 passed at commit `47f950d`, in 28 minutes on eight shared cores. The run was stopped there for lack of
+time, short of the 100,000 intended. Earlier runs reported three failures to recover. In the two that were traced, the harness
+had left a sync failure armed, which stopped a node after the repair. The third seed was not kept, and its range passes since that fix.
+
 ## Planted bugs
 
 Ten of eleven planted bugs failed the random simulation within the first 46 seeds. Installing an unverified checkpoint
