@@ -12,10 +12,13 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** Runs a fixed sample of {@link DifferentialRunner}'s queries on a cluster of three nodes. */
+/** Runs the first of {@link DifferentialRunner}'s queries on a cluster of three nodes. */
 @ExtendWith(SharedServers.class)
 class RandomQueryTest {
-  private static final int QUERY_COUNT = 300;
+  /** About half of all queries have no rows, and so test less. */
+  private static final int NON_EMPTY_QUERY_COUNT = 160;
+
+  private static final int MAX_QUERY_COUNT = 600;
 
   @Test
   void answersLikePostgres(LocalCluster cluster, PostgresServer server) throws Exception {
@@ -23,11 +26,14 @@ class RandomQueryTest {
         Connection postgres = server.openConnection()) {
       DifferentialRunner runner = new DifferentialRunner(lepanto, postgres, 0);
       List<String> mismatches = new ArrayList<>();
-      for (long seed = 0; seed < QUERY_COUNT; seed++) {
+      for (long seed = 0;
+          seed < MAX_QUERY_COUNT
+              && runner.countOutcomes(Outcome.EQUAL_ROWS) < NON_EMPTY_QUERY_COUNT;
+          seed++) {
         mismatches.addAll(runner.findMismatches(seed));
       }
       assertThat(mismatches).isEmpty();
-      assertThat(runner.countOutcomes(Outcome.EQUAL_ROWS)).isGreaterThan(QUERY_COUNT / 2);
+      assertThat(runner.countOutcomes(Outcome.EQUAL_ROWS)).isEqualTo(NON_EMPTY_QUERY_COUNT);
     }
   }
 }
