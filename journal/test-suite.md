@@ -36,6 +36,7 @@ on another port, which the kernel releases when the test's process ends.
 | 256 MiB | 4 | Correct, 3.6 s |
 | 512 MiB | 16 | Correct, 3.0 s |
 
-These are single runs on two nodes of the loaded machine. They suggest memory for each driver that no
-account sees, but the heap dump was not analyzed. A node now runs one driver for each 16 MiB of query
-memory at most. That bounds the effect; much wider rows have not been tried.
+These are single runs on two nodes of the loaded machine. They suggested memory for each driver that no
+account sees. Two changes followed: a node runs at most one driver for each 16 MiB of query memory, and
+the chunks of partitioned buffers shrink with the memory limit and the driver count. The first suffices
+for this test; the second was not measured without it. Much wider rows have not been tried.
