@@ -32,7 +32,7 @@ written from the design and the documents, by a model that wrote none of the eng
 
 ## Runs on one machine
 
-32 cores shared with other work, at load averages of 50 to 140. Heaps of 384 MiB to 1 GiB. Each run has every fault kind
+32 cores shared with other work, at load averages of 40 to 140. Heaps of 384 MiB to 1 GiB. Each run has every fault kind
 that existed and that its node count allows, unless it says otherwise. All runs of the command are listed, except two
 short ones that passed while the check was being written.
 
@@ -46,6 +46,10 @@ short ones that passed while the check was being written.
 | 0742f7c | 4 | 6 | 114,070 | Passed. |
 | a145137 | 5 | 7 | 168,378 | Passed. |
 | 0d66306 | 5 | 8, `two_adjacent_paused` five times | 24,258 | Passed. |
+| c6465c7 | 8 | 9 | 200,761 | Passed. |
+| d8b850e | 5 | 1 | | **Aborted** by a defect of `LocalCluster`; nothing was checked. |
+| 29db5c2 | 5 | 1 | 261,599 | Passed. |
+| 29db5c2 | 3 | 4 | 120,585 | Passed. |
 
 ## Runs on separate machines
 
@@ -60,6 +64,7 @@ at 10 operations a second. The check ran with `--url`, so it did not judge avail
 | 759e553 | 16 | Clocks up to 45 s apart | 35,945 | Passed. |
 | 5b657ea | 16 | 350 s of random faults about 3 s apart: power loss, partitions (also odd from even nodes, one way), pauses, stalled and full disks, 20% packet loss, clock jumps of up to 30 s on every node | 252,260 | Passed. |
 | a145137 | 16 | Node i off for 170 s, then node i + 1's disk erased; a disk full for 130 s, with a power loss meanwhile; three power losses of all, one during the recovery from the last and one with a disk erased | 208,365 | Passed. |
+| 9fb3b70 | 16 | The faults of the second row, with one power loss of all | 200,630 | Passed. |
 
 No run of unmodified code, here or above, lost a write or gave a wrong answer.
 
@@ -77,6 +82,9 @@ No run of unmodified code, here or above, lost a write or gave a wrong answer.
 - **The check's own progress property** required one commit of each kind at any time. On two contended cores, a two-node
   cluster was up for about 11 s of its run, and one kind had a single attempt there, which ended with 40001. That made it
   a timing assertion. Its replacement requires a commit of each kind *after* the last fault, and waits up to two minutes.
+  A model that did not write the replacement reviewed it.
+- **A killed node that still counted as running.** `ProcessHandle.isAlive` is true until the process is reaped, so
+  `LocalCluster` refused to replace its disk. It now uses the same test as its wait after a kill.
 - **A wrong guess.** A 23 s stall of four healthy fragments looked like a failover bug. The whole machine had run out of
   memory, and the client had stalled too.
 
@@ -85,7 +93,7 @@ No run of unmodified code, here or above, lost a write or gave a wrong answer.
 - **Latency.** Writes over 200 ms were common, with and without faults. The mix saturates one-core nodes (97% CPU on five
   of them at about 230 transactions a second), and JIT compilers took about half of a node's CPU time in its first minute.
   These runs say nothing in favour of the 200 ms target.
-- **Restart time.** After a power loss of all 16 machines, sales resumed after 16 to 26 s. Most of that is the JVM's start
+- **Restart time.** After a power loss of all 16 machines, sales resumed after 16 to 29 s. Most of that is the JVM's start
   and the warm-up.
 - **Small data.** No table exceeds half a million rows, so rebuilds take seconds, and long rebuilds and spills are untested.
 - **Clock jumps.** The design allows a query to see the later of two unrelated transactions but not the earlier, just after
