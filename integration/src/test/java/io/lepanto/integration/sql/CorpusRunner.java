@@ -27,7 +27,9 @@ final class CorpusRunner implements AutoCloseable {
   /** The result of one query. */
   enum Verdict {
     PASSED,
-    /** PostgreSQL fails the query too, and any rows returned are equal to PostgreSQL's. */
+    /**
+     * Both servers raise an error, or both return the same rows, which differ from the corpus's.
+     */
     FAILS_ON_POSTGRESQL,
     ERROR,
     WRONG_ANSWER
@@ -93,7 +95,10 @@ final class CorpusRunner implements AutoCloseable {
     return report;
   }
 
-  /** Statements count only if they fail. Secondary indexes do not exist and change no result. */
+  /**
+   * A statement counts only if its success or failure differs from the reference's. Secondary
+   * indexes do not exist and change no result.
+   */
   private static void runStatement(
       String scriptName,
       ScriptRecord record,
@@ -110,6 +115,8 @@ final class CorpusRunner implements AutoCloseable {
             : reference.runRecord(record).error() == null;
     if (shouldSucceed && actual.error() != null) {
       addVerdict(report, Verdict.ERROR, scriptName, record, actual);
+    } else if (!shouldSucceed && actual.error() == null) {
+      addVerdict(report, Verdict.WRONG_ANSWER, scriptName, record, actual);
     }
   }
 
@@ -121,7 +128,7 @@ final class CorpusRunner implements AutoCloseable {
     }
     Result referenceResult = reference == null ? expected : reference.runRecord(record);
     if (actual.error() != null) {
-      return referenceResult.equals(expected) ? Verdict.ERROR : Verdict.FAILS_ON_POSTGRESQL;
+      return referenceResult.error() == null ? Verdict.ERROR : Verdict.FAILS_ON_POSTGRESQL;
     }
     return actual.equals(referenceResult) ? Verdict.FAILS_ON_POSTGRESQL : Verdict.WRONG_ANSWER;
   }
