@@ -40,3 +40,9 @@ These are single runs on two nodes of the loaded machine. They suggested memory 
 account sees. Two changes followed: a node runs at most one driver for each 16 MiB of query memory, and
 the chunks of partitioned buffers shrink with the memory limit and the driver count. The first suffices
 for this test; the second was not measured without it. Much wider rows have not been tried.
+
+## A coverage assertion that depended on the clock
+
+`DrawNightTest` required a rejected debit in its short run, and failed once without one. Purchase ids contain the wall-clock
+time and choose the account, and only 0.5% of debits reach a nearly empty account. `TerminalTest` now produces such rejections
+from fixed ids and checks the balances, and `DrawNightTest` keeps its other assertions and its run unchanged.
