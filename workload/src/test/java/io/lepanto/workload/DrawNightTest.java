@@ -84,7 +84,7 @@ class DrawNightTest {
   }
 
   @Test
-  void verifiesRunWithEveryKindOfOutcome() {
+  void verifiesRunWithRejectionsAndRetries() {
     assertThat(result.checks()).hasSize(9).allMatch(CheckResult::isPassed);
     assertThat(result.getErrors()).isEmpty();
     assertThat(result.isSuccessful()).isTrue();

@@ -18,7 +18,8 @@ class RandomQueryTest {
   /** About half of all queries have no rows, and so test less. */
   private static final int NON_EMPTY_QUERY_COUNT = 160;
 
-  private static final int MAX_QUERY_COUNT = 600;
+  private static final int MIN_QUERY_COUNT = 300;
+  private static final int MAX_QUERY_COUNT = 360;
 
   @Test
   void answersLikePostgres(LocalCluster cluster, PostgresServer server) throws Exception {
@@ -27,13 +28,15 @@ class RandomQueryTest {
       DifferentialRunner runner = new DifferentialRunner(lepanto, postgres, 0);
       List<String> mismatches = new ArrayList<>();
       for (long seed = 0;
-          seed < MAX_QUERY_COUNT
-              && runner.countOutcomes(Outcome.EQUAL_ROWS) < NON_EMPTY_QUERY_COUNT;
+          seed < MIN_QUERY_COUNT
+              || (seed < MAX_QUERY_COUNT
+                  && runner.countOutcomes(Outcome.EQUAL_ROWS) < NON_EMPTY_QUERY_COUNT);
           seed++) {
         mismatches.addAll(runner.findMismatches(seed));
       }
       assertThat(mismatches).isEmpty();
-      assertThat(runner.countOutcomes(Outcome.EQUAL_ROWS)).isEqualTo(NON_EMPTY_QUERY_COUNT);
+      assertThat(runner.countOutcomes(Outcome.EQUAL_ROWS))
+          .isGreaterThanOrEqualTo(NON_EMPTY_QUERY_COUNT);
     }
   }
 }

@@ -44,6 +44,7 @@ class TerminalTest {
 
       Ledger ledger = sellToAccounts(endpoints);
 
+      assertThat(ledger.sales()).hasSize(PURCHASE_COUNT);
       assertThat(ledger.sales().stream().map(Ledger.Sale::result).distinct())
           .containsExactlyInAnyOrder(Result.COMMITTED, Result.INSUFFICIENT_BALANCE);
       assertThat(new Verifier(database, DATASET, 0).runChecks(Map.of(), List.of(ledger)))
