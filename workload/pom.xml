@@ -35,6 +35,10 @@
       <artifactId>fastcsv</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.trino.tpch</groupId>
+      <artifactId>tpch</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.lepanto</groupId>
       <artifactId>lepanto-client</artifactId>
       <version>${project.version}</version>

@@ -13,8 +13,8 @@ import picocli.CommandLine.Option;
 /** {@code lepanto bench}: the reference workload and its data. */
 @Command(
     name = "bench",
-    description = "Run the reference workload, or export its data.",
-    subcommands = DrawNightCommand.class)
+    description = "Run the reference workload or TPC-H, or export data.",
+    subcommands = {DrawNightCommand.class, TpchCommand.class})
 final class BenchCommand {
   @Command(name = "export-csv", description = "Write the rows that draw-night loads as CSV files.")
   void exportCsv(

@@ -1,6 +1,7 @@
 package io.lepanto.integration.query;
 
 import io.lepanto.integration.query.QueryGenerator.Query;
+import io.lepanto.workload.sql.QueryRows;
 import java.math.RoundingMode;
 import java.sql.Connection;
 import java.sql.DriverManager;

@@ -4,18 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.integration.SharedServers;
-import java.io.IOException;
-import java.math.MathContext;
-import java.nio.file.Path;
+import io.lepanto.workload.sql.Database;
+import io.lepanto.workload.sql.Dialect;
+import io.lepanto.workload.sql.DuckDbDatabase;
+import io.lepanto.workload.sql.ServerDatabase;
+import io.lepanto.workload.tpch.TpchData;
+import io.lepanto.workload.tpch.TpchQueries;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -26,47 +28,47 @@ import org.junit.jupiter.params.provider.MethodSource;
 @ExtendWith(SharedServers.class)
 class TpchTest {
 
-  /** DuckDB divides in floating point, so its last digits differ. */
-  private static final MathContext COMPARED_DIGITS = new MathContext(13);
+  private static final double SCALE_FACTOR =
+      Double.parseDouble(System.getProperty("tpch.scale", "0.02"));
 
   private static LocalCluster cluster;
-  private static Connection duckDb;
+  private static Database duckDb;
 
   @BeforeAll
-  static void loadDatabases(LocalCluster sharedCluster, @TempDir Path directory) throws Exception {
+  static void loadDatabases(LocalCluster sharedCluster) throws Exception {
     cluster = sharedCluster;
-    duckDb = DriverManager.getConnection("jdbc:duckdb:");
-    try (Connection lepanto = cluster.openConnection(0)) {
-      TpchData.loadTables(
-          lepanto, duckDb, Double.parseDouble(System.getProperty("tpch.scale", "0.02")), directory);
-    }
+    duckDb = new DuckDbDatabase(DuckDbDatabase.IN_MEMORY_URL);
+    TpchData data = new TpchData(SCALE_FACTOR);
+    data.loadTables(duckDb);
+    data.loadTables(
+        new ServerDatabase(Dialect.LEPANTO, cluster.getEndpoints(), Duration.ofMinutes(10)));
   }
 
   @AfterAll
   static void closeDuckDb() throws SQLException {
-
     duckDb.close();
   }
 
   static IntStream listQueryNumbers() {
-    return IntStream.rangeClosed(1, TpchData.QUERY_COUNT);
+    return IntStream.rangeClosed(1, TpchQueries.QUERY_COUNT);
   }
 
   @ParameterizedTest(name = "Q{0}")
   @MethodSource("listQueryNumbers")
-  void answersLikeDuckDb(int queryNumber) throws IOException, SQLException {
-    List<String> expected = fetchRows(duckDb, TpchData.prepareQuery(duckDb, queryNumber));
+  void answersLikeDuckDb(int queryNumber) throws Exception {
+    String query = TpchQueries.getQuery(queryNumber, SCALE_FACTOR);
+    List<String> expected;
+    try (Database.Session session = duckDb.openSession(0)) {
+      expected = session.runTask(connection -> TpchQueries.fetchRows(connection, query));
+    }
     assertThat(expected).isNotEmpty();
     try (Connection lepanto = cluster.openConnection(queryNumber % cluster.getNodeCount())) {
-      String query = TpchData.prepareQuery(lepanto, queryNumber);
       for (Strategy strategy : Strategy.values()) {
         strategy.applySettings(lepanto);
-        assertThat(fetchRows(lepanto, query)).as("strategy=%s", strategy).isEqualTo(expected);
+        assertThat(TpchQueries.fetchRows(lepanto, query))
+            .as("strategy=%s", strategy)
+            .isEqualTo(expected);
       }
     }
-  }
-
-  private static List<String> fetchRows(Connection connection, String query) throws SQLException {
-    return QueryRows.fetchRows(connection, query, number -> number.round(COMPARED_DIGITS));
   }
 }

@@ -1,5 +1,6 @@
 package io.lepanto.workload.data;
 
+import java.math.BigDecimal;
 import java.time.LocalDate;
 
 /**
@@ -20,6 +21,11 @@ public interface RowWriter {
   }
 
   void writeBigint(long value);
+
+  /** Writes {@code value / 100} to a numeric column with scale 2. */
+  default void writeHundredths(long value) {
+    writeText(BigDecimal.valueOf(value, 2).toPlainString());
+  }
 
   void writeText(String value);
 

@@ -17,6 +17,9 @@ final class BinaryCopyWriter implements RowWriter {
   private static final long EPOCH_DAY_OF_2000 = LocalDate.of(2000, 1, 1).toEpochDay();
   private static final long EPOCH_MICROS_OF_2000 = TimeUnit.DAYS.toMicros(EPOCH_DAY_OF_2000);
 
+  private static final int NUMERIC_DIGIT_COUNT = 5;
+  private static final short NUMERIC_NEGATIVE_SIGN = 0x4000;
+
   private final CopyIn copy;
   private final ByteBuffer buffer = ByteBuffer.allocate(MESSAGE_BYTES + MAX_ROW_BYTES);
   private int rowOffset;
@@ -52,6 +55,19 @@ final class BinaryCopyWriter implements RowWriter {
   @Override
   public void writeBigint(long value) {
     beginField(Long.BYTES).putLong(value);
+  }
+
+  /** Writes five base-10,000 digits; the server removes leading and trailing zeros. */
+  @Override
+  public void writeHundredths(long value) {
+    long magnitude = Math.abs(value);
+    ByteBuffer field = beginField((4 + NUMERIC_DIGIT_COUNT) * Short.BYTES);
+    field.putShort((short) NUMERIC_DIGIT_COUNT).putShort((short) (NUMERIC_DIGIT_COUNT - 2));
+    field.putShort(value < 0 ? NUMERIC_NEGATIVE_SIGN : 0).putShort((short) 2);
+    for (long unit = 100_000_000_000_000L; unit >= 100; unit /= 10_000) {
+      field.putShort((short) (magnitude / unit % 10_000));
+    }
+    field.putShort((short) (magnitude % 100 * 100));
   }
 
   @Override

@@ -103,6 +103,11 @@ public final class DuckDbDatabase implements Database {
     }
 
     @Override
+    public void writeHundredths(long value) {
+      callAppender(() -> appender.appendDecimal(value));
+    }
+
+    @Override
     public void writeText(String value) {
       callAppender(() -> appender.append(value));
     }

@@ -1,4 +1,4 @@
-package io.lepanto.integration.query;
+package io.lepanto.workload.sql;
 
 import java.math.BigDecimal;
 import java.sql.Connection;
@@ -10,11 +10,11 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** Reads query results as text that can be compared between engines. */
-final class QueryRows {
+public final class QueryRows {
   private QueryRows() {}
 
   /** Returns one string for each row, with numbers normalized by {@code rounding}. */
-  static List<String> fetchRows(
+  public static List<String> fetchRows(
       Connection connection, String sql, UnaryOperator<BigDecimal> rounding) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(sql)) {

@@ -1,0 +1,116 @@
+package io.lepanto.cli;
+
+import io.lepanto.cli.cluster.LocalCluster;
+import io.lepanto.workload.sql.Database;
+import io.lepanto.workload.sql.DuckDbDatabase;
+import io.lepanto.workload.tpch.TpchBenchmark;
+import io.lepanto.workload.tpch.TpchData;
+import io.lepanto.workload.tpch.TpchQueries;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code lepanto bench tpch}. It exits with 1 if an answer differs from DuckDB's. */
+@Command(
+    name = "tpch",
+    description = "Load TPC-H, time its 22 queries beside DuckDB and compare the answers.",
+    sortOptions = false)
+final class TpchCommand implements Callable<Integer> {
+  @Mixin TargetOptions target = new TargetOptions();
+
+  @Option(
+      names = "--scale",
+      paramLabel = "SF",
+      description = "Scale factor. Default: ${DEFAULT-VALUE}.")
+  double scaleFactor = 1;
+
+  @Option(names = "--skip-load", description = "Use the tables that an earlier run loaded.")
+  boolean skipsLoad;
+
+  @Option(
+      names = "--duckdb-file",
+      paramLabel = "FILE",
+      description = "DuckDB's database, loaded unless it exists. Default: in memory.")
+  @Nullable Path duckDbFile;
+
+  @Option(names = "--no-duckdb", description = "Omit DuckDB, and with it the check of answers.")
+  boolean omitsDuckDb;
+
+  @Option(names = "--queries", split = ",", paramLabel = "N", description = "Default: 1 to 22.")
+  List<Integer> queryNumbers = new ArrayList<>();
+
+  @Option(
+      names = "--warm-ups",
+      paramLabel = "N",
+      description = "Untimed runs of each query. Default: ${DEFAULT-VALUE}.")
+  int warmUpCount = 2;
+
+  @Option(
+      names = "--repeats",
+      paramLabel = "N",
+      description = "Timed runs of each query; the median counts. Default: ${DEFAULT-VALUE}.")
+  int repeatCount = 3;
+
+  @Option(names = "--explain", description = "Print EXPLAIN ANALYZE of each query afterwards.")
+  boolean printsPlans;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, SQLException {
+    target.checkOptions();
+    if (!(scaleFactor > 0) || warmUpCount < 0 || repeatCount < 1) {
+      throw new IllegalArgumentException(
+          "--scale=%s and --repeats=%d must be positive, and --warm-ups=%d must not be negative"
+              .formatted(scaleFactor, repeatCount, warmUpCount));
+    }
+    if (queryNumbers.isEmpty()) {
+      IntStream.rangeClosed(1, TpchQueries.QUERY_COUNT).forEach(queryNumbers::add);
+    }
+    try (LocalCluster cluster = target.openCluster();
+        Database tested = target.openDatabase(cluster);
+        Database peer = omitsDuckDb ? null : openDuckDb()) {
+      if (!skipsLoad) {
+        loadTables(tested);
+      }
+      TpchBenchmark benchmark =
+          new TpchBenchmark(tested, peer, scaleFactor, warmUpCount, repeatCount);
+      boolean areAnswersEqual = benchmark.runQueries(queryNumbers, System.out);
+      if (printsPlans) {
+        benchmark.explainQueries(queryNumbers, System.out);
+      }
+      return areAnswersEqual ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+  }
+
+  /** Opens a file read-only, so that several processes can share it. */
+  private Database openDuckDb() throws SQLException, InterruptedException {
+    if (duckDbFile == null) {
+      Database database = new DuckDbDatabase(DuckDbDatabase.IN_MEMORY_URL);
+      loadTables(database);
+      return database;
+    }
+    String url = DuckDbDatabase.IN_MEMORY_URL + duckDbFile;
+    if (!Files.exists(duckDbFile)) {
+      try (Database database = new DuckDbDatabase(url)) {
+        loadTables(database);
+      }
+    }
+    return new DuckDbDatabase(url + ";access_mode=READ_ONLY");
+  }
+
+  private void loadTables(Database database) throws SQLException, InterruptedException {
+    long startNanos = System.nanoTime();
+    new TpchData(scaleFactor).loadTables(database);
+    System.err.printf(
+        "Loaded %s in %.1f s%n", database.getDialect(), (System.nanoTime() - startNanos) / 1e9);
+  }
+}
