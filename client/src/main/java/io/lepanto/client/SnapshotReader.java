@@ -5,10 +5,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,15 +13,13 @@ import org.jspecify.annotations.Nullable;
  * the next node and repeats the current query there. Not thread-safe.
  */
 public final class SnapshotReader implements AutoCloseable {
-  private static final Duration PROBE_INTERVAL = Duration.ofMillis(50);
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
   private final ClusterEndpoints endpoints;
   private final Duration probeTimeout;
   private final Duration recoveryTimeout;
   private int nodeIndex;
-  private Gateway gateway;
+  private ProbedConnection gateway;
   private @Nullable String snapshotId;
   private int resumeCount;
 
@@ -85,36 +79,30 @@ public final class SnapshotReader implements AutoCloseable {
 
   @Override
   public void close() {
-    gateway.closeGateway();
+    gateway.close();
   }
 
   /** Keeps the old gateway's transaction, which pins the snapshot, until the new one has it. */
   private void replaceGateway() throws SQLException, InterruptedException {
-    Gateway newGateway = openGateway();
+    ProbedConnection newGateway = openGateway();
     try {
       String previousId = snapshotId;
       snapshotId = newGateway.runWhileResponsive(session -> beginSnapshot(session, previousId));
     } catch (SQLException | InterruptedException error) {
-      newGateway.closeGateway();
+      newGateway.close();
       throw error;
     }
-    gateway.closeGateway();
+    gateway.close();
     gateway = newGateway;
     resumeCount++;
   }
 
-  private Gateway openGateway() throws SQLException {
-    Connection probe = endpoints.openConnection(nodeIndex, CONNECT_TIMEOUT, probeTimeout);
-    try {
-      return new Gateway(
-          nodeIndex, endpoints.openConnection(nodeIndex, CONNECT_TIMEOUT, Duration.ZERO), probe);
-    } catch (SQLException error) {
-      Connections.abortConnection(probe);
-      throw error;
-    }
+  private ProbedConnection openGateway() throws SQLException {
+    return new ProbedConnection(endpoints, nodeIndex, probeTimeout);
   }
 
-  private static String beginSnapshot(Connection session, @Nullable String importedId)
+  /** Begins a read-only transaction on a new or imported snapshot, and returns its identifier. */
+  public static String beginSnapshot(Connection session, @Nullable String importedId)
       throws SQLException {
     try (Statement statement = session.createStatement()) {
       statement.execute("BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY");
@@ -125,33 +113,6 @@ public final class SnapshotReader implements AutoCloseable {
         rows.next();
         return rows.getString(1);
       }
-    }
-  }
-
-  private record Gateway(int nodeIndex, Connection session, Connection probe) {
-    <T> T runWhileResponsive(ConnectionTask<T> task) throws SQLException, InterruptedException {
-      FutureTask<T> result = new FutureTask<>(() -> task.runTask(session));
-      Thread.startVirtualThread(result);
-      while (true) {
-        try {
-          return result.get(PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
-        } catch (TimeoutException timeout) {
-          if (!probe.isValid(0)) {
-            throw new SQLException(
-                "the gateway did not answer a probe: nodeIndex=" + nodeIndex, "08006", timeout);
-          }
-        } catch (ExecutionException failure) {
-          if (failure.getCause() instanceof SQLException error) {
-            throw error;
-          }
-          throw new IllegalStateException("the query failed: nodeIndex=" + nodeIndex, failure);
-        }
-      }
-    }
-
-    void closeGateway() {
-      Connections.abortConnection(session);
-      Connections.abortConnection(probe);
     }
   }
 }

@@ -2,6 +2,7 @@ package io.lepanto.server;
 
 import io.lepanto.common.io.LocalDisk;
 import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.execution.backup.BackupService;
 import io.lepanto.execution.catalog.CatalogProcedures;
 import io.lepanto.execution.catalog.CatalogTable;
 import io.lepanto.execution.catalog.CopySelector;
@@ -173,6 +174,7 @@ public final class Node implements AutoCloseable {
         new CopySelector(replication.getPlacementMap(), environment.nodeId()),
         coordinator,
         new LocalStatisticsProvider(transactions.getFragmentAccess(), environment.nodeCount()),
+        new BackupService(environment, transactions.getFragmentAccess()),
         new SessionManager.Limits(
             configuration.limits().maxConnections(), memory.planCacheBytes()));
   }

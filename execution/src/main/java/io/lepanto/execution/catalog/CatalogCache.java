@@ -9,9 +9,11 @@ import io.lepanto.rpc.RequestType;
 import io.lepanto.rpc.Rpc;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.transaction.ProcedureCall;
+import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionManager;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -89,6 +91,14 @@ public final class CatalogCache {
                             nodeId, INVALIDATE, new Invalidation(), INVALIDATION_TIMEOUT))
                 .toArray(CompletableFuture[]::new))
         .exceptionally(_ -> null);
+  }
+
+  /** Returns the catalog at the snapshot of {@code transaction}, whatever has changed since. */
+  public CompletableFuture<CatalogSnapshot> readSnapshotCatalog(Transaction transaction) {
+    byte[] request = CatalogProcedures.encodeRequest(new CatalogRequest.ReadRows());
+    return transaction
+        .readSnapshot(List.of(new ProcedureCall(copies.selectFragment(), request)))
+        .thenApply(results -> decodeCatalog(results.getFirst().response()));
   }
 
   private boolean isUsable(Load load) {

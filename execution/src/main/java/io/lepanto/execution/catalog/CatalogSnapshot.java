@@ -23,9 +23,14 @@ public final class CatalogSnapshot implements Catalog {
 
   @Override
   public @Nullable Relation findRelation(String schema, String name) {
-    return schema.equals(USER_SCHEMA)
-        ? relationsByName.get(name)
-        : SystemTables.findTable(schema, name);
+    if (!schema.equals(USER_SCHEMA)) {
+      return SystemTables.findTable(schema, name);
+    }
+    Relation relation = relationsByName.get(name);
+    if (relation != null) {
+      RestoreGuard.checkAccess(relationsByName, name);
+    }
+    return relation;
   }
 
   @Override

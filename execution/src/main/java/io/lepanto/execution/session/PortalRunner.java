@@ -1,5 +1,6 @@
 package io.lepanto.execution.session;
 
+import io.lepanto.execution.backup.BackupProcedure;
 import io.lepanto.sql.ast.DataStatement;
 import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.ast.Query;
@@ -111,6 +112,11 @@ final class PortalRunner {
       case DefinitionStatement definition -> {
         state.getTransaction().beginStatement("DDL", true);
         yield startWorker(portal, true, statement -> statement.runDefinition(definition));
+      }
+      case Statement.Call call -> {
+        boolean isWrite = BackupProcedure.resolveCall(call).isWrite();
+        state.getTransaction().beginStatement("CALL", isWrite);
+        yield startWorker(portal, isWrite, statement -> statement.runCall(call));
       }
       case Statement.Maintenance maintenance ->
           startWorker(portal, false, statement -> statement.runMaintenance(maintenance));

@@ -4,6 +4,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.io.TrafficClass;
+import io.lepanto.execution.backup.BackupService;
 import io.lepanto.execution.catalog.CatalogCache;
 import io.lepanto.execution.catalog.CatalogWriter;
 import io.lepanto.execution.catalog.CopySelector;
@@ -52,6 +53,7 @@ public final class SessionManager {
       CopySelector copies,
       QueryCoordinator coordinator,
       StatisticsProvider statistics,
+      BackupService backup,
       Limits limits) {
     this.rpc = rpc;
     maxSessionCount = Math.min(limits.maxSessionCount(), SESSION_INDEX_MASK);
@@ -67,6 +69,7 @@ public final class SessionManager {
                 environment, catalogCache, statistics, metrics, limits.planCacheBytes()),
             new KeyedExecutor(transactions, copies::selectFragment),
             coordinator,
+            backup,
             metrics);
     rpc.registerRequestHandler(
         CANCEL,

@@ -1,6 +1,7 @@
 package io.lepanto.execution.session;
 
 import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.execution.backup.BackupService;
 import io.lepanto.execution.catalog.CatalogCache;
 import io.lepanto.execution.catalog.CatalogWriter;
 import io.lepanto.execution.dataflow.QueryCoordinator;
@@ -16,4 +17,5 @@ record SessionServices(
     StatementCompiler compiler,
     KeyedExecutor keyedExecutor,
     QueryCoordinator coordinator,
+    BackupService backup,
     SessionMetrics metrics) {}

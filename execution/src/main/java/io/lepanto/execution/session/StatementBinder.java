@@ -5,7 +5,9 @@ import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.format.TypeCodec;
 import io.lepanto.common.type.DataType;
+import io.lepanto.execution.backup.BackupProcedure;
 import io.lepanto.sql.ast.SessionStatement;
+import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.ast.TransactionStatement;
 import java.util.Arrays;
 import java.util.List;
@@ -167,6 +169,10 @@ final class StatementBinder {
       return name == null
           ? StatementShape.createText(parameterTypes, "name", "setting")
           : StatementShape.createText(parameterTypes, Setting.getByName(name).getDisplayName());
+    }
+    if (statement.getSyntax() instanceof Statement.Call call) {
+      return StatementShape.createText(
+          parameterTypes, BackupProcedure.resolveCall(call).getColumnNames());
     }
     return StatementShape.createWithoutRows(parameterTypes);
   }

@@ -6,13 +6,16 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorReport;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.backup.BackupService;
 import io.lepanto.execution.catalog.CatalogSnapshot;
 import io.lepanto.execution.catalog.CatalogWriter;
+import io.lepanto.execution.catalog.RestoreGuard;
 import io.lepanto.execution.catalog.system.ObjectDescriptions;
 import io.lepanto.execution.catalog.system.SystemTables;
 import io.lepanto.execution.copy.CopyFormat;
 import io.lepanto.execution.copy.CopyOptions;
 import io.lepanto.execution.copy.CopyReader;
+import io.lepanto.execution.copy.CopySource;
 import io.lepanto.execution.dataflow.QueryRequest;
 import io.lepanto.execution.dataflow.QueryResult;
 import io.lepanto.execution.function.StatementContext;
@@ -117,15 +120,27 @@ final class WorkerStatement {
   }
 
   String copyFromClient(Statement.Copy copy, CopyInput input) {
-    AnalyzedCopy analyzed = compiler.getAnalyzer().analyzeCopy(copy, readCatalog());
+    return "COPY "
+        + copyRows(copy, readCatalog(), format -> input.createSource(describeCopy(copy, format)));
+  }
+
+  String runCall(Statement.Call call) {
+    RowChunkBuilder rows = inputs.portal().createRowBuilder(inputs.settings(), sink);
+    services.backup().runProcedure(call, new ProcedureCaller()).forEach(rows::addTextRow);
+    rows.finishRows();
+    return "CALL";
+  }
+
+  private long copyRows(
+      Statement.Copy copy,
+      CatalogSnapshot catalog,
+      Function<CopyFormat, CopySource> sourceFactory) {
+    AnalyzedCopy analyzed = compiler.getAnalyzer().analyzeCopy(copy, catalog);
     CopyFormat format = createFormat(copy, analyzed);
     RowSource reader =
-        new CopyReader(
-            requireNonNull(copy.table()).name(),
-            format,
-            input.createSource(describeCopy(copy, format)));
+        new CopyReader(requireNonNull(copy.table()).name(), format, sourceFactory.apply(format));
     AnalyzedStatement insert = analyzed.statement();
-    return "COPY " + runWrite(insert, insert.relations(), Map.of(AnalyzedCopy.INPUT_NAME, reader));
+    return runWrite(insert, insert.relations(), Map.of(AnalyzedCopy.INPUT_NAME, reader));
   }
 
   String copyToClient(Statement.Copy copy) {
@@ -255,5 +270,22 @@ final class WorkerStatement {
   private static Response.CopyStart describeCopy(Statement.Copy copy, CopyFormat format) {
     return new Response.CopyStart(
         copy.isFrom(), format.options().isBinary(), format.columnNames().size());
+  }
+
+  private final class ProcedureCaller implements BackupService.Caller {
+    @Override
+    public Transaction getTransaction() {
+      return transaction;
+    }
+
+    @Override
+    public CatalogSnapshot readSnapshotCatalog() {
+      return Futures.awaitResult(services.catalogCache().readSnapshotCatalog(transaction));
+    }
+
+    @Override
+    public long loadRows(Statement.Copy copy, CopySource source) {
+      return copyRows(copy, RestoreGuard.removeGuard(readCatalog()), _ -> source);
+    }
   }
 }

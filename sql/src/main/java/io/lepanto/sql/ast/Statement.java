@@ -14,6 +14,7 @@ public sealed interface Statement
         SessionStatement,
         Statement.Explain,
         Statement.Copy,
+        Statement.Call,
         Statement.Maintenance {
 
   /** {@code EXPLAIN}. The parser refuses options that these components do not express. */
@@ -41,4 +42,7 @@ public sealed interface Statement
    * @param tables the named tables, empty for all tables
    */
   record Maintenance(boolean isVacuum, List<RelationName> tables) implements Statement {}
+
+  /** {@code CALL} of a built-in procedure, with the text of its constant arguments. */
+  record Call(String name, List<String> arguments) implements Statement {}
 }

@@ -21,7 +21,7 @@ public final class Parser {
   private static final Set<String> UNSUPPORTED_STATEMENTS =
       Identifiers.splitWords(
           """
-          call checkpoint close cluster comment declare do execute fetch grant import listen load
+          checkpoint close cluster comment declare do execute fetch grant import listen load
           lock merge move notify prepare reassign refresh reindex release revoke savepoint security
           unlisten""");
 
@@ -82,6 +82,7 @@ public final class Parser {
           new DefinitionParser(tokens, queries).parseDefinition();
       case "copy" -> new CopyParser(tokens, dataStatements).parseCopy();
       case "explain" -> parseExplain();
+      case "call" -> parseCall();
       case "vacuum", "analyze", "analyse" -> parseMaintenance();
       default -> dataStatements.parseDataStatement();
     };
@@ -109,6 +110,24 @@ public final class Parser {
     tokens.refuseFeature(tokens.isAt("create"), "EXPLAIN of CREATE");
     return new Statement.Explain(
         dataStatements.parseDataStatement(), isAnalyze, isVerbose, showsCosts);
+  }
+
+  private Statement parseCall() {
+    tokens.expectTokens("call");
+    String name = tokens.readIdentifier().name();
+    tokens.refuseFeature(!name.startsWith("lepanto_"), "CALL of a user-defined procedure");
+    return new Statement.Call(
+        name,
+        tokens.acceptTokens("(", ")")
+            ? List.of()
+            : tokens.parseParenthesizedList(this::parseCallArgument));
+  }
+
+  private String parseCallArgument() {
+    tokens.refuseFeature(
+        !tokens.isAtKind(Kind.STRING) && !tokens.isAtKind(Kind.NUMBER),
+        "a CALL argument other than a constant");
+    return tokens.readToken().value();
   }
 
   private Statement parseMaintenance() {
