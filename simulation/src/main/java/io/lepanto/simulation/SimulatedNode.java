@@ -2,6 +2,7 @@ package io.lepanto.simulation;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.AdmissionController;
 import io.lepanto.common.io.Clock;
 import io.lepanto.common.io.NodeEnvironment;
 import java.time.Duration;
@@ -63,6 +64,7 @@ public final class SimulatedNode implements Clock {
             simulation.getNetwork().createEndpoint(nodeId, newProcess),
             createExecutor(newProcess, LOG_TASK_NANOS),
             createExecutor(newProcess, BACKGROUND_TASK_NANOS),
+            new AdmissionController(this),
             new Random(simulation.getRandom().nextLong()),
             failure -> handleFatalError(newProcess, failure));
     newProcess.runTask(true, () -> main.accept(environment));

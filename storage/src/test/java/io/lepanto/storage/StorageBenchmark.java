@@ -62,6 +62,7 @@ public final class StorageBenchmark {
             simulated.network(),
             simulated.logExecutor(),
             simulated.backgroundExecutor(),
+            simulated.admission(),
             simulated.random(),
             simulated.fatalErrorHandler());
     store =

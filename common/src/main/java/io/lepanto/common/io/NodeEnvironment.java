@@ -24,5 +24,6 @@ public record NodeEnvironment(
     Network network,
     Executor logExecutor,
     Executor backgroundExecutor,
+    AdmissionController admission,
     RandomGenerator random,
     Consumer<Throwable> fatalErrorHandler) {}

@@ -5,7 +5,8 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * A token bucket for bytes that never blocks: a reservation returns how long its caller must wait.
- * Urgent reservations wait only for each other, and delay all later ordinary ones. Thread-safe.
+ * Urgent reservations wait only for each other, and delay all later ordinary ones. Ordinary ones
+ * also obey a second rate, which the {@link AdmissionController} sets. Thread-safe.
  */
 public final class RateLimiter {
   /** The rate that disables a limiter. */
@@ -18,6 +19,7 @@ public final class RateLimiter {
   private final LongAdder reservedBytes = new LongAdder();
   private final LongAdder delayNanos = new LongAdder();
   private final long bytesPerSecond;
+  private final AdaptiveRate ordinaryRate;
 
   /** The time at which all reserved bytes will have been paid for. */
   private long totalPaidAtNanos;
@@ -27,13 +29,15 @@ public final class RateLimiter {
   public RateLimiter(Clock clock, long bytesPerSecond) {
     this.clock = clock;
     this.bytesPerSecond = validateRate(bytesPerSecond);
+    ordinaryRate = new AdaptiveRate(clock);
     totalPaidAtNanos = clock.getNanos() - BURST_NANOS;
     urgentPaidAtNanos = totalPaidAtNanos;
   }
 
   /** Reserves {@code byteCount} bytes and returns the nanoseconds to wait before using them. */
   public long reserveBytes(long byteCount, boolean isUrgent) {
-    long waitNanos = takeTokens(byteCount, isUrgent);
+    long waitNanos =
+        Math.max(takeTokens(byteCount, isUrgent), ordinaryRate.reserveBytes(byteCount, isUrgent));
     reservedBytes.add(byteCount);
     delayNanos.add(waitNanos);
     return waitNanos;
@@ -46,6 +50,10 @@ public final class RateLimiter {
   /** Returns the sum of all results of {@link #reserveBytes}. */
   public long getDelayNanos() {
     return delayNanos.sum();
+  }
+
+  void scaleOrdinaryRate(double factor) {
+    ordinaryRate.scaleLimit(factor);
   }
 
   private long takeTokens(long byteCount, boolean isUrgent) {

@@ -7,20 +7,6 @@ import org.junit.jupiter.api.Test;
 class RateLimiterTest {
   private static final long MILLISECOND = 1_000_000;
 
-  private static final class ManualClock implements Clock {
-    long nanos;
-
-    @Override
-    public long getNanos() {
-      return nanos;
-    }
-
-    @Override
-    public long getEpochMicros() {
-      return nanos / 1_000;
-    }
-  }
-
   private final ManualClock clock = new ManualClock();
 
   /** One byte costs one millisecond, and the burst is 20 bytes. */

@@ -84,6 +84,7 @@ public final class QueryCoordinator {
       Consumer<RowBatch> results) {
     TableUsage usage = TableUsage.analyzePlan(request.plan());
     TransactionHandle handle = acquireHandle(usage, transaction);
+    long startMicros = environment.clock().getEpochMicros();
     AtomicBoolean hasDeliveredRows = new AtomicBoolean();
     @Nullable Long deadlineNanos = null;
     while (true) {
@@ -93,7 +94,7 @@ public final class QueryCoordinator {
       long queryId = environment.random().nextLong();
       try {
         return runAttempt(
-            new TaskDescriptor(queryId, request, handle, assignment),
+            new TaskDescriptor(queryId, startMicros, request, handle, assignment),
             new GatewayLink(transaction, inputs, assignment.nodeIds()),
             batch -> {
               hasDeliveredRows.set(true);

@@ -2,13 +2,11 @@ package io.lepanto.execution.dataflow;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.common.io.Clock;
+import io.lepanto.common.io.Pacer;
 import io.lepanto.execution.memory.MemoryAccount;
 import io.lepanto.execution.memory.SpillSpace;
 import io.lepanto.execution.operator.OperatorContext;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -17,24 +15,21 @@ import java.util.function.IntConsumer;
  * #abort} and never by an interrupt, which would close any file channel that they are reading.
  */
 final class TaskContext implements OperatorContext, AutoCloseable {
-  private static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
-  private final Clock clock;
-  private final AdmissionController admission;
+  private final Pacer pacer;
+  private final QueryQueue.Entry queueEntry;
   private final int driverCount;
   private final MemoryAccount memoryAccount;
   private final SpillSpace spillSpace;
   private final CompletableFuture<DatabaseException> failure = new CompletableFuture<>();
-  private volatile long lastYieldNanos;
 
   TaskContext(
-      Clock clock,
-      AdmissionController admission,
+      Pacer pacer,
+      QueryQueue.Entry queueEntry,
       int driverCount,
       MemoryAccount memoryAccount,
       SpillSpace spillSpace) {
-    this.clock = clock;
-    this.admission = admission;
+    this.pacer = pacer;
+    this.queueEntry = queueEntry;
     this.driverCount = driverCount;
     this.memoryAccount = memoryAccount;
     this.spillSpace = spillSpace;
@@ -83,16 +78,8 @@ final class TaskContext implements OperatorContext, AutoCloseable {
   @Override
   public void checkpoint() {
     throwIfAborted();
-    long pauseNanos = admission.getPauseNanos(Thread.currentThread().threadId());
-    if (pauseNanos > 0) {
-      LockSupport.parkNanos(pauseNanos);
-      return;
-    }
-    long nowNanos = clock.getNanos();
-    if (nowNanos - lastYieldNanos > TIME_SLICE_NANOS) {
-      lastYieldNanos = nowNanos;
-      yieldCarrier();
-    }
+    queueEntry.awaitTurn(this::throwIfAborted);
+    pacer.pauseIfDue();
   }
 
   @Override
@@ -107,6 +94,7 @@ final class TaskContext implements OperatorContext, AutoCloseable {
 
   @Override
   public void close() {
+    queueEntry.close();
     memoryAccount.close();
     spillSpace.close();
   }
@@ -117,10 +105,5 @@ final class TaskContext implements OperatorContext, AutoCloseable {
     } catch (RuntimeException | Error cause) {
       abort(cause);
     }
-  }
-
-  @SuppressWarnings("ThreadPriorityCheck") // Virtual threads are not preempted.
-  private static void yieldCarrier() {
-    Thread.yield();
   }
 }

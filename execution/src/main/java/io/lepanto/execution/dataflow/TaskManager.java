@@ -3,6 +3,7 @@ package io.lepanto.execution.dataflow;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.io.Pacer;
 import io.lepanto.common.io.TrafficClass;
 import io.lepanto.execution.dataflow.TaskMessages.QueryIds;
 import io.lepanto.execution.dataflow.TaskMessages.TaskDescriptor;
@@ -52,7 +53,7 @@ final class TaskManager {
   private final MemoryPool memoryPool;
   private final int driverCount;
   private final ExchangeService exchanges;
-  private final AdmissionController admission;
+  private final QueryQueue queue;
   private final LongAdder spilledBytes = new LongAdder();
   private final Map<Long, Task> tasks = new ConcurrentHashMap<>();
 
@@ -72,9 +73,7 @@ final class TaskManager {
     this.fragments = fragments;
     this.memoryPool = memoryPool;
     this.driverCount = driverCount;
-    admission =
-        new AdmissionController(
-            environment.clock(), environment.eventLoop(), () -> !tasks.isEmpty());
+    queue = new QueryQueue(environment.clock());
     exchanges =
         new ExchangeService(environment.nodeId(), rpc, ExchangeService.DEFAULT_CREDIT_BYTES);
   }
@@ -114,8 +113,11 @@ final class TaskManager {
     long limitBytes = memoryPool.getLimitBytes();
     TaskContext context =
         new TaskContext(
-            environment.clock(),
-            admission,
+            new Pacer(environment.clock(), environment.admission()),
+            // A write that waited would only meet more conflicts.
+            TableUsage.analyzePlan(descriptor.request().plan()).writesRows()
+                ? queue.createExemptEntry(queryId)
+                : queue.addQuery(descriptor.startMicros(), queryId),
             driverCount,
             memoryPool.openAccount(
                 requestedBytes == 0 ? limitBytes : Math.min(requestedBytes, limitBytes)),
@@ -132,7 +134,6 @@ final class TaskManager {
             gatewayLinks.get(queryId));
     tasks.put(
         queryId, new Task(descriptor, state, environment.clock().getNanos(), new AtomicBoolean()));
-    admission.startSampling();
     context.addAbortListener(channels::close);
     context.addAbortListener(_ -> startTask(queryId));
     return new TaskId(queryId);

@@ -32,10 +32,12 @@ final class TaskMessages {
   /**
    * Everything that a node needs to run its part of a query.
    *
+   * @param startMicros when the gateway first tried it, which orders the {@link QueryQueue}
    * @param transaction null if the query touches no table
    */
   record TaskDescriptor(
       long queryId,
+      long startMicros,
       QueryRequest request,
       @Nullable TransactionHandle transaction,
       WorkAssignment assignment) {}

@@ -178,6 +178,7 @@ public final class FailureDetector {
     lastTickNanos = nowNanos;
     timeout.decay(TICK_NANOS + latenessNanos);
     timeout.recordDelay(latenessNanos);
+    environment.admission().adjustLimits();
     ownDiskStallNanos = Math.max(host.getDiskStallNanos(), ownDiskStallNanos * 9 / 10);
     for (Peer peer : peers) {
       if (peer.nodeId != self.nodeId()) {
@@ -245,6 +246,7 @@ public final class FailureDetector {
     boolean isSameRun = heartbeat.sender().equals(findIdentity(sourceNodeId));
     if (isSameRun) {
       timeout.recordDelay(getLatenessNanos(peer));
+      environment.admission().recordHeartbeatDelay(getLatenessNanos(peer));
     } else {
       handleLossOfContact(peer);
     }

@@ -1,9 +1,11 @@
 package io.lepanto.rpc.netty;
 
-import io.lepanto.common.io.Disk;
+import io.lepanto.common.io.AdmissionController;
 import io.lepanto.common.io.EventLoop;
+import io.lepanto.common.io.LocalDisk;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.io.SystemClock;
+import io.lepanto.common.io.ThreadPriority;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -24,6 +26,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -57,19 +60,23 @@ public final class NettyRuntime implements AutoCloseable {
     int processorCount = Runtime.getRuntime().availableProcessors();
     int transportThreadCount =
         Math.clamp(processorCount / PROCESSORS_PER_TRANSPORT_THREAD, 1, MAX_TRANSPORT_THREADS);
-    mainGroup = createGroup(prefix + "event-loop");
-    watchdogGroup = createGroup(prefix + "watchdog");
+    mainGroup = createGroup(createForegroundFactory(prefix + "event-loop"));
+    watchdogGroup = createGroup(createForegroundFactory(prefix + "watchdog"));
     transportGroups =
         IntStream.range(0, transportThreadCount)
-            .mapToObj(_ -> createGroup(prefix + "transport"))
+            .mapToObj(_ -> createGroup(new DefaultThreadFactory(prefix + "transport", true)))
             .toList();
-    logThreads = Executors.newCachedThreadPool(new DefaultThreadFactory(prefix + "log", true));
+    logThreads = Executors.newCachedThreadPool(createForegroundFactory(prefix + "log"));
     backgroundThreads =
         Executors.newCachedThreadPool(new DefaultThreadFactory(prefix + "background", true));
   }
 
   /** Returns the environment of the node that {@code network} belongs to. */
-  public NodeEnvironment createEnvironment(NettyNetwork network, Disk disk) {
+  public NodeEnvironment createEnvironment(NettyNetwork network, LocalDisk disk) {
+    AdmissionController admission = new AdmissionController(SystemClock.INSTANCE);
+    admission.addLimiter(disk.getRateLimiter());
+    admission.addLimiter(network.getSendLimiter());
+    admission.addLimiter(network.getReceiveLimiter());
     return new NodeEnvironment(
         network.getNodeId(),
         network.getNodeCount(),
@@ -79,6 +86,7 @@ public final class NettyRuntime implements AutoCloseable {
         network,
         task -> submitTask(logThreads, task),
         task -> submitTask(backgroundThreads, task),
+        admission,
         new Random(),
         this::handleFatalError);
   }
@@ -148,10 +156,14 @@ public final class NettyRuntime implements AutoCloseable {
     }
   }
 
-  private static EventLoopGroup createGroup(String threadName) {
+  private static ThreadFactory createForegroundFactory(String threadName) {
+    return ThreadPriority.FOREGROUND.wrapFactory(new DefaultThreadFactory(threadName, true));
+  }
+
+  private static EventLoopGroup createGroup(ThreadFactory threadFactory) {
     return new MultiThreadIoEventLoopGroup(
         1,
-        new DefaultThreadFactory(threadName, true),
+        threadFactory,
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 

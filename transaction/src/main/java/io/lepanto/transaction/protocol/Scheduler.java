@@ -27,6 +27,11 @@ public final class Scheduler {
     return getNanos() - startNanos >= duration.toNanos();
   }
 
+  /** Tells admission control that a commit, appended at {@code startNanos}, has been applied. */
+  public void recordCommit(long startNanos) {
+    environment.admission().recordCommit(getNanos() - startNanos);
+  }
+
   /** Runs {@code task} on the event loop, inside this call if possible. */
   public void dispatch(Runnable task) {
     eventLoop.dispatch(task);

@@ -200,10 +200,14 @@ final class CommitService {
       participant.phase = Phase.COMMITTING;
       CompletableFuture<Long> applied = term.log().appendRecord(record);
       participants.releaseLocksEarly(participant, applied);
-      participants.continueAfter(participant, applied, _ -> onCommitApplied(commitId));
+      long appendNanos = term.getScheduler().getNanos();
+      participants.continueAfter(participant, applied, _ -> onCommitApplied(commitId, appendNanos));
     }
 
-    private void onCommitApplied(CommitId commitId) {
+    private void onCommitApplied(CommitId commitId, long appendNanos) {
+      if (result != null) { // A procedure, unlike a bulk write, has a client that cannot wait.
+        term.getScheduler().recordCommit(appendNanos);
+      }
       OutcomeTable outcomes = term.state().getOutcomes();
       Outcome outcome = Objects.requireNonNull(outcomes.findOutcome(commitId));
       participants.endParticipant(participant);

@@ -1,0 +1,104 @@
+package io.lepanto.common.io;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * Keeps short transactions ahead of all other work on a node, in a closed loop. Its signal is the
+ * queueing delay of commits: their time from the log append to the apply, less the recent minimum.
+ * That covers the CPU, disk and link of both copies, so the congested resource need not be known.
+ *
+ * <p>At each tick with a delay over the target, the CPU share of queries and the rate of each
+ * {@link RateLimiter} are cut. At every other tick they grow. A node without commits therefore
+ * leaves queries the whole machine, and floors let them finish under any load. Late heartbeats cut
+ * only the rates, since the CPU may be busy with other processes. See journal/admission-control.md.
+ *
+ * <p>Confined to the event loop, except for {@link #getPauseNanos} and {@link #getCpuShare}.
+ */
+public final class AdmissionController {
+  static final double MIN_CPU_SHARE = 0.15;
+
+  /** Off, nothing is throttled. That serves only to measure what the controller gains. */
+  private static final boolean IS_ENABLED =
+      Boolean.parseBoolean(System.getProperty("lepanto.admissionControl", "true"));
+
+  private static final long TARGET_COMMIT_DELAY_NANOS = Duration.ofMillis(5).toNanos();
+  private static final long TARGET_HEARTBEAT_DELAY_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long MINIMUM_WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long DUTY_PERIOD_NANOS = Duration.ofMillis(4).toNanos();
+  private static final double DECREASE_FACTOR = 0.7;
+  private static final double INCREASE_FACTOR = 1.08;
+
+  /** The golden ratio's fraction spreads the phases of consecutive thread ids evenly. */
+  private static final double PHASE_STEP = 0.618_033_988_75;
+
+  private final Clock clock;
+  private final List<RateLimiter> limiters = new CopyOnWriteArrayList<>();
+  private volatile double cpuShare = 1;
+
+  private long maxCommitNanos;
+  private long maxHeartbeatDelayNanos;
+  private long minCommitNanos = Long.MAX_VALUE;
+  private long previousMinCommitNanos = Long.MAX_VALUE;
+  private long windowStartNanos;
+
+  public AdmissionController(Clock clock) {
+    this.clock = clock;
+    windowStartNanos = clock.getNanos();
+  }
+
+  /** Puts the ordinary reservations of {@code limiter} under this controller. */
+  public void addLimiter(RateLimiter limiter) {
+    limiters.add(limiter);
+  }
+
+  /** Records how long a short transaction's log entry took to become durable and be applied. */
+  public void recordCommit(long elapsedNanos) {
+    maxCommitNanos = Math.max(maxCommitNanos, elapsedNanos);
+    minCommitNanos = Math.min(minCommitNanos, elapsedNanos);
+  }
+
+  public void recordHeartbeatDelay(long delayNanos) {
+    maxHeartbeatDelayNanos = Math.max(maxHeartbeatDelayNanos, delayNanos);
+  }
+
+  /** Reacts to the samples since the last call. It is called about every 10 ms. */
+  public void adjustLimits() {
+    long commitDelayNanos = maxCommitNanos - Math.min(minCommitNanos, previousMinCommitNanos);
+    boolean areCommitsLate = IS_ENABLED && commitDelayNanos > TARGET_COMMIT_DELAY_NANOS;
+    boolean areHeartbeatsLate = IS_ENABLED && maxHeartbeatDelayNanos > TARGET_HEARTBEAT_DELAY_NANOS;
+    cpuShare = Math.clamp(cpuShare * chooseFactor(areCommitsLate), MIN_CPU_SHARE, 1);
+    for (RateLimiter limiter : limiters) {
+      limiter.scaleOrdinaryRate(chooseFactor(areCommitsLate || areHeartbeatsLate));
+    }
+    maxCommitNanos = 0;
+    maxHeartbeatDelayNanos = 0;
+    if (clock.getNanos() - windowStartNanos >= MINIMUM_WINDOW_NANOS) {
+      windowStartNanos = clock.getNanos();
+      previousMinCommitNanos = minCommitNanos;
+      minCommitNanos = Long.MAX_VALUE;
+    }
+  }
+
+  /** Returns the share of time, up to 1, in which each thread of a query may run. */
+  public double getCpuShare() {
+    return cpuShare;
+  }
+
+  /**
+   * Returns how long a thread must pause before its next batch. Each thread has its own phase in
+   * the period, so that the threads take turns instead of running in bursts.
+   */
+  public long getPauseNanos(long threadId) {
+    long offsetNanos = (long) ((double) threadId * PHASE_STEP % 1 * (double) DUTY_PERIOD_NANOS);
+    long phaseNanos = Math.floorMod(clock.getNanos() + offsetNanos, DUTY_PERIOD_NANOS);
+    return (double) phaseNanos < cpuShare * (double) DUTY_PERIOD_NANOS
+        ? 0
+        : DUTY_PERIOD_NANOS - phaseNanos;
+  }
+
+  private static double chooseFactor(boolean isLate) {
+    return isLate ? DECREASE_FACTOR : INCREASE_FACTOR;
+  }
+}
