@@ -130,16 +130,21 @@ final class LogShipper {
     unthrottledBytes = Math.min(BACKUP_WINDOW_BYTES, unthrottledBytes + byteCount);
   }
 
-  /** Sends as many entries as the window allows, and any requested reply. */
+  /** Sends the entries whose local write has started, so that both logs sync the same groups. */
   void sendEntries() {
+    sendEntriesThrough(log.getWrittenIndex());
+  }
+
+  /** Sends as many entries as the window allows, and any requested reply. */
+  void sendEntriesThrough(long lastIndex) {
     long windowBytes = isBackup ? BACKUP_WINDOW_BYTES : LEARNER_WINDOW_BYTES;
     while (isStreaming()
         && !isReading
-        && nextIndex <= log.getLastPosition().index()
+        && nextIndex <= lastIndex
         && unacknowledgedBytes < windowBytes
         && context.getNanos() - resumeNanos >= 0) {
       List<LogEntry> entries =
-          log.getCachedEntries(nextIndex, Long.MAX_VALUE, ReplicaProtocol.BATCH_BYTES);
+          log.getCachedEntries(nextIndex, lastIndex, ReplicaProtocol.BATCH_BYTES);
       if (entries.isEmpty()) {
         readEntries();
       } else {

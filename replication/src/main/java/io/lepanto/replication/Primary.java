@@ -120,7 +120,6 @@ final class Primary {
     if (learner != null) {
       learner.recordAppendedBytes(payload.length);
     }
-    scheduleFlush();
     return pending.addAppend(index, payload.length);
   }
 
@@ -147,7 +146,13 @@ final class Primary {
     }
   }
 
-  void advanceCommitIndex() {
+  /** Ships the group whose local write has just started, and commits what has been synced. */
+  void onLogProgress() {
+    forEachShipper(LogShipper::sendEntries);
+    advanceCommitIndex();
+  }
+
+  private void advanceCommitIndex() {
     long index = Math.min(log.getDurableIndex(), backup.getProgress().durableIndex());
     if (isFenced || index < markerIndex || index <= store.getCommitIndex()) {
       return;
@@ -188,7 +193,7 @@ final class Primary {
 
   /** Ends the term. Entries already appended still go to the backup, which may commit them. */
   void close(DatabaseException refusal) {
-    backup.sendEntries();
+    backup.sendEntriesThrough(log.getLastPosition().index());
     backup.sendCommitIndex();
     closeShippers();
     isClosed = true;
@@ -217,7 +222,7 @@ final class Primary {
 
   private long appendToLog(byte[] payload) {
     long index = log.getLastPosition().index() + 1;
-    log.appendEntry(new LogEntry(configuration.epoch(), index, payload));
+    log.appendPacedEntry(new LogEntry(configuration.epoch(), index, payload));
     return index;
   }
 
@@ -237,7 +242,8 @@ final class Primary {
 
   private void sendCommitNotice() {
     isCommitNoticeScheduled = false;
-    if (!isClosed) {
+    // A group that has not started yet will carry the commit index.
+    if (!isClosed && log.getWrittenIndex() == log.getLastPosition().index()) {
       forEachShipper(LogShipper::sendCommitIndex);
     }
   }

@@ -167,7 +167,7 @@ final class Replica implements LogRecovery.Listener {
 
   void onSync() {
     if (primary != null) {
-      primary.advanceCommitIndex();
+      primary.onLogProgress();
     } else {
       sendAcknowledgement(false);
     }

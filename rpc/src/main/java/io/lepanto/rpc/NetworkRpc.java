@@ -45,6 +45,9 @@ public final class NetworkRpc implements Rpc {
   private final Map<Integer, Registration> registrations = new ConcurrentHashMap<>();
   private final List<ConnectionListener> connectionListeners = new CopyOnWriteArrayList<>();
 
+  /** Reused for every envelope that the event loop encodes. */
+  private final BinaryWriter eventLoopWriter = new BinaryWriter();
+
   /** By source and traffic class, each of which has one delivering thread. */
   private final long[][] lastRequestIds;
 
@@ -134,7 +137,7 @@ public final class NetworkRpc implements Rpc {
                     .sendMessage(destinationNodeId, type.trafficClass(), envelope));
   }
 
-  private static byte[] encodeFailure(String name, long requestId, Throwable failure) {
+  private byte[] encodeFailure(String name, long requestId, Throwable failure) {
     DatabaseException error = DatabaseException.fromThrowable(failure);
     if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
       LOGGER.error("Request handler failed: type={}", name, error);
@@ -142,9 +145,11 @@ public final class NetworkRpc implements Rpc {
     return encodeEnvelope(Kind.FAILURE, name, requestId, ErrorReport.class, error.getReport());
   }
 
-  private static <T> byte[] encodeEnvelope(
+  private <T> byte[] encodeEnvelope(
       Kind kind, String name, long requestId, Class<T> valueClass, T value) {
-    BinaryWriter writer = new BinaryWriter();
+    BinaryWriter writer =
+        environment.eventLoop().isInEventLoop() ? eventLoopWriter : new BinaryWriter();
+    writer.clear();
     writer.writeByte(kind.ordinal());
     writer.writeInt(name.hashCode());
     writer.writeLong(requestId);

@@ -68,6 +68,10 @@ public final class BinaryReader {
     return (long) BinaryWriter.LONG.get(buffer, skipBytes(Long.BYTES));
   }
 
+  public double readDouble() {
+    return Double.longBitsToDouble(readLong());
+  }
+
   public long readVarLong() {
     long encoded = 0;
     int shift = 0;

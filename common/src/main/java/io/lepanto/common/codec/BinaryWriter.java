@@ -22,12 +22,14 @@ public final class BinaryWriter {
   static final int BYTES_TAG = 3;
 
   private static final int MAX_VAR_LONG_BYTES = 10;
+  private static final int DEFAULT_CAPACITY = 128;
+  private static final int MAX_RETAINED_CAPACITY = 4 << 20;
 
   private byte[] buffer;
   private int size;
 
   public BinaryWriter() {
-    this(128);
+    this(DEFAULT_CAPACITY);
   }
 
   public BinaryWriter(int initialCapacity) {
@@ -45,6 +47,14 @@ public final class BinaryWriter {
 
   public byte[] toByteArray() {
     return Arrays.copyOf(buffer, size);
+  }
+
+  /** Discards the output, and keeps the capacity for reuse unless it exceeds 4 MiB. */
+  public void clear() {
+    size = 0;
+    if (buffer.length > MAX_RETAINED_CAPACITY) {
+      buffer = new byte[DEFAULT_CAPACITY];
+    }
   }
 
   /** Discards the output after its first {@code newSize} bytes, keeping the capacity. */
@@ -87,6 +97,10 @@ public final class BinaryWriter {
   public void writeLong(long value) {
     int offset = reserveBytes(Long.BYTES);
     LONG.set(buffer, offset, value);
+  }
+
+  public void writeDouble(double value) {
+    writeLong(Double.doubleToRawLongBits(value));
   }
 
   /** Writes a signed value in 1 to 10 bytes; small magnitudes are the shortest. */

@@ -1,13 +1,8 @@
 package io.lepanto.common.codec;
 
 import io.lepanto.common.type.ByteString;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,10 +44,7 @@ public final class RecordCodec {
               (writer, values) ->
                   writeLongArray(writer, Arrays.stream(values).asLongStream().toArray()),
               reader -> Arrays.stream(readLongArray(reader)).mapToInt(Math::toIntExact).toArray()),
-          defineBasic(
-              Double.class,
-              (writer, value) -> writer.writeLong(Double.doubleToRawLongBits(value)),
-              reader -> Double.longBitsToDouble(reader.readLong())),
+          defineBasic(Double.class, BinaryWriter::writeDouble, BinaryReader::readDouble),
           defineBasic(
               ByteString.class,
               (writer, value) -> writer.writeBytes(value.getBytes()),
@@ -108,16 +100,9 @@ public final class RecordCodec {
         reader -> CODECS.get(subtypes.get(reader.readVarInt())).read(reader));
   }
 
-  private static Codec<Object> createGenericCodec(Type type) {
-    if (type instanceof Class<?> plainType) {
-      // The lookup is deferred because types may be recursive.
-      return new LambdaCodec(
-          (writer, value) -> CODECS.get(plainType).write(writer, value),
-          reader -> CODECS.get(plainType).read(reader));
-    }
-    ParameterizedType parameterizedType = (ParameterizedType) type;
-    Type rawType = parameterizedType.getRawType();
-    Type[] arguments = parameterizedType.getActualTypeArguments();
+  private static Codec<Object> createGenericCodec(ParameterizedType type) {
+    Type rawType = type.getRawType();
+    Type[] arguments = type.getActualTypeArguments();
     if (rawType.equals(List.class)) {
       return createCollectionCodec(new Field(arguments[0]), ArrayList::new);
     } else if (rawType.equals(Set.class)) {
@@ -199,83 +184,36 @@ public final class RecordCodec {
     }
   }
 
-  /** A record component or collection element. A presence byte precedes a reference. */
-  private record Field(Codec<Object> codec, boolean isPrimitive) {
+  /** A record component or collection element of a reference type, behind a presence byte. */
+  static final class Field {
+    private final Type type;
+
+    /** Resolved on first use, because types may be recursive. Racing threads store equal codecs. */
+    private volatile @Nullable Codec<Object> codec;
+
     Field(Type type) {
-      this(createGenericCodec(type), type instanceof Class<?> plain && plain.isPrimitive());
+      this.type = type;
+      codec = type instanceof ParameterizedType generic ? createGenericCodec(generic) : null;
     }
 
     void write(BinaryWriter writer, @Nullable Object value) {
-      if (!isPrimitive) {
-        writer.writeBoolean(value != null);
-      }
+      writer.writeBoolean(value != null);
       if (value != null) {
-        codec.write(writer, value);
+        getCodec().write(writer, value);
       }
     }
 
     @Nullable Object read(BinaryReader reader) {
-      return isPrimitive || reader.readBoolean() ? codec.read(reader) : null;
-    }
-  }
-
-  private static final class ComponentsCodec implements Codec<Object> {
-    private final Field[] fields;
-    private final MethodHandle[] accessors;
-    private final MethodHandle constructor;
-
-    ComponentsCodec(Class<?> type) {
-      RecordComponent[] components = type.getRecordComponents();
-      fields = new Field[components.length];
-      accessors = new MethodHandle[components.length];
-      try {
-        for (int index = 0; index < components.length; index++) {
-          Method accessor = components[index].getAccessor();
-          accessor.setAccessible(true);
-          fields[index] = new Field(components[index].getGenericType());
-          accessors[index] =
-              MethodHandles.lookup().unreflect(accessor).asType(MethodType.genericMethodType(1));
-        }
-        Constructor<?> canonicalConstructor =
-            type.getDeclaredConstructor(
-                Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
-        canonicalConstructor.setAccessible(true);
-        constructor =
-            MethodHandles.lookup()
-                .unreflectConstructor(canonicalConstructor)
-                .asType(MethodType.genericMethodType(components.length))
-                .asSpreader(Object[].class, components.length);
-      } catch (ReflectiveOperationException failure) {
-        throw new IllegalArgumentException("cannot access the components of " + type, failure);
-      }
+      return reader.readBoolean() ? getCodec().read(reader) : null;
     }
 
-    @Override
-    public void write(BinaryWriter writer, Object value) {
-      try {
-        for (int index = 0; index < fields.length; index++) {
-          fields[index].write(writer, (Object) accessors[index].invokeExact(value));
-        }
-      } catch (RuntimeException | Error failure) {
-        throw failure;
-      } catch (Throwable failure) {
-        throw new IllegalStateException("a record accessor threw a checked exception", failure);
+    private Codec<Object> getCodec() {
+      Codec<Object> resolved = codec;
+      if (resolved == null) {
+        resolved = CODECS.get((Class<?>) type);
+        codec = resolved;
       }
-    }
-
-    @Override
-    public Object read(BinaryReader reader) {
-      @Nullable Object[] arguments = new Object[fields.length];
-      for (int index = 0; index < fields.length; index++) {
-        arguments[index] = fields[index].read(reader);
-      }
-      try {
-        return (Object) constructor.invokeExact(arguments);
-      } catch (RuntimeException | Error failure) {
-        throw failure;
-      } catch (Throwable failure) {
-        throw new IllegalStateException("a record constructor threw a checked exception", failure);
-      }
+      return resolved;
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.lepanto.storage.wal;
 
+import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.DiskFile;
@@ -72,11 +73,13 @@ final class LogSegment {
    * Returns the blocking action that writes the last added {@code entries}, after the header if
    * they are the first. It may be repeated after a failure.
    */
-  Runnable prepareWrite(List<LogEntry> entries, boolean includesHeader) {
+  Runnable prepareWrite(List<LogEntry> entries, boolean includesHeader, BinaryWriter scratch) {
     int start = includesHeader ? 0 : endOffsets[entryCount - entries.size()];
     int length = endOffsets[entryCount] - start;
     return () -> {
-      ByteBuffer buffer = ByteBuffer.allocate(LogFormat.CHECKSUM_BYTES + length);
+      scratch.clear();
+      scratch.reserveBytes(LogFormat.CHECKSUM_BYTES + length);
+      ByteBuffer buffer = ByteBuffer.wrap(scratch.getBuffer(), 0, scratch.getSize());
       buffer.putInt(lastChecksum);
       if (includesHeader) {
         LogFormat.writeHeader(buffer, header);

@@ -1,5 +1,6 @@
 package io.lepanto.storage.wal;
 
+import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.BlockingTasks;
@@ -31,6 +32,11 @@ public final class WriteAheadLog {
   private final SegmentPool pool;
   private final List<LogSegment> segments;
   private final EntryCache cache = new EntryCache();
+  private final GroupCommitPacer pacer;
+
+  /** Belongs to the write in progress. */
+  private final BinaryWriter writeBuffer = new BinaryWriter();
+
   private Runnable syncListener = () -> {};
 
   /** Omits entries of the last epoch, so that an append does not rebuild it. */
@@ -54,6 +60,7 @@ public final class WriteAheadLog {
   private long truncationCount;
   private long durableSequence;
   private boolean isWriting;
+  private boolean isPaced;
   private long writeStartNanos;
 
   /** Cleared by the writing thread, so that a busy event loop does not pass for a slow disk. */
@@ -62,6 +69,7 @@ public final class WriteAheadLog {
   private WriteAheadLog(NodeEnvironment environment, SegmentPool pool, RecoveredLog recovered) {
     this.environment = environment;
     this.pool = pool;
+    pacer = new GroupCommitPacer(environment.clock().getNanos());
     logTasks = BlockingTasks.createForLog(environment);
     backgroundTasks = BlockingTasks.createForBackground(environment);
     segments = new ArrayList<>(recovered.segments());
@@ -84,7 +92,7 @@ public final class WriteAheadLog {
         RecoveredLog.recoverLog(environment.disk(), directory));
   }
 
-  /** Prepares the first file. {@code listener} runs after each sync. */
+  /** Prepares the first file. {@code listener} runs after each write starts or is synced. */
   public void start(Runnable listener) {
     syncListener = listener;
     pool.ensureSpareFile();
@@ -112,6 +120,11 @@ public final class WriteAheadLog {
     return durableIndex;
   }
 
+  /** Returns the last index that is durable or part of the write in progress. */
+  public long getWrittenIndex() {
+    return writtenIndex;
+  }
+
   /** Returns whether every append and truncation is durable. */
   public boolean isSynced() {
     return !isWriting;
@@ -131,6 +144,12 @@ public final class WriteAheadLog {
     return byteCount;
   }
 
+  /** Like {@link #appendEntry}, but the write may wait up to 2 ms for a larger group. */
+  public void appendPacedEntry(LogEntry entry) {
+    appendEntry(entry);
+    isPaced = true;
+  }
+
   /** Appends the entry that follows the last one. */
   public void appendEntry(LogEntry entry) {
     if (entry.index() != lastPosition.index() + 1 || entry.epoch() < lastPosition.epoch()) {
@@ -143,6 +162,7 @@ public final class WriteAheadLog {
     }
     lastPosition = entry.getPosition();
     cache.addEntry(entry);
+    isPaced = false;
     scheduleWrite();
   }
 
@@ -285,9 +305,15 @@ public final class WriteAheadLog {
   private void continueWriting() {
     isWriting = writtenIndex < lastPosition.index() || isTruncationPending;
     if (isWriting) {
-      writeStartNanos = environment.clock().getNanos();
-      isWaitingForDisk = true;
-      writeGroup();
+      long nowNanos = environment.clock().getNanos();
+      long delayNanos = isPaced ? pacer.computeDelayNanos(nowNanos) : 0;
+      if (delayNanos > 0) {
+        environment.eventLoop().schedule(Duration.ofNanos(delayNanos), this::continueWriting);
+      } else {
+        writeStartNanos = nowNanos;
+        isWaitingForDisk = true;
+        writeGroup();
+      }
     }
     syncListener.run();
   }
@@ -310,12 +336,15 @@ public final class WriteAheadLog {
     }
     LogSegment segment = segments.getLast();
     int entryCount = 0;
+    int byteCount = 0;
     while (entryCount < entries.size()
         && (entryCount == 0 || segment.hasRoomFor(entries.get(entryCount)))) {
+      byteCount += LogFormat.getRecordBytes(entries.get(entryCount));
       segment.addEntry(entries.get(entryCount++));
     }
     writtenIndex = segment.getLastIndex();
-    submitWrite(segment.prepareWrite(entries.subList(0, entryCount), startsSegment));
+    pacer.recordGroup(writeStartNanos, Math.max(1, entryCount), byteCount);
+    submitWrite(segment.prepareWrite(entries.subList(0, entryCount), startsSegment, writeBuffer));
   }
 
   private void submitWrite(Runnable write) {

@@ -3,6 +3,7 @@ package io.lepanto.transaction.protocol;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.storage.KeyRange;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,19 @@ public record KeySpan(long tableId, ByteString low, @Nullable ByteString high) {
 
   public boolean overlaps(KeySpan other) {
     return tableId == other.tableId && reachesKey(other.low) && other.reachesKey(low);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof KeySpan that
+        && tableId == that.tableId
+        && low.equals(that.low)
+        && Objects.equals(high, that.high);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Long.hashCode(tableId) + low.hashCode();
   }
 
   private boolean reachesKey(ByteString key) {

@@ -6,30 +6,78 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The locks of one fragment, indexed for conflict searches. Each mode has its own index, so a
- * shared request never visits the other holders of a row that every transaction reads.
+ * The locks of one fragment, indexed for conflict searches. Each mode has its own lists, so a
+ * shared request never visits the other holders of a row that every transaction reads. The lists of
+ * single keys are linked through the locks, so that a release takes constant time.
  */
 final class LockTable {
-  private final Index sharedLocks = new Index();
-  private final Index exclusiveLocks = new Index();
+  private final Map<KeySpan, KeyLocks> locksByKey = new LinkedHashMap<>();
+  private final List<Lock> sharedRangeLocks = new ArrayList<>();
+  private final List<Lock> exclusiveRangeLocks = new ArrayList<>();
+
+  /** The newest lock of each mode on one key. At least one exists. */
+  static final class KeyLocks {
+    private @Nullable Lock firstShared;
+    private @Nullable Lock firstExclusive;
+
+    private @Nullable Lock getFirst(LockMode mode) {
+      return mode == LockMode.SHARED ? firstShared : firstExclusive;
+    }
+
+    private void setFirst(LockMode mode, @Nullable Lock lock) {
+      if (mode == LockMode.SHARED) {
+        firstShared = lock;
+      } else {
+        firstExclusive = lock;
+      }
+    }
+  }
 
   void addLock(Lock lock) {
-    getIndex(lock.mode).addLock(lock);
+    if (lock.span.high() != null) {
+      getRangeLocks(lock.mode).add(lock);
+      return;
+    }
+    KeyLocks keyLocks = locksByKey.computeIfAbsent(lock.span, _ -> new KeyLocks());
+    lock.keyLocks = keyLocks;
+    lock.next = keyLocks.getFirst(lock.mode);
+    if (lock.next != null) {
+      lock.next.previous = lock;
+    }
+    keyLocks.setFirst(lock.mode, lock);
   }
 
   void removeLock(Lock lock) {
-    getIndex(lock.mode).removeLock(lock);
+    KeyLocks keyLocks = lock.keyLocks;
+    if (keyLocks == null) {
+      getRangeLocks(lock.mode).remove(lock);
+      return;
+    }
+    if (lock.next != null) {
+      lock.next.previous = lock.previous;
+    }
+    if (lock.previous != null) {
+      lock.previous.next = lock.next;
+    } else {
+      keyLocks.setFirst(lock.mode, lock.next);
+    }
+    // A released lock in the old generation would otherwise keep all later ones reachable.
+    lock.previous = null;
+    lock.next = null;
+    if (keyLocks.firstShared == null && keyLocks.firstExclusive == null) {
+      locksByKey.remove(lock.span);
+    }
   }
 
   /** Returns the other owners of conflicting locks, and of conflicting older requests. */
   List<Participant> findRivals(Participant requester, KeySpan span, LockMode mode) {
-    List<Participant> rivals = new ArrayList<>(0);
-    exclusiveLocks.collectRivals(requester, span, rivals);
+    List<Participant> rivals = new ArrayList<>();
+    collectRivals(requester, span, LockMode.EXCLUSIVE, rivals);
     if (mode == LockMode.EXCLUSIVE) {
-      sharedLocks.collectRivals(requester, span, rivals);
+      collectRivals(requester, span, LockMode.SHARED, rivals);
     }
     return rivals;
   }
@@ -39,58 +87,49 @@ final class LockTable {
     return findRivals(requester, span, LockMode.SHARED);
   }
 
-  private Index getIndex(LockMode mode) {
-    return mode == LockMode.SHARED ? sharedLocks : exclusiveLocks;
+  private List<Lock> getRangeLocks(LockMode mode) {
+    return mode == LockMode.SHARED ? sharedRangeLocks : exclusiveRangeLocks;
   }
 
-  private static final class Index {
-    private final Map<KeySpan, List<Lock>> keyLocks = new LinkedHashMap<>();
-    private final List<Lock> rangeLocks = new ArrayList<>();
+  private void collectRivals(
+      Participant requester, KeySpan span, LockMode heldMode, List<Participant> rivals) {
+    List<Lock> rangeLocks = getRangeLocks(heldMode);
+    collectOwners(requester, span, rangeLocks, rivals);
+    if (span.high() == null) {
+      KeyLocks keyLocks = locksByKey.get(span);
+      if (keyLocks != null) {
+        collectKeyOwners(requester, keyLocks.getFirst(heldMode), rivals);
+      }
+      return;
+    }
+    locksByKey.forEach(
+        (key, keyLocks) -> {
+          if (key.overlaps(span)) {
+            collectKeyOwners(requester, keyLocks.getFirst(heldMode), rivals);
+          }
+        });
+  }
 
-    void addLock(Lock lock) {
-      if (lock.span.high() == null) {
-        keyLocks.computeIfAbsent(lock.span, _ -> new ArrayList<>(1)).add(lock);
-      } else {
-        rangeLocks.add(lock);
+  private static void collectOwners(
+      Participant requester, KeySpan span, List<Lock> locks, List<Participant> rivals) {
+    for (int index = 0; index < locks.size(); index++) {
+      Lock lock = locks.get(index);
+      if (isRival(requester, lock) && lock.span.overlaps(span)) {
+        rivals.add(lock.owner);
       }
     }
+  }
 
-    void removeLock(Lock lock) {
-      if (lock.span.high() != null) {
-        rangeLocks.remove(lock);
-        return;
-      }
-      List<Lock> locks = Objects.requireNonNull(keyLocks.get(lock.span));
-      locks.remove(lock);
-      if (locks.isEmpty()) {
-        keyLocks.remove(lock.span);
+  private static void collectKeyOwners(
+      Participant requester, @Nullable Lock first, List<Participant> rivals) {
+    for (Lock lock = first; lock != null; lock = lock.next) {
+      if (isRival(requester, lock)) {
+        rivals.add(lock.owner);
       }
     }
+  }
 
-    void collectRivals(Participant requester, KeySpan span, List<Participant> rivals) {
-      collectOwners(requester, span, rangeLocks, rivals);
-      if (span.high() == null) {
-        collectOwners(requester, span, keyLocks.getOrDefault(span, List.of()), rivals);
-        return;
-      }
-      keyLocks.forEach(
-          (key, locks) -> {
-            if (key.overlaps(span)) {
-              collectOwners(requester, span, locks, rivals);
-            }
-          });
-    }
-
-    private static void collectOwners(
-        Participant requester, KeySpan span, List<Lock> locks, List<Participant> rivals) {
-      for (int index = 0; index < locks.size(); index++) {
-        Lock lock = locks.get(index);
-        if (!lock.owner.equals(requester)
-            && (lock.isGranted || lock.owner.isOlderThan(requester))
-            && lock.span.overlaps(span)) {
-          rivals.add(lock.owner);
-        }
-      }
-    }
+  private static boolean isRival(Participant requester, Lock lock) {
+    return !lock.owner.equals(requester) && (lock.isGranted || lock.owner.isOlderThan(requester));
   }
 }

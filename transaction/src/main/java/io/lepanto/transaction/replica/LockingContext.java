@@ -32,12 +32,17 @@ final class LockingContext implements ProcedureContext {
   /** The limit on a transaction's heap for writes by key to one fragment. */
   private static final long MAX_BUFFERED_BYTES = 64 << 20;
 
+  private static final long NO_TABLE = Long.MIN_VALUE;
+
   private final Term term;
   private final FragmentStore store;
   private final ParticipantTable participants;
   private final Participant participant;
   private final @Nullable WriteSet earlierWrites;
   private final WriteSet runWrites = new WriteSet();
+
+  /** The table whose schema this run has locked last. Consecutive rows mostly share it. */
+  private long lockedTableId = NO_TABLE;
 
   LockingContext(Term term, ParticipantTable participants, Participant participant) {
     this.term = term;
@@ -173,7 +178,10 @@ final class LockingContext implements ProcedureContext {
 
   /** Writers hold this lock in shared mode, so that a commit never meets a dropped table. */
   private void lockSchema(long tableId, LockMode mode) {
-    participants.acquireLock(participant, KeySpan.createForSchema(tableId), mode);
+    if (tableId != lockedTableId || mode == LockMode.EXCLUSIVE) {
+      participants.acquireLock(participant, KeySpan.createForSchema(tableId), mode);
+      lockedTableId = tableId;
+    }
   }
 
   private @Nullable List<@Nullable Object> lockRow(

@@ -31,12 +31,12 @@ final class LogRecordCodec {
   private static final int ADVANCE_CLOCK = 5;
   private static final int STAGE_CHUNK = 6;
   private static final int DISCARD_STAGED = 7;
-  private static final int MAX_RETAINED_BYTES = 1 << 20;
 
-  private BinaryWriter writer = new BinaryWriter();
+  private final BinaryWriter writer = new BinaryWriter();
 
   byte[] encodeRecord(LogRecord record) {
-    writer.truncate(0);
+
+    writer.clear();
     DurableFields.writeVersion(writer);
     switch (record) {
       case Commit commit -> {
@@ -77,11 +77,7 @@ final class LogRecordCodec {
         writeList(writer, discard.stagedIds(), BinaryWriter::writeVarLong);
       }
     }
-    byte[] entry = writer.toByteArray();
-    if (entry.length > MAX_RETAINED_BYTES) {
-      writer = new BinaryWriter();
-    }
-    return entry;
+    return writer.toByteArray();
   }
 
   static LogRecord decodeRecord(byte[] entry) {

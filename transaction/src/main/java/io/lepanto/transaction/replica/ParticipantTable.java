@@ -108,8 +108,11 @@ final class ParticipantTable {
     boolean wasBlocked = requester.lockRequest != null;
     withdrawLockRequest(requester);
     List<Participant> rivals = locks.findRivals(requester, span, mode);
-    rivals.removeIf(rival -> rival.commitRecord != null);
-    Participant blocker = woundOrFindBlocker(requester, rivals);
+    Participant blocker = null;
+    if (!rivals.isEmpty()) {
+      rivals.removeIf(rival -> rival.commitRecord != null);
+      blocker = woundOrFindBlocker(requester, rivals);
+    }
     if (blocker != null) {
       requester.lockRequest = new Lock(requester, span, mode, false);
       locks.addLock(requester.lockRequest);
