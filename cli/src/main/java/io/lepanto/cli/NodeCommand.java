@@ -36,7 +36,7 @@ final class NodeCommand implements Callable<Integer> {
               Runtime.getRuntime().availableProcessors())
           .forEach(System.out::println);
     } else {
-      NodeMain.runNode(configuration);
+      NodeMain.runNode(configurationFile);
     }
     return ExitCode.OK;
   }

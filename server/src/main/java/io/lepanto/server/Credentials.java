@@ -2,11 +2,13 @@ package io.lepanto.server;
 
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
+import io.lepanto.rpc.security.TlsContexts;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** The contents of {@code secret_file} and {@code password_file}. */
 record Credentials(byte[] clusterSecret, String password) {
@@ -18,6 +20,19 @@ record Credentials(byte[] clusterSecret, String password) {
     return new Credentials(
         secret.getBytes(StandardCharsets.UTF_8),
         readFile("password_file", configuration.passwordFile(), 1));
+  }
+
+  /** Returns null if {@code tls_directory} is not set. */
+  static @Nullable TlsContexts readTlsContexts(NodeConfiguration configuration) {
+    Path directory = configuration.tlsDirectory();
+    try {
+      return directory == null
+          ? null
+          : new TlsContexts(directory, configuration.getRpcAddress().getHostString());
+    } catch (IOException e) {
+      throw new ConfigurationException(
+          "cannot use tls_directory %s: %s".formatted(directory, e.getMessage()), e);
+    }
   }
 
   /** Returns a short name for the cluster, from which its secret cannot be derived. */

@@ -15,8 +15,9 @@ import io.lepanto.replication.ReplicationService;
 import io.lepanto.rpc.NetworkRpc;
 import io.lepanto.rpc.netty.NettyNetwork;
 import io.lepanto.rpc.netty.NettyRuntime;
+import io.lepanto.rpc.security.TlsContexts;
 import io.lepanto.server.pgwire.PgWireServer;
-import io.lepanto.server.pgwire.ScramAuthenticator;
+import io.lepanto.server.security.Authenticator;
 import io.lepanto.storage.StorageConfiguration;
 import io.lepanto.storage.engine.StorageEngine;
 import io.lepanto.transaction.TransactionService;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +44,8 @@ public final class Node implements AutoCloseable {
   private static final long SESSION_SHUTDOWN_SECONDS = 2;
 
   private final NodeConfiguration configuration;
+  private final @Nullable TlsContexts tls;
+  private final NettyNetwork network;
   private final NodeEnvironment environment;
   private final ReplicationService replication;
   private final SessionManager sessionManager;
@@ -66,14 +70,16 @@ public final class Node implements AutoCloseable {
             configuration.getNodeCount(),
             credentials.deriveClusterId()));
 
+    tls = Credentials.readTlsContexts(configuration);
     NettyRuntime runtime = new NettyRuntime(nodeId, fatalErrorHandler);
     resources.push(runtime);
-    NettyNetwork network =
+    network =
         new NettyNetwork(
             runtime,
             nodeId,
             configuration.rpcAddresses(),
             credentials.clusterSecret(),
+            tls,
             limits.getNetworkBytesPerSecond());
     LocalDisk disk = new LocalDisk(configuration.dataDirectory(), limits.getDiskBytesPerSecond());
     environment = runtime.createEnvironment(network, disk);
@@ -106,6 +112,8 @@ public final class Node implements AutoCloseable {
             new MemoryPool(memory.queryBytes()),
             memory.getDriverCount());
     sessionManager = createSessionManager(rpc, transactions, coordinator, memory);
+    Authenticator authenticator =
+        new Authenticator(credentials.password(), credentials.clusterSecret());
     rpc.start();
     replication.start();
 
@@ -119,8 +127,8 @@ public final class Node implements AutoCloseable {
         new PgWireServer(
             runtime,
             getListenAddress(configuration.clientPort()),
-            new ScramAuthenticator(
-                SessionManager.USER_NAME, credentials.password(), credentials.clusterSecret()),
+            tls,
+            authenticator,
             sessionManager,
             memory.messageBufferBytes()));
     environment.eventLoop().execute(this::serveWhenReady);
@@ -156,6 +164,14 @@ public final class Node implements AutoCloseable {
   public synchronized void close() {
     closeResources(resources);
     closure.complete(null);
+  }
+
+  /** Adopts the addresses of other nodes, and reads {@code tls_directory} again. */
+  void reloadConfiguration(List<InetSocketAddress> rpcAddresses) throws IOException {
+    network.changeAddresses(rpcAddresses);
+    if (tls != null) {
+      tls.reloadFiles();
+    }
   }
 
   void awaitClose() {

@@ -1,5 +1,6 @@
 package io.lepanto.server;
 
+import io.lepanto.rpc.security.TlsContexts;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.Writer;
@@ -7,9 +8,11 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of one node, stored as a properties file. An unknown, missing or invalid setting
@@ -19,6 +22,7 @@ import java.util.stream.IntStream;
  * @param listenAddress the local address of the client and HTTP ports
  * @param secretFile holds the secret with which nodes authenticate each other
  * @param passwordFile holds the password of the user {@code lepanto}
+ * @param tlsDirectory holds the files of {@link TlsContexts}; null turns TLS off
  */
 public record NodeConfiguration(
     int nodeId,
@@ -29,7 +33,8 @@ public record NodeConfiguration(
     Path dataDirectory,
     Path secretFile,
     Path passwordFile,
-    ResourceLimits limits) {
+    ResourceLimits limits,
+    @Nullable Path tlsDirectory) {
   public static final String LOOPBACK_ADDRESS = "127.0.0.1";
 
   private static final int MAX_PORT = 65_535;
@@ -75,7 +80,8 @@ public record NodeConfiguration(
         directory.resolve("node-" + nodeId).resolve("data"),
         directory.resolve("secret"),
         directory.resolve("password"),
-        limits);
+        limits,
+        null);
   }
 
   /** Reads {@code file}. Relative paths in it are resolved against the file's directory. */
@@ -101,7 +107,8 @@ public record NodeConfiguration(
                 settings.readInt("disk_mb_per_second", 0),
                 settings.readInt("network_mb_per_second", 0),
                 settings.readInt("max_connections", ResourceLimits.DEFAULT_MAX_CONNECTIONS),
-                settings.readInt("suspicion_timeout_ms", 0)));
+                settings.readInt("suspicion_timeout_ms", 0)),
+            settings.readOptionalPath("tls_directory"));
     settings.rejectUnreadSettings();
     return configuration;
   }
@@ -121,12 +128,31 @@ public record NodeConfiguration(
       writeSetting(writer, "data_directory", dataDirectory);
       writeSetting(writer, "secret_file", secretFile);
       writeSetting(writer, "password_file", passwordFile);
+      writeSetting(writer, "tls_directory", Objects.toString(tlsDirectory, ""));
       writeSetting(writer, "memory_mb", limits.memoryMegabytes());
       writeSetting(writer, "disk_mb_per_second", limits.diskMegabytesPerSecond());
       writeSetting(writer, "network_mb_per_second", limits.networkMegabytesPerSecond());
       writeSetting(writer, "max_connections", limits.maxConnections());
       writeSetting(writer, "suspicion_timeout_ms", limits.suspicionTimeoutMillis());
     }
+  }
+
+  public NodeConfiguration withTlsDirectory(Path directory) {
+    return new NodeConfiguration(
+        nodeId,
+        rpcAddresses,
+        listenAddress,
+        clientPort,
+        httpPort,
+        dataDirectory,
+        secretFile,
+        passwordFile,
+        limits,
+        directory);
+  }
+
+  public InetSocketAddress getRpcAddress() {
+    return rpcAddresses.get(nodeId);
   }
 
   public int getNodeCount() {

@@ -33,7 +33,7 @@ public final class NodeMain {
       System.exit(EXIT_USAGE);
     }
     try {
-      runNode(NodeConfiguration.readFile(Path.of(arguments[0])));
+      runNode(Path.of(arguments[0]));
     } catch (ConfigurationException e) {
       System.err.println("cannot start the node: " + e.getMessage());
       System.exit(EXIT_START_FAILED);
@@ -44,11 +44,16 @@ public final class NodeMain {
   }
 
   /** Starts a node, and returns once the JVM's shutdown has closed it. */
-  public static void runNode(NodeConfiguration configuration) throws IOException {
+  public static void runNode(Path configurationFile) throws IOException {
+    NodeConfiguration configuration = NodeConfiguration.readFile(configurationFile);
+    StartupChecks.checkNode(configuration);
     warmUp(configuration);
     Node node = Node.startNode(configuration, NodeMain::haltProcess);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
-    node.awaitClose();
+    try (ConfigurationWatcher _ =
+        new ConfigurationWatcher(configurationFile, configuration, node)) {
+      node.awaitClose();
+    }
   }
 
   /** Hides the scratch cluster's log, which would read like that of the real one. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Converts the properties of a configuration file, and detects those that nobody reads. */
 final class SettingReader {
@@ -43,6 +44,10 @@ final class SettingReader {
 
   Path readPath(String name) {
     return file.resolveSibling(readString(name)).normalize();
+  }
+
+  @Nullable Path readOptionalPath(String name) {
+    return readString(name, "").isEmpty() ? null : readPath(name);
   }
 
   List<InetSocketAddress> readAddresses(String name) {

@@ -128,7 +128,8 @@ final class WarmUp implements AutoCloseable {
               directory.resolve("node-" + nodeId),
               secretFile,
               secretFile,
-              new ResourceLimits(NODE_MEMORY_MEGABYTES, 0, 0, CLIENT_COUNT));
+              new ResourceLimits(NODE_MEMORY_MEGABYTES, 0, 0, CLIENT_COUNT),
+              null);
       // A failed scratch node shows as a timeout, and must not stop the process.
       nodes.add(Node.startNode(configuration, _ -> {}));
     }

@@ -54,7 +54,8 @@ final class NodeTest {
               directory.resolve("data-" + nodeId),
               secretFile,
               passwordFile,
-              new ResourceLimits(256, 0, 0, 1)));
+              new ResourceLimits(256, 0, 0, 1),
+              null));
     }
   }
 

@@ -2,6 +2,8 @@ package io.lepanto.rpc.netty;
 
 import io.lepanto.rpc.netty.Handshake.Origin;
 import io.lepanto.rpc.netty.Handshake.Side;
+import io.lepanto.rpc.security.LoginGate;
+import io.lepanto.rpc.security.TlsContexts;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -63,6 +65,9 @@ final class InboundConnection extends ConnectionHandler {
     }
     hello = Frames.readBytes(input, Handshake.HELLO_BYTES);
     origin = network.getHandshake().parseHello(hello);
+    if (network.getTls() != null) {
+      TlsContexts.verifyPeerHost(channel, network.getAddress(origin.nodeId()).getHostString());
+    }
     byte[] proof = network.getHandshake().computeProof(Side.ACCEPTOR, hello, nonce);
     EventLoopGroup group = network.getGroup(origin.nodeId(), origin.trafficClass());
     // The dialer sends nothing more before this reply, so no read races with the move.
@@ -79,6 +84,7 @@ final class InboundConnection extends ConnectionHandler {
     byte[] proof = Frames.readBytes(input, Handshake.PROOF_BYTES);
     network.getHandshake().verifyProof(Side.DIALER, hello, nonce, proof);
     markAuthenticated();
+    LoginGate.markAuthenticated(channel);
     network.replaceInboundChannel(peer.nodeId(), peer.trafficClass(), channel);
     channel
         .closeFuture()

@@ -4,6 +4,8 @@ import io.lepanto.common.io.Network;
 import io.lepanto.common.io.RateLimiter;
 import io.lepanto.common.io.SystemClock;
 import io.lepanto.common.io.TrafficClass;
+import io.lepanto.rpc.security.LoginGate;
+import io.lepanto.rpc.security.TlsContexts;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -12,25 +14,29 @@ import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Network} of a real node: one long-lived TCP connection for each direction, peer and
  * traffic class, opened by the sender on first use. Connections are authenticated by {@link
- * Handshake} and carry {@link Frames}; they are not encrypted. Closing the runtime closes them.
+ * Handshake} and carry {@link Frames}, inside mutual TLS if the node has certificates. Closing the
+ * runtime closes them.
  */
 public final class NettyNetwork implements Network {
+  private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 1024;
   private static final int CLASS_COUNT = TrafficClass.values().length;
 
   private final NettyRuntime runtime;
   private final int nodeId;
-  private final List<InetSocketAddress> addresses;
+  private final @Nullable TlsContexts tls;
   private final Handshake handshake;
   private final RateLimiter sendLimiter;
   private final RateLimiter receiveLimiter;
   private final AtomicReferenceArray<@Nullable OutboundConnection> outboundConnections;
   private final AtomicReferenceArray<@Nullable Channel> inboundChannels;
+  private volatile List<InetSocketAddress> addresses;
   private volatile @Nullable Listener listener;
 
   /**
@@ -45,9 +51,11 @@ public final class NettyNetwork implements Network {
       int nodeId,
       List<InetSocketAddress> addresses,
       byte[] secret,
+      @Nullable TlsContexts tls,
       long bytesPerSecond) {
     this.runtime = runtime;
     this.nodeId = nodeId;
+    this.tls = tls;
     this.addresses = List.copyOf(addresses);
     handshake = new Handshake(secret, nodeId, addresses.size());
     sendLimiter = new RateLimiter(SystemClock.INSTANCE, bytesPerSecond);
@@ -67,10 +75,14 @@ public final class NettyNetwork implements Network {
         .group(runtime.getTransportGroup(0))
         .channel(runtime.getServerChannelClass())
         .option(ChannelOption.SO_REUSEADDR, true)
+        .handler(new LoginGate(MAX_UNAUTHENTICATED_CONNECTIONS, Handshake.TIMEOUT))
         .childHandler(
             new ChannelInitializer<Channel>() {
               @Override
               protected void initChannel(Channel channel) {
+                if (tls != null) {
+                  channel.pipeline().addLast(tls.createAcceptorHandler(channel.alloc()));
+                }
                 channel.pipeline().addLast(new InboundConnection(NettyNetwork.this));
               }
             })
@@ -91,6 +103,20 @@ public final class NettyNetwork implements Network {
           slot, null, new OutboundConnection(this, destinationNodeId, trafficClass));
     }
     Objects.requireNonNull(outboundConnections.get(slot)).addMessage(message);
+  }
+
+  /** Replaces the addresses of other nodes, and closes the connections of those that have moved. */
+  public void changeAddresses(List<InetSocketAddress> newAddresses) {
+    List<InetSocketAddress> oldAddresses = addresses;
+    addresses = List.copyOf(newAddresses);
+    for (int slot = 0; slot < inboundChannels.length(); slot++) {
+      int peerNodeId = slot / CLASS_COUNT;
+      if (!oldAddresses.get(peerNodeId).equals(newAddresses.get(peerNodeId))) {
+        Optional.ofNullable(inboundChannels.get(slot)).ifPresent(Channel::close);
+        Optional.ofNullable(outboundConnections.get(slot))
+            .ifPresent(OutboundConnection::closeChannel);
+      }
+    }
   }
 
   public RateLimiter getSendLimiter() {
@@ -115,6 +141,10 @@ public final class NettyNetwork implements Network {
 
   NettyRuntime getRuntime() {
     return runtime;
+  }
+
+  @Nullable TlsContexts getTls() {
+    return tls;
   }
 
   Handshake getHandshake() {

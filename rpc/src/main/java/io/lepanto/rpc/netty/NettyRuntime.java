@@ -160,14 +160,15 @@ public final class NettyRuntime implements AutoCloseable {
     return ThreadPriority.FOREGROUND.wrapFactory(new DefaultThreadFactory(threadName, true));
   }
 
-  private static EventLoopGroup createGroup(ThreadFactory threadFactory) {
+  /** Creates a one-thread group that accepts this runtime's channels. The caller closes it. */
+  public static EventLoopGroup createGroup(ThreadFactory threadFactory) {
     return new MultiThreadIoEventLoopGroup(
         1,
         threadFactory,
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
-  private static void shutDownGroup(EventLoopGroup group) {
+  public static void shutDownGroup(EventLoopGroup group) {
     group.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 

@@ -3,18 +3,22 @@ package io.lepanto.rpc.netty;
 import io.lepanto.common.io.Network;
 import io.lepanto.common.io.TrafficClass;
 import io.lepanto.rpc.netty.Handshake.Side;
+import io.lepanto.rpc.security.TlsContexts;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
+import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -62,6 +66,12 @@ final class OutboundConnection {
     queuedBytes.addAndGet(message.length);
     messages.add(message);
     scheduleFlush();
+  }
+
+  void closeChannel() {
+    network
+        .getRuntime()
+        .submitTask(group, () -> Optional.ofNullable(channel).ifPresent(Channel::close));
   }
 
   private void scheduleFlush() {
@@ -119,6 +129,7 @@ final class OutboundConnection {
   }
 
   private void connect() {
+    InetSocketAddress address = network.getAddress(peerNodeId);
     Bootstrap bootstrap =
         new Bootstrap()
             .group(group)
@@ -129,15 +140,25 @@ final class OutboundConnection {
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
-            .handler(new DialerHandler());
+            .resolver(BackgroundResolver.GROUP)
+            .handler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel newChannel) {
+                    TlsContexts tls = network.getTls();
+                    if (tls != null) {
+                      newChannel
+                          .pipeline()
+                          .addLast(tls.createDialerHandler(newChannel.alloc(), address));
+                    }
+                    newChannel.pipeline().addLast(new DialerHandler());
+                  }
+                });
     if (Epoll.isAvailable()) {
       bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS);
     }
     Channel newChannel =
-        bootstrap
-            .connect(network.getAddress(peerNodeId))
-            .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
-            .channel();
+        bootstrap.connect(address).addListener(ChannelFutureListener.CLOSE_ON_FAILURE).channel();
     channel = newChannel;
     newChannel.closeFuture().addListener(_ -> handleClose());
   }

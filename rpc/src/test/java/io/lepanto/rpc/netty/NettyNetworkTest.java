@@ -44,7 +44,8 @@ class NettyNetworkTest {
     TestNode(int nodeId, String secret, long bytesPerSecond) {
       runtime = new NettyRuntime(nodeId, fatalErrors::add);
       network =
-          new NettyNetwork(runtime, nodeId, addresses, secret.getBytes(UTF_8), bytesPerSecond);
+          new NettyNetwork(
+              runtime, nodeId, addresses, secret.getBytes(UTF_8), null, bytesPerSecond);
       nodes.add(this);
       network.start(this);
     }

@@ -7,6 +7,7 @@ import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.ServerFirstMessage;
 import com.ongres.scram.common.StringPreparation;
 import com.ongres.scram.common.exception.ScramParseException;
+import io.lepanto.execution.security.ScramVerifier;
 import io.lepanto.execution.session.SessionManager;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -27,7 +28,7 @@ import java.util.List;
 public final class LoopbackClient implements AutoCloseable {
   private static final int PROTOCOL_VERSION = 3 << 16;
   private static final int READ_TIMEOUT_MILLIS = 10_000;
-  private static final ScramMechanism MECHANISM = ScramAuthenticator.MECHANISM;
+  private static final ScramMechanism MECHANISM = ScramVerifier.MECHANISM;
 
   private final Socket socket;
   private final DataInputStream input;

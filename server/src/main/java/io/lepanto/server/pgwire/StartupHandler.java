@@ -1,34 +1,40 @@
 package io.lepanto.server.pgwire;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.execution.security.ScramVerifier;
 import io.lepanto.execution.session.CancelKey;
-import io.lepanto.execution.session.SessionManager;
+import io.lepanto.rpc.security.LoginGate;
+import io.lepanto.rpc.security.TlsContexts;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves a connection until it is authenticated, then replaces itself with a {@link
- * SessionHandler}. Every error in this phase is fatal to the connection.
+ * Serves a connection on the login thread until it is authenticated. Then it moves the channel to
+ * the event loop, and replaces itself with a {@link SessionHandler}. Every error in this phase is
+ * fatal to the connection.
  *
  * <pre>
  * client: [GSSENCRequest] [SSLRequest] StartupMessage  SASLInitialResponse   SASLResponse
- * server:             'N'          'N'            SASL          SASLContinue    SASLFinal, Ok
+ * server:             'N'   'N' or 'S'            SASL          SASLContinue    SASLFinal, Ok
  * </pre>
+ *
+ * <p>A node with certificates requires TLS, except for a CancelRequest, which most clients send in
+ * plaintext.
  */
 final class StartupHandler extends ByteToMessageDecoder {
   private static final int MAX_MESSAGE_BYTES = 10_000;
-  private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int MAX_ENCRYPTION_REQUESTS = 2;
 
   private static final int PROTOCOL_VERSION = 3 << 16;
@@ -41,62 +47,41 @@ final class StartupHandler extends ByteToMessageDecoder {
   private static final int AUTHENTICATION_SASL_CONTINUE = 11;
   private static final int AUTHENTICATION_SASL_FINAL = 12;
 
-  private final ScramAuthenticator authenticator;
-  private final SessionManager sessionManager;
-  private final ConnectionLimits limits;
+  private final LoginServices services;
   private final Map<String, String> parameters = new LinkedHashMap<>();
   private int encryptionRequestCount;
+  private boolean isEncrypted;
+  private boolean isSuspended;
   private @Nullable String userName;
-  private ScramAuthenticator.@Nullable Challenge challenge;
-  private @Nullable Future<?> timeoutTask;
+  private @Nullable ScramExchange exchange;
 
-  StartupHandler(
-      ScramAuthenticator authenticator, SessionManager sessionManager, ConnectionLimits limits) {
-    this.authenticator = authenticator;
-    this.sessionManager = sessionManager;
-    this.limits = limits;
-  }
-
-  @Override
-  public void handlerAdded(ChannelHandlerContext context) {
-    if (!limits.tryAddUnauthenticated()) {
-      MessageWriter.sendFatalError(
-          context.channel(),
-          new DatabaseException(
-              SqlState.TOO_MANY_CONNECTIONS,
-              "too many connections await authentication; the limit is "
-                  + ConnectionLimits.MAX_UNAUTHENTICATED));
-      return;
-    }
-    Runnable closeConnection = context::close;
-    timeoutTask =
-        context.executor().schedule(closeConnection, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-  }
-
-  @Override
-  protected void handlerRemoved0(ChannelHandlerContext context) {
-    if (timeoutTask != null) {
-      timeoutTask.cancel(false);
-      limits.removeUnauthenticated();
-    }
+  StartupHandler(LoginServices services) {
+    this.services = services;
   }
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
     if (!context.channel().isActive()) {
       input.skipBytes(input.readableBytes());
-      return;
-    }
-    try {
-      decodeMessage(context, input);
-    } catch (DatabaseException e) {
-      MessageWriter.sendFatalError(context.channel(), e);
+    } else if (!isSuspended) {
+      runStep(context, () -> decodeMessage(context, input));
+    } else if (input.readableBytes() > MAX_MESSAGE_BYTES) {
+      context.close();
     }
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     PgWireServer.closeAfterFailure(context, cause);
+  }
+
+  private void runStep(ChannelHandlerContext context, Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      isSuspended = true;
+      MessageWriter.sendFatalError(context.channel(), DatabaseException.fromThrowable(e));
+    }
   }
 
   private void decodeMessage(ChannelHandlerContext context, ByteBuf input) {
@@ -118,26 +103,29 @@ final class StartupHandler extends ByteToMessageDecoder {
     input.skipBytes(typeBytes + Integer.BYTES);
     MessageReader reader = new MessageReader(input.readSlice(length - Integer.BYTES));
     if (userName == null) {
-      handleStartupPacket(context, reader);
+      handleStartupPacket(context, reader, input.isReadable());
     } else if (type != 'p') {
       throw MessageReader.createViolation("expected SASL response, got message type " + type);
-    } else if (challenge == null) {
-      handleClientFirst(context, reader);
+    } else if (exchange == null) {
+      handleClientFirst(context, reader, userName);
     } else {
       String clientFinal = reader.readText(reader.getRemainingBytes());
-      startSession(context, authenticator.verifyProof(userName, challenge, clientFinal));
+      moveToEventLoop(context, exchange.verifyProof(userName, clientFinal));
     }
   }
 
-  private void handleStartupPacket(ChannelHandlerContext context, MessageReader reader) {
+  private void handleStartupPacket(
+      ChannelHandlerContext context, MessageReader reader, boolean hasMoreInput) {
     int code = reader.readInt();
     boolean isEncryptionRequest = code == SSL_REQUEST || code == GSS_ENCRYPTION_REQUEST;
-    if (isEncryptionRequest && encryptionRequestCount++ < MAX_ENCRYPTION_REQUESTS) {
-      context.writeAndFlush(context.alloc().ioBuffer(1).writeByte('N'));
+    if (isEncryptionRequest && !isEncrypted && encryptionRequestCount++ < MAX_ENCRYPTION_REQUESTS) {
+      negotiateEncryption(context, code == SSL_REQUEST ? services.tls() : null, hasMoreInput);
     } else if (code == CANCEL_REQUEST) {
       // The client takes the end of the connection as the sign that the request was delivered.
-      sessionManager
-          .cancelStatement(new CancelKey(reader.readInt(), reader.readInt()))
+      isSuspended = true;
+      CancelKey key = new CancelKey(reader.readInt(), reader.readInt());
+      CompletableFuture.completedFuture(key)
+          .thenComposeAsync(services.sessionManager()::cancelStatement, services.sessionLoop())
           .whenComplete((_, _) -> context.close());
     } else if (code >>> 16 == PROTOCOL_VERSION >>> 16) {
       handleStartupMessage(context, code, reader);
@@ -149,8 +137,29 @@ final class StartupHandler extends ByteToMessageDecoder {
     }
   }
 
+  private void negotiateEncryption(
+      ChannelHandlerContext context, @Nullable TlsContexts tls, boolean hasMoreInput) {
+    if (tls != null && hasMoreInput) {
+      // Those bytes would otherwise pass for the first encrypted ones.
+      throw MessageReader.createViolation("received unencrypted data after SSL request");
+    }
+    context.writeAndFlush(context.alloc().ioBuffer(1).writeByte(tls == null ? 'N' : 'S'));
+    if (tls != null) {
+      context.pipeline().addFirst(tls.createServerHandler(context.alloc()));
+      isEncrypted = true;
+    }
+  }
+
   private void handleStartupMessage(
       ChannelHandlerContext context, int version, MessageReader reader) {
+    if (services.tls() != null && !isEncrypted) {
+      throw new DatabaseException(
+              SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+              "this node requires TLS, but the connection is not encrypted")
+          .withField(
+              ErrorField.HINT,
+              "Connect with sslmode=verify-full, and the cluster's ca.crt as sslrootcert.");
+    }
     List<String> protocolOptions = new ArrayList<>();
     for (String name = reader.readString(); !name.isEmpty(); name = reader.readString()) {
       String value = reader.readString();
@@ -172,22 +181,56 @@ final class StartupHandler extends ByteToMessageDecoder {
           if (version != PROTOCOL_VERSION || !protocolOptions.isEmpty()) {
             writer.writeProtocolNegotiation(PROTOCOL_VERSION, protocolOptions);
           }
-          String mechanismList = ScramAuthenticator.MECHANISM.getName() + "\0\0";
+          String mechanismList = ScramVerifier.MECHANISM.getName() + "\0\0";
           writer.writeAuthentication(AUTHENTICATION_SASL, mechanismList);
         });
   }
 
-  private void handleClientFirst(ChannelHandlerContext context, MessageReader reader) {
+  private void handleClientFirst(ChannelHandlerContext context, MessageReader reader, String user) {
     String mechanismName = reader.readString();
-    if (!mechanismName.equals(ScramAuthenticator.MECHANISM.getName())) {
+    if (!mechanismName.equals(ScramVerifier.MECHANISM.getName())) {
       throw MessageReader.createViolation(
           "client selected an invalid SASL authentication mechanism: " + mechanismName);
     }
-    challenge = authenticator.createChallenge(reader.readText(reader.readInt()));
+    String clientFirst = reader.readText(reader.readInt());
     reader.checkFullyRead();
-    String serverFirst = challenge.serverFirst();
+    isSuspended = true;
+    CompletableFuture<ScramVerifier> verifier = services.authenticator().findVerifier(user);
+    verifier.whenCompleteAsync(
+        (_, _) ->
+            runStep(
+                context,
+                () -> sendChallenge(context, new ScramExchange(verifier.join(), clientFirst))),
+        context.executor());
+  }
+
+  private void sendChallenge(ChannelHandlerContext context, ScramExchange newExchange) {
+    exchange = newExchange;
+    isSuspended = false;
     sendMessages(
-        context, writer -> writer.writeAuthentication(AUTHENTICATION_SASL_CONTINUE, serverFirst));
+        context,
+        writer ->
+            writer.writeAuthentication(AUTHENTICATION_SASL_CONTINUE, newExchange.getServerFirst()));
+  }
+
+  private void moveToEventLoop(ChannelHandlerContext context, String serverFinal) {
+    isSuspended = true;
+    Channel channel = context.channel();
+    LoginGate.markAuthenticated(channel);
+    ChannelFutureListener startSession =
+        registration -> {
+          if (registration.isSuccess()) {
+            runStep(context, () -> startSession(context, serverFinal));
+          }
+        };
+    channel
+        .deregister()
+        .addListener(
+            _ ->
+                services
+                    .sessionLoop()
+                    .execute(
+                        () -> services.sessionLoop().register(channel).addListener(startSession)));
   }
 
   private void startSession(ChannelHandlerContext context, String serverFinal) {
@@ -198,7 +241,8 @@ final class StartupHandler extends ByteToMessageDecoder {
           writer.writeAuthentication(AUTHENTICATION_OK, "");
         });
     SessionHandler handler =
-        new SessionHandler(context.channel(), sessionManager, parameters, limits);
+        new SessionHandler(
+            context.channel(), services.sessionManager(), parameters, services.limits());
     context.pipeline().addLast(handler).remove(this);
   }
 

@@ -1,0 +1,20 @@
+package io.lepanto.server.pgwire;
+
+import io.lepanto.execution.session.SessionManager;
+import io.lepanto.rpc.security.TlsContexts;
+import io.lepanto.server.security.Authenticator;
+import io.netty.channel.EventLoopGroup;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a connection needs until it has a session.
+ *
+ * @param tls null if the node listens on loopback without TLS
+ * @param sessionLoop the one-thread group on which sessions run
+ */
+record LoginServices(
+    @Nullable TlsContexts tls,
+    Authenticator authenticator,
+    EventLoopGroup sessionLoop,
+    SessionManager sessionManager,
+    ConnectionLimits limits) {}
