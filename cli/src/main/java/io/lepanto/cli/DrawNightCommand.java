@@ -114,6 +114,12 @@ final class DrawNightCommand implements Callable<Integer> {
   int loadBatchTickets = LoadOptions.DEFAULT_TRANSACTION_TICKETS;
 
   @Option(
+      names = "--bulk-load-tickets",
+      paramLabel = "N",
+      description = "After the report, load about N tickets into a scratch table during sales.")
+  long bulkLoadTickets;
+
+  @Option(
       names = "--drop-existing",
       description = "Drop tables with the workload's names even if no earlier run created them.")
   boolean dropsExistingTables;
@@ -183,7 +189,8 @@ final class DrawNightCommand implements Callable<Integer> {
     return new RunPlan(
         phases,
         new Part(partIndex, partCount),
-        new LoadOptions(loadConnectionCount, loadBatchTickets, dropsExistingTables),
+        new LoadOptions(
+            loadConnectionCount, loadBatchTickets, dropsExistingTables, bulkLoadTickets),
         new SalesOptions(
             target.dialect == Dialect.DUCKDB ? 0 : rate,
             terminalCount,

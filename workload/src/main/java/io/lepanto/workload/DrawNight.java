@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 /** Runs the phases of one process's {@link RunPlan}, with progress on standard error. */
 public final class DrawNight {
   private static final String NIGHT_FILE = "report.json";
+
+  /** How long purchases are measured after a bulk load, while its segments are compacted. */
+  private static final Duration COMPACTION_PERIOD = Duration.ofSeconds(5);
 
   private final Database database;
   private final Dataset dataset;
@@ -127,17 +131,30 @@ public final class DrawNight {
     printStep("Sealing and settling draw 40, then running the report");
     NightRecord finished =
         new NightRunner(database, dataset.getDraws(), plan.gatewayNode(), fault).runNight();
-    if (fault != null) {
-      printStep("Waiting for the cluster to recover from: " + fault.getDescription());
-      long startMicros = Timestamps.getCurrentMicros();
-      fault.repairFault();
-      finished =
-          finished.withRejoin(
-              new NightRecord.Rejoin(
-                  fault.getDescription(), startMicros, Timestamps.getCurrentMicros()));
-    }
-    night = finished;
-    return finished;
+    night =
+        finished.withLaterSteps(
+            fault == null ? null : repairFault(fault),
+            plan.load().bulkTicketCount() == 0 ? null : runBulkLoad());
+    return night;
+  }
+
+  private static NightRecord.Rejoin repairFault(Fault fault)
+      throws IOException, InterruptedException {
+    printStep("Waiting for the cluster to recover from: " + fault.getDescription());
+    long startMicros = Timestamps.getCurrentMicros();
+    fault.repairFault();
+    return new NightRecord.Rejoin(
+        fault.getDescription(), startMicros, Timestamps.getCurrentMicros());
+  }
+
+  private NightRecord.BulkLoad runBulkLoad() throws SQLException, InterruptedException {
+    printStep("Loading a scratch table");
+    long startMicros = Timestamps.getCurrentMicros();
+    long ticketCount = new Loader(database, dataset, plan.load()).loadScratchTable();
+    long loadedMicros = Timestamps.getCurrentMicros();
+    Thread.sleep(COMPACTION_PERIOD);
+    return new NightRecord.BulkLoad(
+        ticketCount, startMicros, loadedMicros, Timestamps.getCurrentMicros());
   }
 
   private RunResult verifyRun() throws SQLException, IOException, InterruptedException {

@@ -18,11 +18,17 @@ public record NightRecord(
     Map<String, Double> querySeconds,
     Map<String, Answer> answers,
     int resumeCount,
-    @Nullable Rejoin rejoin) {
+    @Nullable Rejoin rejoin,
+    @Nullable BulkLoad bulkLoad) {
   /** The return of the node that a fault hit, from its restart until the cluster is in sync. */
   public record Rejoin(String fault, long startMicros, long endMicros) {}
 
-  NightRecord withRejoin(Rejoin newRejoin) {
+  /**
+   * A load after the report. Purchases are measured until {@code endMicros}, through compaction.
+   */
+  public record BulkLoad(long ticketCount, long startMicros, long loadedMicros, long endMicros) {}
+
+  NightRecord withLaterSteps(@Nullable Rejoin newRejoin, @Nullable BulkLoad newBulkLoad) {
     return new NightRecord(
         closeMicros,
         sealedMicros,
@@ -31,6 +37,7 @@ public record NightRecord(
         querySeconds,
         answers,
         resumeCount,
-        newRejoin);
+        newRejoin,
+        newBulkLoad);
   }
 }

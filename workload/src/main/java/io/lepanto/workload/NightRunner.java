@@ -55,6 +55,7 @@ record NightRunner(Database database, Draws draws, int gatewayNode, @Nullable Fa
           querySeconds,
           answers,
           report.getResumeCount(),
+          null,
           null);
     } catch (ExecutionException error) {
       throw new IOException("the fault could not be injected: " + error.getCause(), error);

@@ -50,6 +50,10 @@ public record ResultPrinter(PrintWriter output) {
         figures,
         "Fault (%s): %d report resumes; in sync %.1f s after the repair, max %.1f ms, %d over 200",
         "fault report_resumes rejoin_seconds rejoin_purchase_max_ms rejoin_purchases_over_200_ms");
+    printLine(
+        figures,
+        "Bulk load of %,d tickets in %.1f s: purchase p99 %.1f ms, max %.1f",
+        "bulk_load_tickets bulk_load_seconds bulk_load_purchase_p99_ms bulk_load_purchase_max_ms");
     output.println("Checks");
     result.checks().forEach(this::printCheck);
     printLine(

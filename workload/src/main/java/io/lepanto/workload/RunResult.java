@@ -100,6 +100,15 @@ public record RunResult(
       figures.put("rejoin_purchase_max_ms", afterReport.getLatencyMillis(100));
       figures.put("rejoin_purchases_over_200_ms", afterReport.slowCount());
     }
+    NightRecord.BulkLoad load = night.bulkLoad();
+    if (load != null) {
+      SalesFigures sales =
+          SalesFigures.measureInterval(ledgers, load.startMicros(), load.endMicros());
+      figures.put("bulk_load_tickets", load.ticketCount());
+      figures.put("bulk_load_seconds", computeSeconds(load.startMicros(), load.loadedMicros()));
+      figures.put("bulk_load_purchase_p99_ms", sales.getLatencyMillis(99));
+      figures.put("bulk_load_purchase_max_ms", sales.getLatencyMillis(100));
+    }
     figures.put("errors", getErrors());
     figures.put("checks", checks);
     return figures;

@@ -97,6 +97,13 @@ class DrawNightTest {
     assertThat(getLedger().sales()).anyMatch(sale -> sale.attemptCount() > 2);
   }
 
+  @Test
+  void measuresPurchasesDuringTheBulkLoad() {
+    Map<String, Object> figures = result.computeFigures();
+    assertThat((long) figures.get("bulk_load_tickets")).isBetween(1L, 10_000L);
+    assertThat((double) figures.get("bulk_load_purchase_max_ms")).isPositive();
+  }
+
   @ParameterizedTest(name = "{0}: {2}")
   @CsvSource(
       delimiter = '|',
@@ -237,6 +244,6 @@ class DrawNightTest {
     SalesOptions sales =
         new SalesOptions(1000, 16, RECEIPT_BYTES, Duration.ofSeconds(2), RetryPolicy.DEFAULT);
     return new RunPlan(
-        phases, Part.WHOLE, new LoadOptions(4, 10_000, false), sales, Duration.ZERO, 0, null);
+        phases, Part.WHOLE, new LoadOptions(4, 10_000, false, 1), sales, Duration.ZERO, 0, null);
   }
 }

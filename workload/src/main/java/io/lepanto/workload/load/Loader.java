@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
  */
 public record Loader(Database database, Dataset dataset, LoadOptions options) {
   private static final String MARKER_TABLE = "draw_night_parameters";
+  private static final String SCRATCH_TABLE = "draw_night_bulk_load";
   private static final String UNDEFINED_TABLE = "42P01";
   private static final String DUPLICATE_TABLE = "42P07";
   private static final int TICKET_BYTES_WITHOUT_RECEIPT = 52;
@@ -40,6 +41,7 @@ public record Loader(Database database, Dataset dataset, LoadOptions options) {
         rejectExistingTables(session);
       }
       statements.add("DROP TABLE IF EXISTS " + MARKER_TABLE);
+      statements.add("DROP TABLE IF EXISTS " + SCRATCH_TABLE);
       statements.add("CREATE TABLE %s (parameters text PRIMARY KEY)".formatted(MARKER_TABLE));
       statements.add(
           "INSERT INTO %s VALUES ('%s')"
@@ -48,7 +50,7 @@ public record Loader(Database database, Dataset dataset, LoadOptions options) {
       statements.addAll(database.getDialect().getSchemaStatements());
       executeStatements(session, statements);
       for (GeneratedTable table : GeneratedTable.REFERENCE_TABLES) {
-        loadRows(session, table, dataset.getAllBlocks(), "LIMIT 1");
+        loadRows(session, table, table.getTableName(), dataset.getAllBlocks(), "LIMIT 1");
       }
     }
   }
@@ -78,12 +80,39 @@ public record Loader(Database database, Dataset dataset, LoadOptions options) {
         options.chooseConnectionCount(database.getNodeCount()),
         selectRanges(part),
         (session, blocks) -> {
-          long firstId = dataset.countTicketsBefore(blocks.start()) + 1;
           for (GeneratedTable table : GeneratedTable.HISTORY_TABLES) {
-            loadRows(session, table, blocks, "WHERE purchase_id = " + firstId);
+            loadHistoryRows(session, table, table.getTableName(), blocks);
           }
           progress.accept(dataset.countTickets(blocks));
         });
+  }
+
+  /**
+   * Loads the first {@link LoadOptions#bulkTicketCount} history tickets, rounded up to whole
+   * transactions, into a new table that is defined like {@code tickets}. Returns their count.
+   */
+  public long loadScratchTable() throws SQLException, InterruptedException {
+    String prefix = "CREATE TABLE %s (".formatted(GeneratedTable.TICKETS.getTableName());
+    try (Session session = database.openSession(0)) {
+      executeStatements(
+          session,
+          database.getDialect().getSchemaStatements().stream()
+              .filter(statement -> statement.startsWith(prefix))
+              .map(statement -> statement.replace(prefix, "CREATE TABLE " + SCRATCH_TABLE + " ("))
+              .toList());
+    }
+    List<BlockRange> ranges =
+        selectRanges(Part.WHOLE).stream()
+            .takeWhile(
+                blocks -> dataset.countTicketsBefore(blocks.start()) < options.bulkTicketCount())
+            .toList();
+    ParallelSessions.processItems(
+        database,
+        options.chooseConnectionCount(database.getNodeCount()),
+        ranges,
+        (session, blocks) ->
+            loadHistoryRows(session, GeneratedTable.TICKETS, SCRATCH_TABLE, blocks));
+    return ranges.stream().mapToLong(dataset::countTickets).sum();
   }
 
   /** Settles draw 39 and builds a peer's indexes. All parts of the history must be loaded. */
@@ -106,24 +135,33 @@ public record Loader(Database database, Dataset dataset, LoadOptions options) {
         .toList();
   }
 
+  private void loadHistoryRows(
+      Session session, GeneratedTable table, String tableName, BlockRange blocks)
+      throws SQLException, InterruptedException {
+    long firstId = dataset.countTicketsBefore(blocks.start()) + 1;
+    loadRows(session, table, tableName, blocks, "WHERE purchase_id = " + firstId);
+  }
+
   /** Runs one COPY. {@code outcomeClause} selects a row that exists only once it has committed. */
   private void loadRows(
-      Session session, GeneratedTable table, BlockRange blocks, String outcomeClause)
+      Session session,
+      GeneratedTable table,
+      String tableName,
+      BlockRange blocks,
+      String outcomeClause)
       throws SQLException, InterruptedException {
     session.runTransaction(
         new IdempotentTransaction() {
           @Override
           public boolean applyChanges(Connection connection) throws SQLException {
             database.appendRows(
-                connection,
-                table.getTableName(),
-                writer -> table.writeRows(dataset, blocks, writer));
+                connection, tableName, writer -> table.writeRows(dataset, blocks, writer));
             return true;
           }
 
           @Override
           public boolean isCommitted(Connection connection) throws SQLException {
-            String query = "SELECT 1 FROM %s %s".formatted(table.getTableName(), outcomeClause);
+            String query = "SELECT 1 FROM %s %s".formatted(tableName, outcomeClause);
             return SqlTemplate.parseStatement(query).hasRows(connection, Map.of());
           }
         });

@@ -61,7 +61,7 @@ class TerminalTest {
         new RunPlan(
             EnumSet.of(Phase.CREATE, Phase.LOAD, Phase.PREPARE),
             Part.WHOLE,
-            new LoadOptions(4, 10_000, false),
+            new LoadOptions(4, 10_000, false, 0),
             new SalesOptions(0, 2, 0, Duration.ZERO, RetryPolicy.DEFAULT),
             Duration.ZERO,
             0,
