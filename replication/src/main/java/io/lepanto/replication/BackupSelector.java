@@ -39,6 +39,15 @@ final class BackupSelector {
                         : getReadiness(context, configuration, candidate.nodeId())));
   }
 
+  /** Returns whether a node that is no member could replace one. */
+  static boolean hasSpareNode(ReplicaContext context, FragmentConfiguration configuration) {
+    return context.group().getNodeIds().stream()
+        .anyMatch(
+            nodeId ->
+                !configuration.hasMemberOnNode(nodeId)
+                    && context.detector().findReachableIdentity(nodeId) != null);
+  }
+
   private static Readiness getReadiness(
       ReplicaContext context, FragmentConfiguration configuration, int nodeId) {
     if (context.group().isHomeNode(nodeId)) {

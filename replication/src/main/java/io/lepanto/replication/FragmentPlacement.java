@@ -5,6 +5,11 @@ package io.lepanto.replication;
  *
  * @param epoch grows with each change of members; 0 until the first is known
  * @param isBackupComplete whether the backup holds the whole fragment and not only recent log
+ * @param canHavePrimary false if the fragment cannot serve until a node that is down returns
  */
 public record FragmentPlacement(
-    long epoch, int primaryNodeId, int backupNodeId, boolean isBackupComplete) {}
+    long epoch,
+    int primaryNodeId,
+    int backupNodeId,
+    boolean isBackupComplete,
+    boolean canHavePrimary) {}

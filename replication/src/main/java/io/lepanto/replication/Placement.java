@@ -2,6 +2,7 @@ package io.lepanto.replication;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.replication.register.FragmentGroup;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -40,6 +41,9 @@ public record Placement(List<FragmentPlacement> fragments, List<Integer> liveNod
   public List<Integer> getReaderNodeIds(int fragmentId) {
     FragmentPlacement fragment = fragments.get(fragmentId);
     List<Integer> readerNodeIds = new ArrayList<>(2);
+    if (!fragment.canHavePrimary()) {
+      return readerNodeIds;
+    }
     if (isNodeLive(fragment.primaryNodeId())) {
       readerNodeIds.add(fragment.primaryNodeId());
     }
@@ -47,6 +51,12 @@ public record Placement(List<FragmentPlacement> fragments, List<Integer> liveNod
       readerNodeIds.add(fragment.backupNodeId());
     }
     return readerNodeIds;
+  }
+
+  /** Returns whether the node is among the {@link #getReaderNodeIds readers} of any fragment. */
+  public boolean isReader(int nodeId) {
+    return FragmentGroup.listGroupsOfNode(nodeId, getNodeCount()).stream()
+        .anyMatch(group -> getReaderNodeIds(group.fragmentId()).contains(nodeId));
   }
 
   /** Returns the 57P03 error that names the fragment and its home nodes. */

@@ -2,16 +2,18 @@ package io.lepanto.replication;
 
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.io.TrafficClass;
+import io.lepanto.replication.membership.NodeIdentity;
 import io.lepanto.replication.register.FragmentConfiguration;
 import io.lepanto.replication.register.FragmentGroup;
 import io.lepanto.rpc.MessageType;
 import io.lepanto.rpc.Rpc;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest known configuration of every fragment. A primary announces each new configuration to
@@ -29,7 +31,7 @@ final class PlacementTracker implements PlacementMap {
   private final NodeEnvironment environment;
   private final Rpc rpc;
   private final List<FragmentConfiguration> configurations = new ArrayList<>();
-  private final SortedSet<Integer> liveNodeIds = new TreeSet<>();
+  private final NavigableMap<Integer, NodeIdentity> liveRuns = new TreeMap<>();
   private final List<Consumer<Placement>> listeners = new CopyOnWriteArrayList<>();
   private Consumer<FragmentConfiguration> configurationListener = _ -> {};
   private volatile Placement placement;
@@ -44,12 +46,13 @@ final class PlacementTracker implements PlacementMap {
       configurations.add(
           FragmentConfiguration.createInitial(new FragmentGroup(fragmentId, nodeCount)));
     }
-    liveNodeIds.add(environment.nodeId());
+    liveRuns.put(environment.nodeId(), new NodeIdentity(environment.nodeId(), 0, 0));
     placement = createPlacement();
   }
 
   /** Starts receiving announcements. {@code listener} learns each later configuration at once. */
-  void start(Consumer<FragmentConfiguration> listener) {
+  void start(NodeIdentity self, Consumer<FragmentConfiguration> listener) {
+    liveRuns.put(self.nodeId(), self);
     configurationListener = listener;
     rpc.registerMessageHandler(
         ANNOUNCE,
@@ -76,16 +79,16 @@ final class PlacementTracker implements PlacementMap {
     schedulePublication();
     if (configuration.primary().nodeId() == environment.nodeId()) {
       Announcement announcement = new Announcement(List.of(configuration));
-      liveNodeIds.forEach(nodeId -> rpc.sendMessage(nodeId, ANNOUNCE, announcement));
+      liveRuns.keySet().forEach(nodeId -> rpc.sendMessage(nodeId, ANNOUNCE, announcement));
     }
   }
 
-  void setLiveness(int nodeId, boolean isLive) {
-    if (isLive) {
-      liveNodeIds.add(nodeId);
+  void setLiveRun(int nodeId, @Nullable NodeIdentity run) {
+    if (run != null) {
+      liveRuns.put(nodeId, run);
       repeatConfigurations(nodeId);
     } else {
-      liveNodeIds.remove(nodeId);
+      liveRuns.remove(nodeId);
     }
     schedulePublication();
   }
@@ -94,7 +97,7 @@ final class PlacementTracker implements PlacementMap {
     if (++tickCount % TICKS_PER_REPETITION == 0) {
       long offset = tickCount / TICKS_PER_REPETITION;
       int nodeId = (int) ((environment.nodeId() + offset) % environment.nodeCount());
-      if (liveNodeIds.contains(nodeId)) {
+      if (liveRuns.containsKey(nodeId)) {
         repeatConfigurations(nodeId);
       }
     }
@@ -134,8 +137,27 @@ final class PlacementTracker implements PlacementMap {
                         configuration.epoch(),
                         configuration.primary().nodeId(),
                         configuration.backup().nodeId(),
-                        configuration.isBackupComplete()))
+                        configuration.isBackupComplete(),
+                        canHavePrimary(configuration)))
             .toList();
-    return new Placement(fragments, List.copyOf(liveNodeIds));
+    return new Placement(fragments, List.copyOf(liveRuns.keySet()));
+  }
+
+  /**
+   * Without one member, the other must have the state and must not have restarted, and a majority
+   * of the register must be live.
+   */
+  private boolean canHavePrimary(FragmentConfiguration configuration) {
+    NodeIdentity primaryRun = liveRuns.get(configuration.primary().nodeId());
+    NodeIdentity backupRun = liveRuns.get(configuration.backup().nodeId());
+    if (primaryRun != null && backupRun != null) {
+      return true;
+    }
+    boolean hasSurvivor =
+        configuration.primary().equals(primaryRun)
+            || (configuration.isBackupComplete() && configuration.backup().equals(backupRun));
+    FragmentGroup group = new FragmentGroup(configuration.fragmentId(), environment.nodeCount());
+    return hasSurvivor
+        && group.getNodeIds().stream().filter(liveRuns::containsKey).count() > group.getSize() / 2;
   }
 }

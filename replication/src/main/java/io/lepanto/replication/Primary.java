@@ -184,7 +184,10 @@ final class Primary {
     Verdict verdict = reviewMembers(isStateDamaged);
     recentCommitIndex = lastTickCommitIndex;
     lastTickCommitIndex = commitIndex;
-    if (!configuration.isBackupComplete() || isBackupPreferred(isStateDamaged) || learner != null) {
+    if (!configuration.isBackupComplete()
+        || isUnfit(isStateDamaged)
+        || isHandOverPlanned()
+        || learner != null) {
       forEachShipper(shipper -> shipper.requestReply(confirmationRound));
     }
     forEachShipper(LogShipper::onTick);
@@ -258,7 +261,10 @@ final class Primary {
     if (!detector.isHealthy(context.self())) {
       return Verdict.CONTINUE;
     }
-    if (isFenced || backup.isFenced() || !detector.isHealthy(configuration.backup())) {
+    if (isFenced
+        || backup.isFenced()
+        || !detector.isHealthy(configuration.backup())
+        || detector.isLeaving(configuration.backup().nodeId())) {
       Optional<NodeIdentity> replacement =
           BackupSelector.selectBackup(context, configuration, configuration.backup());
       if (replacement.isEmpty()) {
@@ -272,7 +278,8 @@ final class Primary {
       return Verdict.CONTINUE;
     }
     boolean isBackupComplete = hasCaughtUp(backup);
-    if (isBackupComplete && isBackupPreferred(isStateDamaged)) {
+    if (isBackupComplete
+        && (isUnfit(isStateDamaged) || (isHandOverPlanned() && stateMachine.prepareHandOver()))) {
       return Verdict.HAND_OVER;
     }
     boolean isBackupUnusable = !backup.getProgress().hasState() || backupApplyTimer.isStalled();
@@ -287,16 +294,21 @@ final class Primary {
     return isStateDamaged && canLearnerRecover ? Verdict.ABANDON_STATE : Verdict.CONTINUE;
   }
 
-  /** Returns whether the backup should be the primary, once it is able to. */
-  private boolean isBackupPreferred(boolean isStateDamaged) {
+  /** Returns whether the backup must become the primary as soon as it is able to. */
+  private boolean isUnfit(boolean isStateDamaged) {
+    return isStateDamaged || applyTimer.isStalled();
+  }
+
+  /** Returns whether the backup should become the primary at a moment when that aborts nothing. */
+  private boolean isHandOverPlanned() {
     FragmentGroup group = context.group();
+    int nodeId = context.self().nodeId();
     int backupNodeId = configuration.backup().nodeId();
     boolean isCloserToHome =
-        group.isHomeNode(backupNodeId)
-            && group.getSlot(backupNodeId) < group.getSlot(context.self().nodeId());
-    return isStateDamaged
-        || applyTimer.isStalled()
-        || (isCloserToHome && context.detector().isStable(backupNodeId));
+        group.isHomeNode(backupNodeId) && group.getSlot(backupNodeId) < group.getSlot(nodeId);
+    return (isCloserToHome && context.detector().isStable(backupNodeId))
+        || (context.detector().isLeaving(nodeId)
+            && BackupSelector.hasSpareNode(context, configuration));
   }
 
   private boolean hasCaughtUp(LogShipper shipper) {

@@ -45,6 +45,9 @@ final class Replica implements LogRecovery.Listener {
   private static final Duration RECOVERY_RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofMillis(500);
 
+  /** After this, a fragment whose fail-back waits for open transactions counts as in sync. */
+  private static final Duration FAIL_BACK_PERIOD = Duration.ofSeconds(10);
+
   private final ReplicaContext context;
   private final ReplicaStore store;
   private final WriteAheadLog log;
@@ -99,6 +102,19 @@ final class Replica implements LogRecovery.Listener {
   boolean isPartner(int peerNodeId) {
     return configuration.hasMemberOnNode(self.nodeId())
         && configuration.hasMemberOnNode(peerNodeId);
+  }
+
+  boolean hasOnlyLongTransactions() {
+    return store.hasState() && store.getDriver().getStateMachine().hasOnlyLongTransactions();
+  }
+
+  /** Returns whether this node is a member that the other nodes are able to replace. */
+  boolean isReplaceableMember() {
+    boolean isPrimary = configuration.primary().equals(self);
+    NodeIdentity partner = isPrimary ? configuration.backup() : configuration.primary();
+    return (isPrimary ? configuration.isBackupComplete() : configuration.backup().equals(self))
+        && partner.equals(context.detector().findReachableIdentity(partner.nodeId()))
+        && BackupSelector.hasSpareNode(context, configuration);
   }
 
   DatabaseException createRefusal() {
@@ -281,12 +297,15 @@ final class Replica implements LogRecovery.Listener {
         primary != null
             ? primary.isInSync()
             : follower != null && follower.isBackup() && store.hasState() && !hasPrimaryFailed();
+    boolean areRolesSettled =
+        configuration.primary().nodeId() == group.getNodeId(0)
+            || context.hasElapsed(epochStartNanos, FAIL_BACK_PERIOD);
     return Optional.of(
         new ReplicaStatus(
             group.fragmentId(),
             getRole(),
             configuration.epoch(),
-            isAtHome() && isPartnerInSync && !store.isStateDamaged(),
+            isAtHome() && areRolesSettled && isPartnerInSync && !store.isStateDamaged(),
             log.getLastPosition().index(),
             store.hasState() ? store.getAppliedIndex() : 0,
             rebuild == null ? 0 : rebuild.getCopiedBytes(),
@@ -318,11 +337,11 @@ final class Replica implements LogRecovery.Listener {
         || configuration.formerNodeIds().contains(self.nodeId());
   }
 
-  /** Returns whether both copies are complete and on their home nodes, in their home roles. */
+  /** Returns whether both copies are complete and on their home nodes. */
   private boolean isAtHome() {
     return configuration.isBackupComplete()
-        && configuration.primary().nodeId() == group.getNodeId(0)
-        && configuration.backup().nodeId() == group.getNodeId(1);
+        && group.isHomeNode(configuration.primary().nodeId())
+        && group.isHomeNode(configuration.backup().nodeId());
   }
 
   private boolean isVerified() {
@@ -457,7 +476,9 @@ final class Replica implements LogRecovery.Listener {
       store.closeState();
     }
     boolean isHistoryDue =
-        isHomeNode() || context.hasElapsed(epochStartNanos, context.options().historyCopyDelay());
+        isHomeNode()
+            || log.hasLostPrefix()
+            || context.hasElapsed(epochStartNanos, context.options().historyCopyDelay());
     boolean needsState = follower != null && !store.hasState() && isHistoryDue;
     boolean isObsolete =
         !isHomeNode() && !isHolder() && log.getLastPosition().epoch() <= configuration.epoch();

@@ -11,6 +11,7 @@ import java.time.Duration;
  * @param checkpointIntervalBytes the log growth between checkpoints
  * @param retainedLogBytes the log kept for a missing home copy, which beyond that is rebuilt
  * @param rebuildBytesPerSecond the limit of one catch-up or rebuild, on top of new writes
+ * @param scrubInterval the time between two checks of all files of a replica
  */
 public record ReplicationOptions(
     Duration suspicionTimeout,
@@ -19,7 +20,8 @@ public record ReplicationOptions(
     int logSegmentBytes,
     long checkpointIntervalBytes,
     long retainedLogBytes,
-    long rebuildBytesPerSecond) {
+    long rebuildBytesPerSecond,
+    Duration scrubInterval) {
 
   public static final ReplicationOptions DEFAULTS =
       new ReplicationOptions(
@@ -29,16 +31,18 @@ public record ReplicationOptions(
           16 << 20,
           64 << 20,
           1 << 30,
-          48 << 20);
+          48 << 20,
+          Duration.ofHours(1));
 
-  public ReplicationOptions withSuspicionTimeout(Duration timeout) {
+  public ReplicationOptions withTimers(Duration newSuspicionTimeout, Duration newScrubInterval) {
     return new ReplicationOptions(
-        timeout,
+        newSuspicionTimeout,
         stabilityPeriod,
         historyCopyDelay,
         logSegmentBytes,
         checkpointIntervalBytes,
         retainedLogBytes,
-        rebuildBytesPerSecond);
+        rebuildBytesPerSecond,
+        newScrubInterval);
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ public final class ReplicationService {
   private final PlacementTracker tracker;
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final Map<Integer, ConfigurationRegister> registers = new TreeMap<>();
+  private @Nullable FailureDetector detector;
   private long startNanos;
   private volatile @Nullable OpenedFiles openedFiles;
   private volatile List<ReplicaStatus> statuses;
@@ -84,12 +86,39 @@ public final class ReplicationService {
     return statuses;
   }
 
+  /**
+   * Moves this node's roles to other nodes before it stops, which costs less than a failover and
+   * aborts no transaction. The node takes no role afterwards. The future completes on the event
+   * loop, once no role remains that others could take, or after {@code timeout}.
+   */
+  public CompletableFuture<Void> handOverReplicas(Duration timeout) {
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    long deadlineNanos = environment.clock().getNanos() + timeout.toNanos();
+    environment.eventLoop().execute(() -> continueHandOver(deadlineNanos, completion));
+    return completion;
+  }
+
   /** Closes the logs, after the event loop and the executors have stopped. */
   public void close() {
     OpenedFiles files = openedFiles;
     if (files != null) {
       files.acceptors().close();
       files.stores().forEach(store -> store.getLog().close());
+    }
+  }
+
+  private void continueHandOver(long deadlineNanos, CompletableFuture<Void> completion) {
+    if (detector != null) {
+      detector.announceDeparture();
+    }
+    if (environment.clock().getNanos() - deadlineNanos >= 0
+        || replicas.values().stream().noneMatch(Replica::isReplaceableMember)) {
+      completion.complete(null);
+    } else {
+      environment
+          .eventLoop()
+          .schedule(
+              FailureDetector.TICK_INTERVAL, () -> continueHandOver(deadlineNanos, completion));
     }
   }
 
@@ -109,7 +138,7 @@ public final class ReplicationService {
     NodeIdentity self =
         new NodeIdentity(
             environment.nodeId(), files.acceptors().getDiskId(), environment.random().nextLong());
-    FailureDetector detector =
+    detector =
         new FailureDetector(
             environment,
             rpc,
@@ -132,8 +161,9 @@ public final class ReplicationService {
       store.start(replica);
     }
     new ReplicaRouter(rpc, environment.eventLoop(), replicas, tracker).registerHandlers();
-    tracker.start(this::deliverConfiguration);
+    tracker.start(self, this::deliverConfiguration);
     detector.start();
+    new Scrubber(environment, options, files.acceptors(), files.stores()).start();
   }
 
   private void deliverConfiguration(FragmentConfiguration configuration) {
@@ -153,7 +183,21 @@ public final class ReplicationService {
   private final class DetectorHost implements FailureDetector.Host {
     @Override
     public boolean isPartner(int peerNodeId) {
-      return replicas.values().stream().anyMatch(replica -> replica.isPartner(peerNodeId));
+      for (Replica replica : replicas.values()) {
+        if (replica.isPartner(peerNodeId)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    @Override
+    public boolean hasOnlyLongTransactions() {
+      boolean hasAny = false;
+      for (Replica replica : replicas.values()) {
+        hasAny |= replica.hasOnlyLongTransactions();
+      }
+      return hasAny;
     }
 
     @Override
@@ -179,8 +223,8 @@ public final class ReplicationService {
     }
 
     @Override
-    public void onLivenessChange(int peerNodeId, boolean isLive) {
-      tracker.setLiveness(peerNodeId, isLive);
+    public void onLivenessChange(int peerNodeId, @Nullable NodeIdentity liveRun) {
+      tracker.setLiveRun(peerNodeId, liveRun);
     }
   }
 }

@@ -6,10 +6,12 @@ import io.lepanto.common.io.IoPriority;
 import io.lepanto.replication.register.ChecksummedRecord;
 import io.lepanto.storage.wal.LogPosition;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The layout of one replica's directory. A rebuild fills the next generation while the current one
- * stays usable, and then switches by replacing one small file. Every method blocks.
+ * stays usable, and then switches by replacing one small file. Every method blocks. Thread-safe.
  *
  * <pre>
  * fragment-F/log/       the write-ahead log
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class StateDirectories {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StateDirectories.class);
   private static final ChecksummedRecord CURRENT = new ChecksummedRecord(0x4C455043, 1);
   private static final ChecksummedRecord DOWNLOAD = new ChecksummedRecord(0x4C455044, 1);
   private static final String STATE_PREFIX = "state-";
@@ -29,6 +32,9 @@ final class StateDirectories {
 
   private final Disk disk;
   private final String root;
+
+  /** What the file {@code current} should contain. */
+  private Generation currentGeneration = Generation.INITIAL;
 
   StateDirectories(Disk disk, int fragmentId) {
     this.disk = disk;
@@ -46,13 +52,14 @@ final class StateDirectories {
   /**
    * Returns the current generation, and deletes the directories that neither it nor the next uses.
    */
-  Generation recoverGeneration() {
+  synchronized Generation recoverGeneration() {
     BinaryReader reader = readRecord("current", CURRENT);
     Generation generation =
         reader == null
-            ? Generation.INITIAL
+            ? currentGeneration
             : new Generation(
                 reader.readLong(), new LogPosition(reader.readLong(), reader.readLong()));
+    currentGeneration = generation;
     for (String name : disk.listDirectory(root)) {
       String path = root + "/" + name;
       if (name.startsWith(STATE_PREFIX)
@@ -86,30 +93,43 @@ final class StateDirectories {
   }
 
   /** Makes the downloaded generation current, and deletes the previous one. */
-  Generation installDownload(LogPosition position) {
+  synchronized Generation installDownload(LogPosition position) {
     long number = recoverGeneration().number() + 1;
     // From here on the directory may change, so it must never pass for a partial download.
     disk.deletePath(root + "/download");
     disk.syncDirectory(root);
-    byte[] content =
-        CURRENT.encode(
-            writer -> {
-              writer.writeLong(number);
-              writer.writeLong(position.epoch());
-              writer.writeLong(position.index());
-            });
-    disk.replaceFile(root + "/current", content, IoPriority.BACKGROUND);
+    writeGeneration(new Generation(number, position));
     return recoverGeneration();
   }
 
+  /** Rewrites the file {@code current} if it is damaged or missing. */
+  synchronized void repairGeneration() {
+    if (currentGeneration.number() > 0 && readRecord("current", CURRENT) == null) {
+      LOGGER.error("Rewriting a damaged file: path={}/current", root);
+      writeGeneration(currentGeneration);
+    }
+  }
+
   /** Deletes everything but the log. The two descriptions sort, and so go, before the state. */
-  void deleteState() {
+  synchronized void deleteState() {
+    currentGeneration = Generation.INITIAL;
     for (String name : disk.listDirectory(root)) {
       if (!getLogDirectory().equals(root + "/" + name)) {
         disk.deletePath(root + "/" + name);
         disk.syncDirectory(root);
       }
     }
+  }
+
+  private void writeGeneration(Generation generation) {
+    byte[] content =
+        CURRENT.encode(
+            writer -> {
+              writer.writeLong(generation.number());
+              writer.writeLong(generation.installedPosition().epoch());
+              writer.writeLong(generation.installedPosition().index());
+            });
+    disk.replaceFile(root + "/current", content, IoPriority.BACKGROUND);
   }
 
   private @Nullable BinaryReader readRecord(String name, ChecksummedRecord envelope) {

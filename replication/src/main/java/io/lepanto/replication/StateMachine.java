@@ -57,6 +57,28 @@ public interface StateMachine {
   void onStepDown();
 
   /**
+   * Returns whether this primary has work that a failover would abort, and none that needs a fast
+   * one. Its node is then suspected later. Called at every heartbeat.
+   */
+  default boolean hasOnlyLongTransactions() {
+    return false;
+  }
+
+  /**
+   * Returns whether this primary could step down now without aborting work. Called at every
+   * heartbeat while a planned change of primary is waiting.
+   */
+  default boolean prepareHandOver() {
+    return true;
+  }
+
+  /**
+   * Checks the checksums of all files in the background, and reports any damage to {@link
+   * ReplicatedLog#reportDamage}. The future may complete on any thread.
+   */
+  CompletableFuture<?> verifyFiles();
+
+  /**
    * Captures the state during this call and makes it durable in the background, so that a restart
    * recovers it and reports {@code appliedIndex}. At most one call is in progress. A failure, such
    * as a full disk, is retried later. The future may complete on any thread.

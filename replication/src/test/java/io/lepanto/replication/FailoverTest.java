@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.simulation.SimulatedDisk;
 import io.lepanto.simulation.SimulatedNode;
+import io.lepanto.simulation.Simulation;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -240,5 +243,96 @@ class FailoverTest {
     assertThat(placement.isNodeLive(24)).isFalse();
     assertThat(placement.getReaderNodeIds(24)).containsExactly(25);
     assertThat(placement.getReaderNodeIds(23)).containsExactly(23);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void showsNoReaderWhenRegisterHasNoMajority(int nodeCount) {
+    SimulatedCluster cluster = new SimulatedCluster(1, nodeCount);
+    cluster.getNode(1).pause();
+    cluster.getNode(2).pause();
+    cluster.getSimulation().runFor(Duration.ofMillis(600));
+
+    assertThat(cluster.getService(0).getPlacementMap().getPlacement().getReaderNodeIds(0))
+        .isEmpty();
+  }
+
+  @Test
+  void showsNoReaderWhileRestartedCopyWaitsForTheOther() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 6);
+    cluster.getNode(2).losePower();
+    cluster.getNode(3).losePower();
+    cluster.startNode(2);
+    cluster.getSimulation().runFor(SECOND);
+
+    Placement placement = cluster.getService(0).getPlacementMap().getPlacement();
+    assertThat(placement.isNodeLive(2)).isTrue();
+    assertThat(placement.getReaderNodeIds(2)).isEmpty();
+  }
+
+  @Test
+  void failsOverWithinLatencyBudgetAfterOtherNodesWerePaused() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 5);
+    for (int round = 0; round < 10; round++) {
+      cluster.getNode(round % 5).pause();
+      cluster.getSimulation().runFor(Duration.ofMillis(500));
+      cluster.getNode(round % 5).resume();
+      cluster.waitUntilRecovered();
+      assertThat(cluster.takeLongestOutage()).as("round %d", round).isLessThan(OUTAGE_LIMIT);
+    }
+  }
+
+  @Test
+  void keepsRolesWhenAllNodesAreShortOfCpu() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 8);
+    Simulation simulation = cluster.getSimulation();
+    simulation.getNodes().forEach(node -> starveNode(simulation, node));
+    simulation.runFor(Duration.ofSeconds(15));
+    Placement settled = cluster.getService(0).getPlacementMap().getPlacement();
+
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(cluster.getService(0).getPlacementMap().getPlacement()).isEqualTo(settled);
+  }
+
+  @Test
+  void givesUpRolesBeforeStopping() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 5);
+    cluster.takeLongestOutage();
+    cluster
+        .getSimulation()
+        .runUntilComplete(cluster.getService(1).handOverReplicas(Duration.ofMinutes(1)), SECOND);
+    cluster.getNode(1).losePower();
+    cluster.getSimulation().runFor(SECOND);
+
+    assertThat(cluster.takeLongestOutage())
+        .isLessThan(ReplicationOptions.DEFAULTS.suspicionTimeout());
+    cluster.startStoppedNodes();
+    cluster.waitUntilRecovered();
+  }
+
+  @Test
+  void movesNoRoleWhenAllNodesStop() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 5);
+    CompletableFuture<?>[] handOvers = new CompletableFuture<?>[5];
+    Arrays.setAll(
+        handOvers, nodeId -> cluster.getService(nodeId).handOverReplicas(Duration.ofMinutes(1)));
+    cluster.getSimulation().runUntilComplete(CompletableFuture.allOf(handOvers), SECOND);
+    cluster.getSimulation().runFor(SECOND);
+
+    assertThat(cluster.getService(0).getPlacementMap().getPlacement().fragments())
+        .allMatch(fragment -> fragment.epoch() == 1);
+  }
+
+  /** Lets the node run for moments, between stalls of up to 300 ms. */
+  private static void starveNode(Simulation simulation, SimulatedNode node) {
+    node.pause();
+    simulation.schedule(
+        Duration.ofMillis(simulation.getRandom().nextInt(300)),
+        () -> {
+          node.resume();
+          simulation.schedule(
+              Duration.ofMillis(simulation.getRandom().nextInt(200)),
+              () -> starveNode(simulation, node));
+        });
   }
 }

@@ -30,7 +30,8 @@ final class SimulatedCluster implements FaultInjector.Cluster {
           2_048,
           2_048,
           8_192,
-          200_000);
+          200_000,
+          Duration.ofMillis(700));
   private static final Duration CLIENT_INTERVAL = Duration.ofMillis(8);
   private static final int MAX_PADDING_BYTES = 100;
 

@@ -8,7 +8,6 @@ import io.lepanto.common.io.Disk;
 import io.lepanto.common.io.IoPriority;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.replication.register.ChecksummedRecord;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +21,6 @@ import java.util.stream.IntStream;
 final class ValueList implements StateMachine {
   private static final ChecksummedRecord FORMAT = new ChecksummedRecord(1, 1);
   private static final String MANIFEST = "manifest";
-  private static final Duration SCRUB_INTERVAL = Duration.ofMillis(700);
 
   /** The content of a directory. */
   record Stored(long index, int fileCount, List<Long> values) {
@@ -47,7 +45,7 @@ final class ValueList implements StateMachine {
   private final List<Long> values;
   private Stored stored;
   private CompletableFuture<?> lastCheckpoint = CompletableFuture.completedFuture(null);
-  private boolean isClosed;
+
   private boolean isApplyBlocked;
 
   ValueList(
@@ -88,7 +86,6 @@ final class ValueList implements StateMachine {
       history.recordValue(position, values.get(position));
     }
     registry.put(log.getFragmentId(), this);
-    environment.eventLoop().schedule(SCRUB_INTERVAL, this::scrubFiles);
   }
 
   @Override
@@ -136,21 +133,19 @@ final class ValueList implements StateMachine {
 
   @Override
   public CompletableFuture<?> close() {
-    isClosed = true;
+
     registry.remove(log.getFragmentId(), this);
     return lastCheckpoint;
   }
 
-  private void scrubFiles() {
-    if (isClosed) {
-      return;
-    }
+  @Override
+  public CompletableFuture<?> verifyFiles() {
     try {
       Stored.read(environment.disk(), directory);
     } catch (DatabaseException damage) {
       log.reportDamage(damage);
     }
-    environment.eventLoop().schedule(SCRUB_INTERVAL, this::scrubFiles);
+    return CompletableFuture.allOf();
   }
 
   private static List<String> listFileNames(int fileCount) {

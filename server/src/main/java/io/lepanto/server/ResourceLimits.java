@@ -59,10 +59,13 @@ public record ResourceLimits(
   }
 
   ReplicationOptions getReplicationOptions() {
-    return suspicionTimeoutMillis == 0
-        ? ReplicationOptions.DEFAULTS
-        : ReplicationOptions.DEFAULTS.withSuspicionTimeout(
-            Duration.ofMillis(suspicionTimeoutMillis));
+    ReplicationOptions defaults = ReplicationOptions.DEFAULTS;
+    return defaults.withTimers(
+        suspicionTimeoutMillis == 0
+            ? defaults.suspicionTimeout()
+            : Duration.ofMillis(suspicionTimeoutMillis),
+        Duration.ofMillis(
+            Long.getLong("lepanto.scrubIntervalMillis", defaults.scrubInterval().toMillis())));
   }
 
   /** Returns the memory budget, which never exceeds the maximum heap of this JVM. */

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class QueryCoordinator {
   private final Rpc rpc;
   private final PlacementMap placementMap;
   private final TaskManager taskManager;
+  private final DeposedNodeWatch deposedNodes;
 
   private QueryCoordinator(
       NodeEnvironment environment, Rpc rpc, PlacementMap placementMap, TaskManager taskManager) {
@@ -49,6 +51,7 @@ public final class QueryCoordinator {
     this.rpc = rpc;
     this.placementMap = placementMap;
     this.taskManager = taskManager;
+    deposedNodes = new DeposedNodeWatch(environment.clock(), rpc, placementMap);
   }
 
   /**
@@ -86,16 +89,20 @@ public final class QueryCoordinator {
     TransactionHandle handle = acquireHandle(usage, transaction);
     long startMicros = environment.clock().getEpochMicros();
     AtomicBoolean hasDeliveredRows = new AtomicBoolean();
+    BooleanSupplier isRepeatable =
+        () -> !usage.writesRows() && inputs.isEmpty() && !hasDeliveredRows.get();
     @Nullable Long deadlineNanos = null;
     while (true) {
       Placement placement = placementMap.getPlacement();
       WorkAssignment assignment =
           usage.assignWork(environment.nodeId(), placement, handle, request.options());
       long queryId = environment.random().nextLong();
+      GatewayLink link = new GatewayLink(transaction, inputs, assignment.nodeIds());
+      deposedNodes.addAttempt(link, isRepeatable);
       try {
         return runAttempt(
             new TaskDescriptor(queryId, startMicros, request, handle, assignment),
-            new GatewayLink(transaction, inputs, assignment.nodeIds()),
+            link,
             batch -> {
               hasDeliveredRows.set(true);
               results.accept(batch);
@@ -106,7 +113,7 @@ public final class QueryCoordinator {
         }
         long nowNanos = environment.clock().getNanos();
         deadlineNanos = deadlineNanos == null ? nowNanos + RERUN_TIMEOUT.toNanos() : deadlineNanos;
-        boolean canRerun = !usage.writesRows() && inputs.isEmpty() && !hasDeliveredRows.get();
+        boolean canRerun = isRepeatable.getAsBoolean();
         if (!canRerun || nowNanos - deadlineNanos > 0) {
           // The caller rolls back, so nothing is applied, and a new transaction can succeed.
           throw new DatabaseException(
@@ -116,6 +123,8 @@ public final class QueryCoordinator {
         await(
             new CompletableFuture<>()
                 .completeOnTimeout(true, RERUN_DELAY_MILLIS, TimeUnit.MILLISECONDS));
+      } finally {
+        deposedNodes.removeAttempt(link);
       }
     }
   }

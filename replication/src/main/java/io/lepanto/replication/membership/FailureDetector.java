@@ -6,6 +6,7 @@ import io.lepanto.rpc.MessageType;
 import io.lepanto.rpc.Rpc;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,13 +19,17 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>A node is <em>healthy</em> unless its connection closed, or its heartbeat or its log write
  *       is later than the {@link SuspicionTimeout}. An unhealthy node loses its roles.
- *   <li>It is <em>stable</em> after a period of healthy two-way contact, and then regains them.
+ *   <li>It is <em>stable</em> after a period of healthy two-way contact, and then regains them. The
+ *       period doubles with each recent suspicion, so that a node that keeps stalling stays out.
  *   <li>It is <em>live</em> unless its connection closed or it has been silent several times as
  *       long. Queries use live nodes, because rerunning one costs more than a failover.
  * </ul>
  *
  * <p>A node whose event loop is merely behind is not failed: moving its load to its neighbours
  * would spread the overload. So a watchdog thread repeats its last heartbeats for a limited time.
+ *
+ * <p>A node that has only long transactions asks for a longer timeout, because a failover would
+ * abort them and save no client any time.
  *
  * <p>Partners hear from a node at every tick, nearby nodes less often, and distant nodes at a fixed
  * total rate. Distant nodes learn of a silence from the silent node's neighbours.
@@ -41,6 +46,17 @@ public final class FailureDetector {
   private static final long MIN_DISK_ALLOWANCE_NANOS = Duration.ofMillis(30).toNanos();
   private static final int NEARBY_DISTANCE = 4;
   private static final int LIVENESS_TIMEOUT_FACTOR = 7;
+  private static final int RAISED_LIVENESS_TIMEOUT_FACTOR = 3;
+
+  /** Leaves time to refuse the fragment of two silent nodes within a second. */
+  private static final long LONG_WORK_TIMEOUT_NANOS = Duration.ofMillis(750).toNanos();
+
+  private static final long LONG_WORK_DISK_ALLOWANCE_NANOS = Duration.ofMillis(1_500).toNanos();
+  private static final int MAX_STABILITY_DOUBLINGS = 3;
+  private static final long SUSPICION_MEMORY_NANOS = Duration.ofSeconds(20).toNanos();
+
+  /** Lets nodes that stop together learn of each other, so that none of them is given a role. */
+  private static final long DEPARTURE_NOTICE_NANOS = Duration.ofMillis(100).toNanos();
 
   /** The node that this detector serves. */
   public interface Host {
@@ -50,19 +66,31 @@ public final class FailureDetector {
     /** Returns how long the oldest unfinished log write has taken. */
     long getDiskStallNanos();
 
+    /** Returns whether a failover would abort work here, and no work needs a fast one. */
+    boolean hasOnlyLongTransactions();
+
     /** Runs periodically, and at once when a connection closes. */
     void onTick();
 
-    void onLivenessChange(int peerNodeId, boolean isLive);
+    /** Reports the run of a node that has become live, or null if it no longer is. */
+    void onLivenessChange(int peerNodeId, @Nullable NodeIdentity liveRun);
   }
 
   /**
    * A sign of life.
    *
    * @param intervalNanos the time until the next one
+   * @param departureNanos how long ago the sender decided to stop, or {@link #STAYING}
    */
   record Heartbeat(
-      NodeIdentity sender, long intervalNanos, long diskStallNanos, boolean hearsReceiver) {}
+      NodeIdentity sender,
+      long intervalNanos,
+      long diskStallNanos,
+      boolean hearsReceiver,
+      boolean hasOnlyLongTransactions,
+      long departureNanos) {}
+
+  private static final long STAYING = -1;
 
   record SilenceReport(int silentNodeId) {}
 
@@ -89,6 +117,8 @@ public final class FailureDetector {
     /** Whether the peer is suspected of something that may turn out to be a mere stall. */
     boolean isSuspectedOfStall;
 
+    int recentSuspicionCount;
+
     Peer(int nodeId) {
       this.nodeId = nodeId;
     }
@@ -102,6 +132,11 @@ public final class FailureDetector {
   private final long stabilityNanos;
   private final List<Peer> peers;
   private volatile long lastTickNanos;
+  private boolean hasOnlyLongTransactions;
+  private OptionalLong departureStartNanos = OptionalLong.empty();
+
+  /** Confined to the watchdog's thread after the start. */
+  private long lastWatchdogNanos;
 
   /** The longest recent stall of this node's own disk, which loses a tenth at each tick. */
   private long ownDiskStallNanos;
@@ -127,8 +162,24 @@ public final class FailureDetector {
     rpc.registerMessageHandler(SILENCE_REPORT, (_, report) -> handleSilenceReport(report));
     rpc.addConnectionListener(this::handleConnectionLoss);
     lastTickNanos = getNanos();
+    lastWatchdogNanos = lastTickNanos;
     runTick();
     runWatchdog();
+  }
+
+  /** Tells the peers that this node will stop. They give it no new role, and take those it has. */
+  public void announceDeparture() {
+    if (departureStartNanos.isEmpty()) {
+      departureStartNanos = OptionalLong.of(getNanos());
+    }
+  }
+
+  /** Returns whether the node is about to stop, and should now give up its roles. */
+  public boolean isLeaving(int nodeId) {
+    Heartbeat heartbeat = peers.get(nodeId).heartbeat;
+    long reportedNanos = heartbeat == null ? STAYING : heartbeat.departureNanos();
+    return (nodeId == self.nodeId() ? getDepartureNanos() : reportedNanos)
+        >= DEPARTURE_NOTICE_NANOS;
   }
 
   public boolean isLive(int nodeId) {
@@ -146,17 +197,26 @@ public final class FailureDetector {
     return isHealthy(identity.nodeId()) && identity.equals(findIdentity(identity.nodeId()));
   }
 
-  /** Returns the identity of a healthy peer that also hears this node, and otherwise null. */
+  /** Returns the identity of a healthy peer that also hears this node and stays, or else null. */
   public @Nullable NodeIdentity findReachableIdentity(int nodeId) {
     Heartbeat heartbeat = peers.get(nodeId).heartbeat;
-    return heartbeat != null && heartbeat.hearsReceiver() && isHealthy(nodeId)
+    return heartbeat != null
+            && heartbeat.hearsReceiver()
+            && heartbeat.departureNanos() == STAYING
+            && isHealthy(nodeId)
         ? heartbeat.sender()
         : null;
   }
 
   public boolean isStable(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    int doublingCount = Math.clamp(peer.recentSuspicionCount - 1L, 0, MAX_STABILITY_DOUBLINGS);
     return findReachableIdentity(nodeId) != null
-        && getNanos() - peers.get(nodeId).contactStartNanos >= stabilityNanos;
+        && getNanos() - peer.contactStartNanos >= stabilityNanos << doublingCount;
+  }
+
+  private long getDepartureNanos() {
+    return departureStartNanos.isEmpty() ? STAYING : getNanos() - departureStartNanos.getAsLong();
   }
 
   private @Nullable NodeIdentity findIdentity(int nodeId) {
@@ -177,7 +237,7 @@ public final class FailureDetector {
     long latenessNanos = Math.max(0, nowNanos - lastTickNanos - TICK_NANOS);
     lastTickNanos = nowNanos;
     timeout.decay(TICK_NANOS + latenessNanos);
-    timeout.recordDelay(latenessNanos);
+    hasOnlyLongTransactions = host.hasOnlyLongTransactions();
     environment.admission().adjustLimits();
     ownDiskStallNanos = Math.max(host.getDiskStallNanos(), ownDiskStallNanos * 9 / 10);
     for (Peer peer : peers) {
@@ -198,7 +258,13 @@ public final class FailureDetector {
 
   private void runWatchdog() {
     environment.eventLoop().scheduleWatchdog(WATCHDOG_INTERVAL, this::runWatchdog);
-    long delayNanos = getNanos() - lastTickNanos;
+    long nowNanos = getNanos();
+    long stallNanos = nowNanos - lastWatchdogNanos - WATCHDOG_INTERVAL.toNanos();
+    lastWatchdogNanos = nowNanos;
+    if (stallNanos > TICK_NANOS) {
+      environment.eventLoop().execute(() -> timeout.recordOwnStall(nowNanos, stallNanos));
+    }
+    long delayNanos = nowNanos - lastTickNanos;
     if (delayNanos < WATCHDOG_INTERVAL.toNanos() || delayNanos > MAX_EVENT_LOOP_DELAY_NANOS) {
       return;
     }
@@ -229,7 +295,13 @@ public final class FailureDetector {
     peer.announcedIntervalNanos = getIntervalNanos(peer);
     boolean hearsPeer = getLatenessNanos(peer) <= timeout.getNanos();
     Heartbeat heartbeat =
-        new Heartbeat(self, peer.announcedIntervalNanos, host.getDiskStallNanos(), hearsPeer);
+        new Heartbeat(
+            self,
+            peer.announcedIntervalNanos,
+            host.getDiskStallNanos(),
+            hearsPeer,
+            hasOnlyLongTransactions,
+            getDepartureNanos());
     peer.sentHeartbeat = heartbeat;
     rpc.sendMessage(peer.nodeId, HEARTBEAT, heartbeat);
   }
@@ -243,11 +315,7 @@ public final class FailureDetector {
 
   private void handleHeartbeat(int sourceNodeId, Heartbeat heartbeat) {
     Peer peer = peers.get(sourceNodeId);
-    boolean isSameRun = heartbeat.sender().equals(findIdentity(sourceNodeId));
-    if (isSameRun) {
-      timeout.recordDelay(getLatenessNanos(peer));
-      environment.admission().recordHeartbeatDelay(getLatenessNanos(peer));
-    } else {
+    if (!heartbeat.sender().equals(findIdentity(sourceNodeId))) {
       handleLossOfContact(peer);
     }
     boolean wasLive = peer.isLive;
@@ -284,34 +352,45 @@ public final class FailureDetector {
   private void updateVerdicts(Peer peer) {
     Heartbeat heartbeat = peer.heartbeat;
     long latenessNanos = getLatenessNanos(peer);
+    boolean hasLongWork = heartbeat != null && heartbeat.hasOnlyLongTransactions();
+    long timeoutNanos = Math.max(timeout.getNanos(), hasLongWork ? LONG_WORK_TIMEOUT_NANOS : 0);
     // Nodes that share a device stall together, and then no failover can help.
-    long diskAllowanceNanos = Math.max(MIN_DISK_ALLOWANCE_NANOS, 2 * ownDiskStallNanos);
+    long diskAllowanceNanos =
+        Math.max(
+            hasLongWork ? LONG_WORK_DISK_ALLOWANCE_NANOS : MIN_DISK_ALLOWANCE_NANOS,
+            2 * ownDiskStallNanos);
     long diskDelayNanos = heartbeat == null ? 0 : heartbeat.diskStallNanos() - diskAllowanceNanos;
-    boolean isHealthy = Math.max(latenessNanos, diskDelayNanos) <= timeout.getNanos();
+    boolean isHealthy = Math.max(latenessNanos, diskDelayNanos) <= timeoutNanos;
     if (!isHealthy || !peer.isHealthy || heartbeat == null || !heartbeat.hearsReceiver()) {
       peer.contactStartNanos = getNanos();
     }
     if (isHealthy != peer.isHealthy) {
       changeHealth(peer, isHealthy);
     }
-    boolean isLive = latenessNanos <= LIVENESS_TIMEOUT_FACTOR * timeout.getNanos();
+    long livenessTimeoutNanos =
+        Math.max(
+            LIVENESS_TIMEOUT_FACTOR * timeout.getMinimumNanos(),
+            RAISED_LIVENESS_TIMEOUT_FACTOR * timeout.getNanos());
+    boolean isLive = latenessNanos <= Math.max(livenessTimeoutNanos, timeoutNanos);
     if (isLive != peer.isLive) {
       peer.isLive = isLive;
       if (!isLive && heartbeat != null && getDistance(peer) == 1) {
         reportSilence(peer);
       }
-      host.onLivenessChange(peer.nodeId, isLive);
+      host.onLivenessChange(peer.nodeId, isLive ? findIdentity(peer.nodeId) : null);
     }
   }
 
   private void changeHealth(Peer peer, boolean isHealthy) {
     Heartbeat heartbeat = peer.heartbeat;
     if (isHealthy && peer.isSuspectedOfStall) {
-      timeout.recordFalseAlarm(getNanos() - peer.healthChangeNanos);
+      timeout.recordRecovery(getNanos() - peer.healthChangeNanos);
     }
     peer.isSuspectedOfStall = false;
     if (!isHealthy && heartbeat != null && host.isPartner(peer.nodeId)) {
       peer.isSuspectedOfStall = true;
+      boolean isRepeated = getNanos() - peer.healthChangeNanos < SUSPICION_MEMORY_NANOS;
+      peer.recentSuspicionCount = isRepeated ? peer.recentSuspicionCount + 1 : 1;
       LOGGER.warn(
           "Suspecting node {}: heartbeatDelayMillis={}, diskStallMillis={}, timeoutMillis={}",
           peer.nodeId,

@@ -1,24 +1,35 @@
 package io.lepanto.replication.membership;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
- * How late a heartbeat or a disk write may be before its node counts as failed. Ordinary delays
- * raise the timeout only as far as a failover still fits the latency budget. False alarms raise it
- * further, since a machine that stalls that long misses the budget with or without failovers. Both
- * effects decay.
+ * How late a heartbeat or a disk write may be before its node counts as failed. Two kinds of
+ * evidence raise it above its minimum, and both expire:
+ *
+ * <ul>
+ *   <li>Repeated stalls of this process. Its peers are probably as short of CPU, and a failover to
+ *       this node would gain nothing. One or two stalls, however long, are no evidence.
+ *   <li>False alarms: the peer was back so soon that waiting would have been as fast.
+ * </ul>
  */
 final class SuspicionTimeout {
-  private static final double MAX_DELAY_FACTOR = 1.5;
-  private static final double DELAY_MARGIN = 2;
+  private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
   private static final double FALSE_ALARM_FACTOR = 1.5;
-  private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long HALF_LIFE_NANOS = Duration.ofSeconds(15).toNanos();
 
-  /** A longer interruption was a real failure, and says nothing about the machine's load. */
-  private static final long MAX_STALL_NANOS = Duration.ofSeconds(1).toNanos();
+  /** Collector pauses of this length occur on a machine that meets its latency budget. */
+  private static final long ORDINARY_STALL_NANOS = Duration.ofMillis(30).toNanos();
+
+  private static final long STALL_WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final int IGNORED_STALL_COUNT = 2;
+  private static final int STALL_MARGIN = 6;
+
+  private record Stall(long endNanos, long durationNanos) {}
 
   private final long minimumNanos;
+  private final Deque<Stall> recentStalls = new ArrayDeque<>();
   private double timeoutNanos;
 
   SuspicionTimeout(Duration minimum) {
@@ -30,24 +41,37 @@ final class SuspicionTimeout {
     return (long) timeoutNanos;
   }
 
-  /** Records the lateness of a heartbeat or a timer. */
-  void recordDelay(long delayNanos) {
-    if (delayNanos < MAX_STALL_NANOS) {
-      double limitNanos = MAX_DELAY_FACTOR * (double) minimumNanos;
-      timeoutNanos =
-          Math.max(timeoutNanos, Math.min(limitNanos, DELAY_MARGIN * (double) delayNanos));
+  long getMinimumNanos() {
+    return minimumNanos;
+  }
+
+  /** Records that no thread of this process ran for {@code durationNanos}. */
+  void recordOwnStall(long nowNanos, long durationNanos) {
+    if (durationNanos <= ORDINARY_STALL_NANOS) {
+      return;
+    }
+    recentStalls.removeIf(stall -> nowNanos - stall.endNanos() > STALL_WINDOW_NANOS);
+    recentStalls.add(new Stall(nowNanos, durationNanos));
+    long[] durations = recentStalls.stream().mapToLong(Stall::durationNanos).sorted().toArray();
+    if (durations.length > IGNORED_STALL_COUNT) {
+      long repeatedNanos = durations[durations.length - 1 - IGNORED_STALL_COUNT];
+      raiseTimeout((double) (STALL_MARGIN * (repeatedNanos - ORDINARY_STALL_NANOS)));
     }
   }
 
   /** Records that a node recovered by itself after being suspected for {@code durationNanos}. */
-  void recordFalseAlarm(long durationNanos) {
-    if (durationNanos < MAX_STALL_NANOS) {
-      timeoutNanos = Math.min((double) MAX_TIMEOUT_NANOS, FALSE_ALARM_FACTOR * timeoutNanos);
+  void recordRecovery(long durationNanos) {
+    if (durationNanos < 2 * getNanos()) {
+      raiseTimeout(FALSE_ALARM_FACTOR * timeoutNanos);
     }
   }
 
   void decay(long elapsedNanos) {
     double factor = StrictMath.pow(0.5, (double) elapsedNanos / (double) HALF_LIFE_NANOS);
     timeoutNanos = Math.max((double) minimumNanos, factor * timeoutNanos);
+  }
+
+  private void raiseTimeout(double nanos) {
+    timeoutNanos = Math.max(timeoutNanos, Math.min((double) MAX_TIMEOUT_NANOS, nanos));
   }
 }

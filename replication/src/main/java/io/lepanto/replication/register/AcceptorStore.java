@@ -76,6 +76,11 @@ public final class AcceptorStore {
     file.close();
   }
 
+  /** Overwrites both slots, which repairs any damage and costs no more than checking them. */
+  public void rewriteSlots() {
+    requestWrite(() -> requestWrite(() -> {}));
+  }
+
   AcceptorState getState(FragmentGroup group) {
     return states.get(group.getSlot(environment.nodeId()));
   }
@@ -83,6 +88,10 @@ public final class AcceptorStore {
   /** Changes a state at once, and runs {@code onDurable} when the change is on disk. */
   void setState(FragmentGroup group, AcceptorState state, Runnable onDurable) {
     states.set(group.getSlot(environment.nodeId()), state);
+    requestWrite(onDurable);
+  }
+
+  private void requestWrite(Runnable onDurable) {
     waitingCallbacks.add(onDurable);
     if (!isWriting) {
       isWriting = true;

@@ -2,12 +2,15 @@ package io.lepanto.transaction.protocol;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.EventLoop;
 import io.lepanto.replication.Placement;
 import io.lepanto.replication.PlacementMap;
 import io.lepanto.rpc.RequestType;
 import io.lepanto.rpc.Rpc;
 import io.lepanto.transaction.protocol.Messages.FragmentRequest;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -19,21 +22,32 @@ import org.jspecify.annotations.Nullable;
  * Sends requests to the current primary of their fragment, waiting out failovers. Confined to the
  * event loop.
  *
- * <p>A request fails with 57P03 at once if no copy of the fragment is live, and otherwise when no
- * primary has accepted it for {@link #FAILOVER_TIMEOUT}.
+ * <p>A request fails with 57P03 at once if the fragment cannot have a primary, and otherwise when
+ * none has accepted it for {@link #FAILOVER_TIMEOUT}. After that, requests for the fragment get one
+ * attempt each until the placement changes.
  */
 public final class PrimaryRouter {
   /** The limit for a request that may wait for a lock or a decision. */
   public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
 
   private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(5);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(10);
+
+  /** A new primary is announced about one log sync before it serves. */
+  private static final Duration NEW_PRIMARY_RETRY_DELAY = Duration.ofMillis(2);
+
+  private static final Duration NEW_PRIMARY_PERIOD = Duration.ofMillis(20);
+
   private static final int NO_NODE = -1;
 
   private final Rpc rpc;
   private final Scheduler scheduler;
   private final Set<Call<?, ?>> sentCalls = new LinkedHashSet<>();
+  private final List<Call<?, ?>> waitingCalls = new ArrayList<>();
+  private final BitSet timedOutFragmentIds = new BitSet();
   private @Nullable Placement placement;
+  private long placementChangeNanos;
+  private EventLoop.@Nullable Timer retryTimer;
 
   public PrimaryRouter(Rpc rpc, Scheduler scheduler) {
     this.rpc = rpc;
@@ -68,9 +82,32 @@ public final class PrimaryRouter {
 
   private void onPlacementChange(Placement newPlacement) {
     placement = newPlacement;
+    placementChangeNanos = scheduler.getNanos();
+    timedOutFragmentIds.clear();
     for (Call<?, ?> call : List.copyOf(sentCalls)) {
       call.abandonIfMisrouted(newPlacement);
     }
+    sendWaitingCalls();
+  }
+
+  private void addWaitingCall(Call<?, ?> call) {
+    waitingCalls.add(call);
+    if (retryTimer == null) {
+      boolean isPlacementNew = !scheduler.hasElapsed(placementChangeNanos, NEW_PRIMARY_PERIOD);
+      retryTimer =
+          scheduler.schedule(
+              isPlacementNew ? NEW_PRIMARY_RETRY_DELAY : RETRY_DELAY, this::sendWaitingCalls);
+    }
+  }
+
+  private void sendWaitingCalls() {
+    if (retryTimer != null) {
+      retryTimer.cancel();
+      retryTimer = null;
+    }
+    List<Call<?, ?>> calls = List.copyOf(waitingCalls);
+    waitingCalls.clear();
+    calls.forEach(Call::send);
   }
 
   private final class Call<Q extends FragmentRequest, R> {
@@ -110,6 +147,7 @@ public final class PrimaryRouter {
           sent,
           value -> {
             if (takeResponse(sent)) {
+              timedOutFragmentIds.clear(request.fragmentId());
               result.complete(value);
             }
           },
@@ -164,12 +202,15 @@ public final class PrimaryRouter {
       }
       Placement current = placement;
       int fragmentId = request.fragmentId();
+      if (scheduler.hasElapsed(firstFailureNanos, FAILOVER_TIMEOUT)) {
+        timedOutFragmentIds.set(fragmentId);
+      }
       if (current != null
           && (current.getReaderNodeIds(fragmentId).isEmpty()
-              || scheduler.hasElapsed(firstFailureNanos, FAILOVER_TIMEOUT))) {
+              || timedOutFragmentIds.get(fragmentId))) {
         result.completeExceptionally(current.createUnavailableError(fragmentId));
       } else {
-        scheduler.schedule(RETRY_DELAY, this::send);
+        addWaitingCall(this);
       }
     }
   }

@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 /** One copy of a fragment, which connects its replicated log to its store. */
 final class FragmentReplica implements StateMachine {
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration FIRST_SCRUB_DELAY = Duration.ofMinutes(5);
-  private static final Duration SCRUB_INTERVAL = Duration.ofHours(1);
 
   /** The intervals for which old versions are kept without a pin. */
   private static final int RETENTION_INTERVAL_COUNT = 10;
@@ -54,7 +52,6 @@ final class FragmentReplica implements StateMachine {
     state.bootstrapTables(host.getBootstrapTables());
     host.addReplica(log.getFragmentId(), this);
     runMaintenance();
-    node.scheduler().schedule(FIRST_SCRUB_DELAY, this::scrubStore);
   }
 
   @Override
@@ -77,6 +74,16 @@ final class FragmentReplica implements StateMachine {
   }
 
   @Override
+  public boolean hasOnlyLongTransactions() {
+    return primary != null && primary.openWork().hasOnlyLongTransactions();
+  }
+
+  @Override
+  public boolean prepareHandOver() {
+    return primary == null || primary.openWork().prepareHandOver();
+  }
+
+  @Override
   public void onStepDown() {
     Primary deposed = primary;
     primary = null;
@@ -93,6 +100,11 @@ final class FragmentReplica implements StateMachine {
             files ->
                 new Checkpoint(
                     files.immutableFileNames(), files.inlineFiles(), files.releaseAction()));
+  }
+
+  @Override
+  public CompletableFuture<?> verifyFiles() {
+    return store.verifyChecksums();
   }
 
   @Override
@@ -148,15 +160,6 @@ final class FragmentReplica implements StateMachine {
     }
     requestCheckpointIfNeeded();
     node.scheduler().schedule(MAINTENANCE_INTERVAL, this::runMaintenance);
-  }
-
-  /** Looks for damage in data that nobody reads. The store reports any to the log. */
-  private void scrubStore() {
-    if (!isClosed) {
-      store
-          .verifyChecksums()
-          .whenComplete((_, _) -> node.scheduler().schedule(SCRUB_INTERVAL, this::scrubStore));
-    }
   }
 
   private void requestCheckpointIfNeeded() {

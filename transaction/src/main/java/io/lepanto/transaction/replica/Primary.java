@@ -16,7 +16,8 @@ record Primary(
     BarrierService barriers,
     ReadService reads,
     BulkWriteService bulkWrites,
-    Supervisor supervisor) {
+    Supervisor supervisor,
+    OpenWork openWork) {
 
   static Primary startTerm(Term term, SnapshotReader snapshots, ProcedureHandler handler) {
     ParticipantTable participants = new ParticipantTable(term);
@@ -31,10 +32,12 @@ record Primary(
         new BarrierService(term, commits),
         new ReadService(term, participants, snapshots, handler),
         new BulkWriteService(term, participants, snapshots),
-        supervisor);
+        supervisor,
+        new OpenWork(term, participants));
   }
 
   CompletableFuture<Executed> executeRequest(Execute request) {
+    openWork.admitRequest(request);
     CompletableFuture<Executed> answer = commits.executeRequest(request);
     supervisor.recordContact(request.transactionId());
     return answer;

@@ -58,6 +58,15 @@ final class ScenarioCluster {
     return getGateway(nodeId).executeAndCommit(List.of(calls));
   }
 
+  void startNode(int nodeId) {
+    cluster.startNode(nodeId);
+  }
+
+  /** Returns the primary of a fragment, as node 5 knows it. */
+  int getPrimaryNodeId(int fragmentId) {
+    return cluster.getProcess(5).getPlacement().getPrimaryNodeId(fragmentId);
+  }
+
   void restartNodes(int... nodeIds) {
     for (int nodeId : nodeIds) {
       cluster.startNode(nodeId);

@@ -59,7 +59,8 @@ final class TransactionCluster implements FaultInjector.Cluster {
           8_192,
           8_192,
           16_384,
-          1_000_000);
+          1_000_000,
+          Duration.ofSeconds(3));
 
   /** The services of a node since its last start. */
   record Process(

@@ -1,0 +1,104 @@
+package io.lepanto.transaction.replica;
+
+import io.lepanto.transaction.TransactionId;
+import io.lepanto.transaction.protocol.Messages;
+import io.lepanto.transaction.protocol.Messages.Execute;
+import io.lepanto.transaction.protocol.Messages.Step;
+import io.lepanto.transaction.protocol.Scheduler;
+import io.lepanto.transaction.protocol.TransactionErrors;
+import io.lepanto.transaction.replica.Participant.Phase;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Tracks the transactions that a change of primary would abort, so that replication can choose when
+ * to change it. A keyed batch is not among them, since its gateway repeats it unnoticed.
+ */
+final class OpenWork {
+  /** How long a keyed commit shows that the fragment has clients who need a fast failover. */
+  private static final Duration KEYED_COMMIT_MEMORY = Duration.ofSeconds(2);
+
+  /** Bridges the gaps between the statements of a load. */
+  private static final Duration OPEN_WORK_MEMORY = Duration.ofSeconds(5);
+
+  /** How long new transactions are held back, at most once in each {@link #DRAIN_INTERVAL}. */
+  private static final Duration DRAIN_DURATION = Duration.ofMillis(60);
+
+  private static final Duration DRAIN_INTERVAL = Duration.ofSeconds(1);
+
+  private final Term term;
+  private final Scheduler scheduler;
+  private final ParticipantTable participants;
+
+  /** Oldest first. */
+  private final Map<TransactionId, Long> startNanosById = new LinkedHashMap<>();
+
+  private boolean hasNewKeyedCommit;
+  private long lastKeyedCommitNanos;
+  private long lastOpenNanos;
+  private long drainStartNanos;
+
+  OpenWork(Term term, ParticipantTable participants) {
+    this.term = term;
+    this.participants = participants;
+    scheduler = term.getScheduler();
+    lastKeyedCommitNanos = scheduler.getNanos() - KEYED_COMMIT_MEMORY.toNanos();
+    lastOpenNanos = scheduler.getNanos() - OPEN_WORK_MEMORY.toNanos();
+    drainStartNanos = scheduler.getNanos() - DRAIN_INTERVAL.toNanos();
+  }
+
+  /** Records {@code request}, or refuses it with an error on which its gateway sends it again. */
+  void admitRequest(Execute request) {
+    boolean isCommit = !(request.step() instanceof Step.Continue);
+    if (isCommit && request.snapshotTimestamp() == Messages.NO_TIMESTAMP) {
+      hasNewKeyedCommit = true;
+    } else if (request.isFirst()) {
+      if (!isCommit && !scheduler.hasElapsed(drainStartNanos, DRAIN_DURATION)) {
+        throw TransactionErrors.createNotPrimary(term.getFragmentId(), term.node().getNodeId());
+      }
+      startNanosById.put(request.transactionId(), scheduler.getNanos());
+    }
+  }
+
+  /** Returns whether a failover would abort work, and shorten no keyed commit. Polled regularly. */
+  boolean hasOnlyLongTransactions() {
+    if (hasNewKeyedCommit) {
+      hasNewKeyedCommit = false;
+      lastKeyedCommitNanos = scheduler.getNanos();
+    }
+    if (hasOpenTransactions()) {
+      lastOpenNanos = scheduler.getNanos();
+    }
+    return !scheduler.hasElapsed(lastOpenNanos, OPEN_WORK_MEMORY)
+        && scheduler.hasElapsed(lastKeyedCommitNanos, KEYED_COMMIT_MEMORY);
+  }
+
+  /**
+   * Returns whether the term could end now without aborting a transaction. Short transactions may
+   * overlap for ever, so while only those are open, new ones are briefly held back.
+   */
+  boolean prepareHandOver() {
+    if (!hasOpenTransactions()) {
+      return true;
+    }
+    long oldestStartNanos = startNanosById.values().iterator().next();
+    if (!scheduler.hasElapsed(oldestStartNanos, DRAIN_INTERVAL)
+        && scheduler.hasElapsed(drainStartNanos, DRAIN_INTERVAL)) {
+      drainStartNanos = scheduler.getNanos();
+    }
+    return false;
+  }
+
+  /** The next primary restores a prepared transaction from the log. */
+  private boolean hasOpenTransactions() {
+    startNanosById
+        .keySet()
+        .removeIf(
+            id -> {
+              Participant participant = participants.findParticipant(id);
+              return participant == null || participant.phase == Phase.PREPARED;
+            });
+    return !startNanosById.isEmpty();
+  }
+}
