@@ -1,5 +1,6 @@
 package io.lepanto.replication;
 
+import io.lepanto.storage.wal.EntryLocation;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,11 @@ final class LocalReplicatedLog implements ReplicatedLog {
   @Override
   public long getLastIndex() {
     return getReplica().getStore().getLog().getLastPosition().index();
+  }
+
+  @Override
+  public @Nullable EntryLocation findLocation(long index) {
+    return getReplica().getStore().getLog().findLocation(index);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.lepanto.replication;
 
+import io.lepanto.storage.wal.EntryLocation;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A fragment's log, as its local {@link StateMachine} uses it. Methods are called, and futures
@@ -27,6 +29,9 @@ public interface ReplicatedLog {
 
   /** Returns the index of the last entry in the local log, such as the one just appended. */
   long getLastIndex();
+
+  /** Returns where the entry that is being applied lies on the local disk, if it still does. */
+  @Nullable EntryLocation findLocation(long index);
 
   /** Returns the bytes appended but not yet applied, by which bulk writers pace themselves. */
   long getPendingBytes();

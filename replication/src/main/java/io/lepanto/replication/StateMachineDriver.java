@@ -92,7 +92,9 @@ final class StateMachineDriver {
 
   /** Starts a checkpoint if one was requested, or a restart would have to replay too much. */
   void checkpointIfDue(long intervalBytes) {
-    long replayBytes = log.getBytesAfter(checkpointIndex) - log.getBytesAfter(getAppliedIndex());
+    long replayBytes =
+        log.estimateReplayBytesAfter(checkpointIndex)
+            - log.estimateReplayBytesAfter(getAppliedIndex());
     if (isCheckpointRequested
         || replayBytes >= intervalBytes
         || checkpointIndex < log.getBaseIndex()) {

@@ -199,6 +199,13 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public synchronized void linkFile(String sourcePath, String targetPath) {
+    changeDirectory(
+        new DirectoryChange(
+            Disk.getParentPath(targetPath), null, targetPath, getInode(sourcePath)));
+  }
+
+  @Override
   public synchronized void deletePath(String path) {
     SimulatedInode inode = visibleInodes.get(path);
     if (inode != null) {
@@ -222,7 +229,8 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public synchronized long getAvailableBytes() {
-    long usedBytes = visibleInodes.values().stream().mapToLong(SimulatedInode::getSize).sum();
+    long usedBytes =
+        visibleInodes.values().stream().distinct().mapToLong(SimulatedInode::getSize).sum();
     return Math.max(0, capacityBytes - usedBytes);
   }
 

@@ -17,6 +17,7 @@ public sealed interface ReadResult {
   /**
    * The read needs blocks that are not in memory. Repeat it when {@code loaded} completes, which
    * happens on the event loop; the future fails if the blocks are unreadable or exceed the cache.
+   * Its value is the result of this read, for a caller that knows the rows not to have changed.
    */
-  record Cold(CompletableFuture<Void> loaded) implements ReadResult {}
+  record Cold(CompletableFuture<Rows> loaded) implements ReadResult {}
 }

@@ -4,6 +4,7 @@ import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
+import io.lepanto.storage.wal.EntryLocation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -103,14 +104,11 @@ public final class TableWrites {
     writer.writeBytes(key.getBytes());
     writer.writeByte((write.replacesRow() ? REPLACES_ROW : 0) | (values == null ? 0 : HAS_VALUES));
     if (values != null) {
-      writer.writeVarInt(values.size());
-      for (Object value : values) {
-        writer.writeValue(value);
-      }
+      EncodedRow.writeRow(writer, values);
     }
   }
 
-  static TableWrites read(BinaryReader reader) {
+  static TableWrites read(BinaryReader reader, @Nullable EntryLocation location) {
     TableWrites table = new TableWrites(reader.readVarLong());
     int flags = reader.readByte();
     table.isDropped = (flags & IS_DROPPED) != 0;
@@ -122,23 +120,17 @@ public final class TableWrites {
         table.addSegments(Stream.generate(reader::readLong).limit(count).toList());
       } else {
         for (int index = 0; index < count; index++) {
-          table.addWrite(ByteString.wrap(reader.readBytes()), readRow(reader));
+          table.addWrite(ByteString.wrap(reader.readBytes()), readRow(reader, location));
         }
       }
     }
     return table;
   }
 
-  private static RowWrite readRow(BinaryReader reader) {
+  private static RowWrite readRow(BinaryReader reader, @Nullable EntryLocation location) {
     int flags = reader.readByte();
-    List<@Nullable Object> values = null;
-    if ((flags & HAS_VALUES) != 0) {
-      int columnCount = reader.readVarInt();
-      values = new ArrayList<>(columnCount);
-      for (int index = 0; index < columnCount; index++) {
-        values.add(reader.readValue());
-      }
-    }
-    return new RowWrite((flags & REPLACES_ROW) != 0, values);
+    return new RowWrite(
+        (flags & REPLACES_ROW) != 0,
+        (flags & HAS_VALUES) == 0 ? null : new EncodedRow(reader, location));
   }
 }

@@ -7,6 +7,7 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.common.table.RowKeys;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
+import io.lepanto.storage.wal.EntryLocation;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -23,11 +24,11 @@ import org.jspecify.annotations.Nullable;
  * writeSet = version:u8 count:varint table*
  * table    = tableId:varint flags:u8 schema? count:varint layer*
  * layer    = 00 count:varint row* | 01 count:varint stagedId:i64*
- * row      = key:bytes flags:u8 (count:varint value*)?
+ * row      = key:bytes flags:u8 (count:varint byteCount:i32 value*)?
  * </pre>
  */
 public final class WriteSet {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int ROW_OVERHEAD_BYTES = 96;
   private static final int VALUE_OVERHEAD_BYTES = 24;
 
@@ -134,7 +135,12 @@ public final class WriteSet {
     }
   }
 
-  public static WriteSet read(BinaryReader reader) {
+  /**
+   * Decodes a write set, whose rows keep referring to the buffer of {@code reader}.
+   *
+   * @param location where that buffer lies in the log, if it is the payload of an entry
+   */
+  public static WriteSet read(BinaryReader reader, @Nullable EntryLocation location) {
     int version = reader.readByte();
     if (version != FORMAT_VERSION) {
       throw new DatabaseException(
@@ -144,7 +150,7 @@ public final class WriteSet {
     }
     WriteSet writes = new WriteSet();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      TableWrites table = TableWrites.read(reader);
+      TableWrites table = TableWrites.read(reader, location);
       writes.tables.put(table.getTableId(), table);
     }
     return writes;

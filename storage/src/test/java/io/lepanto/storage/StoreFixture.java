@@ -7,6 +7,7 @@ import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.table.ColumnConstraint;
 import io.lepanto.common.table.Partitioning;
 import io.lepanto.common.table.RowKeys;
@@ -39,6 +40,7 @@ final class StoreFixture {
   final List<DatabaseException> reportedDamage = new ArrayList<>();
   private final StorageConfiguration configuration;
   private long nextStagedId;
+  NodeEnvironment environment;
   StorageEngine engine;
   FragmentStore store;
 
@@ -77,7 +79,8 @@ final class StoreFixture {
       node.losePower();
     }
     node.getDisk().losePowerAfter(0);
-    engine = new StorageEngine(node.start(_ -> {}), configuration);
+    environment = node.start(_ -> {});
+    engine = new StorageEngine(environment, configuration);
     store = engine.openStore(DIRECTORY, reportedDamage::add);
   }
 
@@ -91,7 +94,7 @@ final class StoreFixture {
   void commit(WriteSet writes, long timestamp) {
     BinaryWriter writer = new BinaryWriter();
     writes.write(writer);
-    store.applyWrites(WriteSet.read(new BinaryReader(writer.toByteArray())), timestamp);
+    store.applyWrites(WriteSet.read(new BinaryReader(writer.toByteArray()), null), timestamp);
   }
 
   void putRows(TableSchema schema, List<List<Object>> rows, long timestamp) {

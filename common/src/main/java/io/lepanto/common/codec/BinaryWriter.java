@@ -16,10 +16,12 @@ public final class BinaryWriter {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  static final int NULL_TAG = 0;
-  static final int LONG_TAG = 1;
-  static final int DECIMAL_TAG = 2;
-  static final int BYTES_TAG = 3;
+
+  // The first byte of the output of writeValue.
+  public static final int NULL_TAG = 0;
+  public static final int LONG_TAG = 1;
+  public static final int DECIMAL_TAG = 2;
+  public static final int BYTES_TAG = 3;
 
   private static final int MAX_VAR_LONG_BYTES = 10;
   private static final int DEFAULT_CAPACITY = 128;

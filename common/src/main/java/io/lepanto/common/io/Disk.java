@@ -32,6 +32,12 @@ public interface Disk {
   /** Atomically renames a file, replacing any file at {@code targetPath}. */
   void renameFile(String sourcePath, String targetPath);
 
+  /**
+   * Gives the content of a synced file that is no longer written a second name, as a creation does.
+   * The two names share their blocks if the file system allows, and are deleted independently.
+   */
+  void linkFile(String sourcePath, String targetPath);
+
   /** Deletes a file, or a directory with its contents. Does nothing if {@code path} is absent. */
   void deletePath(String path);
 

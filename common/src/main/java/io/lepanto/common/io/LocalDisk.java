@@ -4,6 +4,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -79,6 +80,25 @@ public final class LocalDisk implements Disk {
       Files.move(source, root.resolve(targetPath), StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException failure) {
       throw createIoError("rename", source, failure);
+    }
+  }
+
+  @Override
+  public void linkFile(String sourcePath, String targetPath) {
+    Path source = root.resolve(sourcePath);
+    Path target = root.resolve(targetPath);
+    try {
+      try {
+        Files.createLink(target, source);
+      } catch (FileSystemException | UnsupportedOperationException _) {
+        // The paths are on different file systems, or on one without hard links.
+        Files.copy(source, target, StandardCopyOption.REPLACE_EXISTING);
+        try (DiskFile copy = openFile(targetPath)) {
+          copy.sync();
+        }
+      }
+    } catch (IOException failure) {
+      throw createIoError("link", source, failure);
     }
   }
 

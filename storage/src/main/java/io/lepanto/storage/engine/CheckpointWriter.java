@@ -148,7 +148,11 @@ final class CheckpointWriter {
     if (current == null) {
       current =
           new RunMerger(
-              directory, memtable.getSchema(), List.of(resolved), state.horizon(), _ -> false);
+              directory,
+              memtable.getSchema(),
+              List.of(resolved),
+              state.horizon(),
+              DataFile::isTransient);
       merger = current;
     }
     long startBytes = current.getWrittenBytes();

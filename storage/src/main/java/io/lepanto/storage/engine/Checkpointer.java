@@ -57,8 +57,7 @@ final class Checkpointer {
     }
     isRunning = true;
     long horizon = contents.getState().horizon();
-    contents.updateTables(
-        table -> table.dropTimestamp() <= horizon ? null : table.freezeMemtable());
+    contents.freezeMemtables();
     Manifest.Header header =
         new Manifest.Header(logIndex, horizon, contents.getLastCommitTimestamp(), attachment);
     long startNanos = environment.clock().getNanos();

@@ -3,6 +3,7 @@ package io.lepanto.storage.engine;
 import io.lepanto.storage.file.DataFile;
 import io.lepanto.storage.segment.Segment;
 import io.lepanto.storage.table.SegmentRun;
+import io.lepanto.storage.table.TableState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,7 +36,8 @@ final class CompactionPolicy {
   private CompactionPolicy() {}
 
   /** Returns the inputs of the next compaction, or none. */
-  static List<SegmentRun> selectInputs(List<SegmentRun> runs, long horizon) {
+  static List<SegmentRun> selectInputs(
+      List<SegmentRun> runs, long horizon, Set<DataFile> sparseFiles) {
     NavigableMap<Integer, List<SegmentRun>> tiers = new TreeMap<>();
     for (SegmentRun run : runs) {
       if (run.getVersionCount() < LARGE_ROW_COUNT) {
@@ -55,7 +57,7 @@ final class CompactionPolicy {
         }
       }
     }
-    Set<DataFile> sparseFiles = findSparseValueFiles(runs);
+
     for (SegmentRun run : runs) {
       if (run.getDeleteVector().countDeletedRows(horizon) >= DEAD_SHARE * run.getVersionCount()
           || isWorthCopyingValues(run.getSegment(), sparseFiles)) {
@@ -65,12 +67,16 @@ final class CompactionPolicy {
     return List.of();
   }
 
-  /** Returns the files in which wide values that {@code runs} refer to fill less than half. */
-  static Set<DataFile> findSparseValueFiles(List<SegmentRun> runs) {
+  /**
+   * Returns the files in which the wide values that {@code tables} refer to fill less than half.
+   */
+  static Set<DataFile> findSparseValueFiles(List<TableState> tables) {
     Map<DataFile, Long> usedBytes = new HashMap<>();
-    for (SegmentRun run : runs) {
-      for (DataFile file : run.getSegment().getValueFiles()) {
-        usedBytes.merge(file, run.getSegment().getWideValueBytes(file), Long::sum);
+    for (TableState table : tables) {
+      for (SegmentRun run : table.getSegmentRuns()) {
+        for (DataFile file : run.getValueFiles()) {
+          usedBytes.merge(file, run.getSegment().getWideValueBytes(file), Long::sum);
+        }
       }
     }
     usedBytes.entrySet().removeIf(entry -> entry.getValue() >= entry.getKey().getSize() / 2);

@@ -53,13 +53,16 @@ final class Compactor {
       return;
     }
     StoreState state = contents.getState();
-    for (TableState table : state.tables().values()) {
+    List<TableState> tables =
+        state.tables().values().stream()
+            .filter(table -> table.dropTimestamp() == GroupDeletes.NEVER)
+            .toList();
+    Set<DataFile> sparseFiles = CompactionPolicy.findSparseValueFiles(tables);
+    for (TableState table : tables) {
       List<SegmentRun> inputs =
-          table.dropTimestamp() == GroupDeletes.NEVER
-              ? CompactionPolicy.selectInputs(table.getSegmentRuns(), state.horizon())
-              : List.of();
+          CompactionPolicy.selectInputs(table.getSegmentRuns(), state.horizon(), sparseFiles);
       if (!inputs.isEmpty()) {
-        current = new Compaction(table, inputs, state.horizon());
+        current = new Compaction(table, inputs, state.horizon(), sparseFiles);
         current.runStep();
         return;
       }
@@ -70,6 +73,7 @@ final class Compactor {
     private final TableState table;
     private final List<SegmentRun> inputs;
     private final long horizon;
+    private final Set<DataFile> sparseFiles;
     private final long lease = files.acquireLease();
 
     // The background steps write these; the executors order them with the event loop.
@@ -77,10 +81,11 @@ final class Compactor {
     private @Nullable SegmentRun output;
     private long stepNanos;
 
-    Compaction(TableState table, List<SegmentRun> inputs, long horizon) {
+    Compaction(TableState table, List<SegmentRun> inputs, long horizon, Set<DataFile> sparseFiles) {
       this.table = table;
       this.inputs = inputs;
       this.horizon = horizon;
+      this.sparseFiles = sparseFiles;
     }
 
     void runStep() {
@@ -121,7 +126,7 @@ final class Compactor {
       List<ResolvedRun> runs =
           DeleteResolver.resolveRuns(
               ResolvedRun.captureRuns(inputs), frozenTombstones, BlockAccess.BACKGROUND);
-      Set<DataFile> sparseFiles = CompactionPolicy.findSparseValueFiles(table.getSegmentRuns());
+
       return new RunMerger(
           files.getDirectory(), table.schema(), runs, horizon, sparseFiles::contains);
     }

@@ -267,11 +267,9 @@ final class LocalFragmentStore implements FragmentStore {
       return pointReader.readRows(table, request);
     } catch (ColdBlockException _) {
       checkOpen();
-      CompletableFuture<Void> loaded = new CompletableFuture<>();
+      CompletableFuture<ReadResult.Rows> loaded = new CompletableFuture<>();
       files.runTask(
-          () -> loadBlocks(table, request),
-          _ -> loaded.complete(null),
-          loaded::completeExceptionally);
+          () -> loadBlocks(table, request), loaded::complete, loaded::completeExceptionally);
       return new ReadResult.Cold(loaded);
     }
   }
@@ -280,11 +278,11 @@ final class LocalFragmentStore implements FragmentStore {
    * Caches the blocks of a read in the background, or fails with 54000 if they cannot all fit. A
    * large read may evict blocks that it has just found in the cache, so it takes several rounds.
    */
-  private ReadResult loadBlocks(TableState table, PointReader.Request request) {
+  private ReadResult.Rows loadBlocks(TableState table, PointReader.Request request) {
     long capacityBytes = files.getDirectory().blockCache().getCapacityBytes();
     for (int round = 1; ; round++) {
       PointReader reader = new PointReader(BlockAccess.FOREGROUND);
-      ReadResult rows = reader.readRows(table, request);
+      ReadResult.Rows rows = reader.readRows(table, request);
       try {
         return reader.getBytesRead() < capacityBytes / 2
             ? rows

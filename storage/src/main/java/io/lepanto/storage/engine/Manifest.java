@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  *
  * <pre>
  * file    = envelope of: logIndex horizon lastCommitTimestamp attachment:bytes file* table* staged*
- * file    = fileId:i64 size crc32c:i32
+ * file    = fileId:i64 size crc32c:i32 isLogFile:u8
  * table   = schema dropTimestamp segment*
  * segment = fileId:i64 commitTimestamp deleteFileId:i64
  * staged  = stagedId:i64 fileId:i64 isComplete:u8

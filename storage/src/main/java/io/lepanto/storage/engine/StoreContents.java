@@ -11,6 +11,7 @@ import io.lepanto.storage.read.StoreState;
 import io.lepanto.storage.segment.Segment;
 import io.lepanto.storage.table.Memtable;
 import io.lepanto.storage.table.Run;
+import io.lepanto.storage.table.SegmentRun;
 import io.lepanto.storage.table.SegmentTombstones;
 import io.lepanto.storage.table.TableState;
 import io.lepanto.storage.table.Tombstones;
@@ -31,6 +32,7 @@ final class StoreContents {
   private static final int DELETED_ROW_BYTES = 32;
 
   private final StoreFiles files;
+  private final PinnedLogFiles logFiles;
   private final NavigableMap<Long, PartialSegment> partialSegments = new TreeMap<>();
   private final List<DataFile> unwrittenFiles = new ArrayList<>();
   private StoreState state = new StoreState(new TreeMap<>(), new TreeMap<>(), 0);
@@ -41,6 +43,7 @@ final class StoreContents {
 
   StoreContents(StoreFiles files) {
     this.files = files;
+    logFiles = new PinnedLogFiles(files);
   }
 
   void restoreState(
@@ -107,6 +110,13 @@ final class StoreContents {
     tables.put(table.schema().tableId(), table);
     countMemtables(table);
     state = new StoreState(tables, state.stagedSegments(), state.horizon());
+  }
+
+  /** Ends the writes to all memtables, and removes the tables that no reader can see. */
+  void freezeMemtables() {
+    long horizon = state.horizon();
+    updateTables(table -> table.dropTimestamp() <= horizon ? null : table.freezeMemtable());
+    logFiles.freezeFiles();
   }
 
   /** Replaces every table by its image under {@code update}, or removes it if that is null. */
@@ -183,16 +193,23 @@ final class StoreContents {
 
   /** Returns the ids of the files that the current state refers to. */
   Set<Long> collectFileIds() {
+    Set<Long> fileIds = new HashSet<>();
     List<Segment> segments = new ArrayList<>(state.stagedSegments().values());
     for (TableState table : state.tables().values()) {
-      table.getSegmentRuns().forEach(run -> segments.add(run.getSegment()));
+      for (Run run : table.runs()) {
+        switch (run) {
+          case SegmentRun segmentRun -> segments.add(segmentRun.getSegment());
+          case Memtable memtable ->
+              memtable.getValueFiles().forEach(file -> fileIds.add(file.getFileId()));
+        }
+      }
       for (Tombstones tombstones : table.tombstones()) {
         if (tombstones instanceof SegmentTombstones deletion) {
           segments.add(deletion.getSegment());
         }
       }
     }
-    Set<Long> fileIds = new HashSet<>();
+
     for (Segment segment : segments) {
       fileIds.add(segment.getFile().getFileId());
       segment.getValueFiles().forEach(file -> fileIds.add(file.getFileId()));
@@ -215,7 +232,7 @@ final class StoreContents {
     for (WriteLayer layer : writes.getLayers()) {
       Memtable before = table.activeMemtable();
       long sizeBefore = before == null ? 0 : before.getSizeInBytes();
-      table = table.applyLayer(layer, timestamp, state::getStagedSegment);
+      table = table.applyLayer(layer, timestamp, state::getStagedSegment, logFiles);
       Memtable after = table.activeMemtable();
       memtableBytes += after == null ? 0 : after.getSizeInBytes() - sizeBefore;
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.io.DiskFile;
 import io.lepanto.common.io.IoPriority;
+import io.lepanto.storage.wal.SharedLogFile;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.locks.ReentrantLock;
@@ -13,17 +14,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable file of a store. A new file may exist only in memory at first, and is readable from
- * there until {@link #persist} has written it. Thread-safe.
+ * there until {@link #persist} has written it. Likewise, a file of wide values may be a part of the
+ * log at first, until {@link #persist} links it into the store's directory. Thread-safe.
  */
 public final class DataFile {
   private static final int VERIFY_BUFFER_BYTES = 256 << 10;
 
   private final StoreDirectory directory;
-  private final FileDescription description;
+
   private final String path;
   private final ReentrantLock persistLock = new ReentrantLock();
+  private volatile FileDescription description;
   private volatile byte @Nullable [] content;
   private volatile @Nullable DiskFile handle;
+
+  /** The pinned log file, until this one is linked or closed. */
+  private volatile @Nullable SharedLogFile logFile;
 
   private DataFile(StoreDirectory directory, FileDescription description) {
     this.directory = directory;
@@ -34,8 +40,19 @@ public final class DataFile {
   /** Returns a new file that holds {@code content}, whose CRC32C is given. Does not block. */
   public static DataFile createInMemory(StoreDirectory directory, byte[] content, int checksum) {
     long fileId = directory.generateFileId();
-    DataFile file = new DataFile(directory, new FileDescription(fileId, content.length, checksum));
+    DataFile file =
+        new DataFile(directory, new FileDescription(fileId, content.length, checksum, false));
     file.content = content;
+    return file;
+  }
+
+  /**
+   * Returns a new file that reads from {@code pinnedFile}, and takes over the pin. Does not block.
+   */
+  public static DataFile createInLog(StoreDirectory directory, SharedLogFile pinnedFile) {
+    DataFile file =
+        new DataFile(directory, new FileDescription(directory.generateFileId(), 0, 0, true));
+    file.logFile = pinnedFile;
     return file;
   }
 
@@ -47,7 +64,12 @@ public final class DataFile {
     }
     DiskFile handle = directory.getDisk().openFile(file.path);
     try {
-      FileFormat.checkEqual(file.path, "size", handle.getSize(), description.size());
+      long size = handle.getSize();
+      FileFormat.checkEqual(
+          file.path,
+          "size",
+          description.isLogFile() ? Math.min(size, description.size()) : size,
+          description.size());
     } catch (DatabaseException failure) {
       handle.close();
       throw failure;
@@ -81,7 +103,19 @@ public final class DataFile {
     return content != null;
   }
 
-  /** Writes and syncs the file unless that has happened. The directory is not synced. */
+  /** Records that the store keeps the first {@code size} bytes of the log file for good. */
+  public void keepLogFile(int size) {
+    description = new FileDescription(getFileId(), size, 0, true);
+  }
+
+  /** Returns whether this is a log file that a flush must copy its values from. */
+  public boolean isTransient() {
+    return description.isLogFile() && getSize() == 0;
+  }
+
+  /**
+   * Writes and syncs the file, or links it, unless that has happened. The directory is not synced.
+   */
   public void persist() {
     persistLock.lock();
     try {
@@ -92,6 +126,12 @@ public final class DataFile {
         }
         handle = directory.getDisk().openFile(path);
         content = null;
+      }
+      SharedLogFile source = logFile;
+      if (source != null) {
+        getHandle();
+        directory.getDisk().linkFile(source.getPath(), path);
+        releaseLogFile();
       }
     } finally {
       persistLock.unlock();
@@ -117,7 +157,7 @@ public final class DataFile {
       return;
     }
     try {
-      requireNonNull(handle).read(position, ByteBuffer.wrap(output, offset, length), priority);
+      getHandle().read(position, ByteBuffer.wrap(output, offset, length), priority);
     } catch (DatabaseException failure) {
       directory.damageListener().accept(failure);
       throw failure;
@@ -145,6 +185,10 @@ public final class DataFile {
 
   /** Reads the whole file, and fails with XX001 unless it has the expected checksum. */
   public void verifyContent() {
+    if (description.isLogFile()) {
+      verifyLogFile();
+      return;
+    }
     CRC32C checksum = new CRC32C();
     byte[] buffer = new byte[(int) Math.min(getSize(), VERIFY_BUFFER_BYTES)];
     for (long position = 0; position < getSize(); position += buffer.length) {
@@ -163,6 +207,7 @@ public final class DataFile {
     if (openHandle != null) {
       openHandle.close();
     }
+    releaseLogFile();
   }
 
   /** Closes and deletes the file. */
@@ -173,7 +218,8 @@ public final class DataFile {
 
   /** Shortens a file without readers, or deletes it and returns true if nothing would remain. */
   public boolean shortenOrDelete(long newSize) {
-    boolean isDeleted = newSize == 0 || isInMemory();
+    // The log may still read the same blocks under its own name.
+    boolean isDeleted = newSize == 0 || isInMemory() || description.isLogFile();
     if (isDeleted) {
       delete();
     } else {
@@ -183,6 +229,39 @@ public final class DataFile {
       }
     }
     return isDeleted;
+  }
+
+  private DiskFile getHandle() {
+    if (handle == null) {
+      persistLock.lock();
+      try {
+        if (handle == null) {
+          handle = directory.getDisk().openFile(requireNonNull(logFile).getPath());
+        }
+      } finally {
+        persistLock.unlock();
+      }
+    }
+    return requireNonNull(handle);
+  }
+
+  private void releaseLogFile() {
+    SharedLogFile pinnedFile = logFile;
+    logFile = null;
+    if (pinnedFile != null) {
+      pinnedFile.unpin();
+    }
+  }
+
+  private void verifyLogFile() {
+    try {
+      if (!isTransient() && !SharedLogFile.isIntact(getHandle(), getSize())) {
+        throw FileFormat.createDamageError(path, "a log record has an invalid checksum");
+      }
+    } catch (DatabaseException failure) {
+      directory.damageListener().accept(failure);
+      throw failure;
+    }
   }
 
   private void checkChecksum(long offset, int actual, int expected) {

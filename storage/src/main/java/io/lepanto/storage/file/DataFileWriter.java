@@ -58,7 +58,8 @@ public final class DataFileWriter {
   /** Opens the complete file for reading. Its directory is not synced. */
   public DataFile finishFile() {
     output.close();
-    return DataFile.open(directory, new FileDescription(fileId, size, (int) checksum.getValue()));
+    return DataFile.open(
+        directory, new FileDescription(fileId, size, (int) checksum.getValue(), false));
   }
 
   /** Closes the unfinished file and leaves its deletion to the next recovery. */

@@ -101,7 +101,7 @@ public final class PointReader {
     for (int column = 0; column < schema.columns().size(); column++) {
       if (version.run() instanceof Memtable memtable
           && column < memtable.getSchema().columns().size()) {
-        values.add(memtable.getValue(version.group(), column, version.row()));
+        values.add(memtable.getValue(reader, version.group(), column, version.row()));
       } else {
         ColumnVector vector =
             vectors.getColumn(schema.columns().get(column).representation().ordinal());

@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import java.util.function.LongFunction;
 
 /** An immutable file of rows in (slice, primary key) order, stored by column. Thread-safe. */
-public final class Segment {
+public final class Segment implements ValueFileResolver {
   private final DataFile file;
   private final SegmentFooter footer;
   private final KeyEncoder keyEncoder;
@@ -128,7 +128,8 @@ public final class Segment {
     return file.getSize() - getWideValueBytes(file) + valueBytes;
   }
 
-  DataFile getValueFile(ValueReference reference) {
+  @Override
+  public DataFile getValueFile(ValueReference reference) {
     return requireNonNull(valueFiles.get(reference.fileId()));
   }
 

@@ -1,5 +1,6 @@
 package io.lepanto.storage.segment;
 
+import io.lepanto.common.type.ByteString;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
@@ -12,6 +13,7 @@ import io.lepanto.storage.file.DataFile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +82,8 @@ public final class SegmentReader {
     byte[] block = loadBlock(segment, groupIndex, column);
     if (ColumnBlock.hasReferences(block)) {
       decoder.decodeColumn(block, group.rowCount(), rows, references);
-      resolveReferences(segment, block, (BytesVector) output);
+      resolveReferences(
+          segment, references, index -> decoder.isReference(block, index), (BytesVector) output);
     } else {
       decoder.decodeColumn(block, group.rowCount(), rows, output);
     }
@@ -130,16 +133,25 @@ public final class SegmentReader {
     return buffer;
   }
 
-  private void resolveReferences(Segment segment, byte[] block, BytesVector output) {
-    output.reset(references.getSize());
+  /** Returns one wide value, for a point read. */
+  public ByteString readValue(ValueFileResolver source, ValueReference reference) {
+    bytesRead += reference.block().length();
+    return ByteString.wrap(
+        access.loadBlock(source.getValueFile(reference), reference.block(), byte[]::new));
+  }
+
+  /** Copies {@code strings} to {@code output}, replacing each reference by its wide value. */
+  public void resolveReferences(
+      ValueFileResolver source, BytesVector strings, IntPredicate isReference, BytesVector output) {
+    output.reset(strings.getSize());
     List<PendingValue> pending = new ArrayList<>();
-    for (int index = 0; index < references.getSize(); index++) {
-      if (references.isNull(index) || !decoder.isReference(block, index)) {
-        output.copyValue(index, references, index);
+    for (int index = 0; index < strings.getSize(); index++) {
+      if (strings.isNull(index) || !isReference.test(index)) {
+        output.copyValue(index, strings, index);
         continue;
       }
-      ValueReference reference = ValueReference.decode(references, index);
-      DataFile file = segment.getValueFile(reference);
+      ValueReference reference = ValueReference.decode(strings, index);
+      DataFile file = source.getValueFile(reference);
       Block value = reference.block();
       bytesRead += value.length();
       if (access.isPointRead()) {

@@ -172,7 +172,7 @@ public final class SegmentWriter {
     ValueReference reference;
     if (source.holdsReference(column, row)) {
       reference =
-          transferValue(requireNonNull(source.segment()), ValueReference.decode(input, row));
+          transferValue(requireNonNull(source.valueFiles()), ValueReference.decode(input, row));
     } else if (!input.isNull(row) && input.getLengths()[row] > ValueReference.MAX_INLINE_BYTES) {
       reference = writeValue(input.getData(), input.getStarts()[row], input.getLengths()[row]);
     } else {
@@ -189,8 +189,8 @@ public final class SegmentWriter {
     wideValueBytes.merge(reference.fileId(), (long) reference.block().length(), Long::sum);
   }
 
-  private ValueReference transferValue(Segment segment, ValueReference reference) {
-    DataFile file = segment.getValueFile(reference);
+  private ValueReference transferValue(ValueFileResolver source, ValueReference reference) {
+    DataFile file = source.getValueFile(reference);
     if (!shouldCopyValues.test(file)) {
       return new ValueReference(file.getFileId(), reference.block());
     }

@@ -11,15 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param columns all columns of the writer's schema
  * @param keys the encoded key of each row
  * @param timestamps the commit timestamp of each row, or null if they are not committed yet
- * @param segment the segment that the rows come from, if any
- * @param isReference for each column of byte strings that is read from {@code segment}, which
+ * @param valueFiles the run that the rows come from, if any
+ * @param isReference for each column of byte strings that is read from {@code valueFiles}, which
  *     values are unresolved references; otherwise null
  */
 public record SourceRows(
     RowBatch columns,
     BytesVector keys,
     @Nullable LongVector timestamps,
-    @Nullable Segment segment,
+    @Nullable ValueFileResolver valueFiles,
     boolean[] @Nullable [] isReference) {
 
   boolean holdsReference(int column, int row) {

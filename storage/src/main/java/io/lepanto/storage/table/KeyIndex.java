@@ -16,33 +16,41 @@ final class KeyIndex {
   static final int NO_ROW = -1;
 
   private static final int LEAF_CAPACITY = 32;
+  private static final int SPARE_ENTRY_COUNT = 8;
   private static final int INITIAL_KEY_CAPACITY = 8;
   private static final VarHandle LEAVES = MethodHandles.arrayElementVarHandle(Leaf[].class);
 
-  /** The key of each row. A row is stored here before any leaf refers to it. */
-  private volatile ByteString[] keys = new ByteString[0];
+  private final ByteArena keys = new ByteArena();
+
+  /** The range of each row's key. A row is stored here before any leaf refers to it. */
+  private volatile long[] keyRanges = new long[0];
 
   private volatile Root root = new Root(Leaf.EMPTY, new Leaf[] {Leaf.EMPTY});
 
-  /** Entries in key order. Immutable. */
-  private record Leaf(long[] words, int[] rows) {
-    static final Leaf EMPTY = new Leaf(new long[0], new int[0]);
-
-    int getSize() {
-      return rows.length;
-    }
+  /**
+   * Entries in key order. The first {@code size} elements of the arrays never change, so a leaf
+   * that only adds a last entry shares them.
+   */
+  private record Leaf(long[] words, int[] rows, int size) {
+    static final Leaf EMPTY = new Leaf(new long[0], new int[0], 0);
 
     Leaf copyRange(int from, int to) {
-      return new Leaf(Arrays.copyOfRange(words, from, to), Arrays.copyOfRange(rows, from, to));
+      return new Leaf(
+          Arrays.copyOfRange(words, from, to), Arrays.copyOfRange(rows, from, to), to - from);
     }
 
     Leaf insertEntry(int position, long word, int row) {
-      Leaf copy = copyRange(0, getSize() + 1);
-      System.arraycopy(words, position, copy.words, position + 1, getSize() - position);
-      System.arraycopy(rows, position, copy.rows, position + 1, getSize() - position);
-      copy.words[position] = word;
-      copy.rows[position] = row;
-      return copy;
+      long[] newWords = words;
+      int[] newRows = rows;
+      if (position < size || size == rows.length) {
+        newWords = Arrays.copyOf(words, size + SPARE_ENTRY_COUNT);
+        newRows = Arrays.copyOf(rows, size + SPARE_ENTRY_COUNT);
+        System.arraycopy(words, position, newWords, position + 1, size - position);
+        System.arraycopy(rows, position, newRows, position + 1, size - position);
+      }
+      newWords[position] = word;
+      newRows[position] = row;
+      return new Leaf(newWords, newRows, size + 1);
     }
   }
 
@@ -71,11 +79,11 @@ final class KeyIndex {
     /** Moves to the first or next entry, and returns false if there is none. */
     boolean advance() {
       position++;
-      if (position >= leaf.getSize() && leafIndex + 1 < tree.leaves().length) {
+      if (position >= leaf.size() && leafIndex + 1 < tree.leaves().length) {
         leaf = tree.getLeaf(++leafIndex);
         position = 0;
       }
-      return position < leaf.getSize();
+      return position < leaf.size();
     }
 
     int getRow() {
@@ -83,7 +91,11 @@ final class KeyIndex {
     }
 
     ByteString getKey() {
-      return keys[getRow()];
+      return keys.copyRange(keyRanges[getRow()]);
+    }
+
+    boolean isBefore(ByteString key) {
+      return keys.compareRange(keyRanges[getRow()], key) < 0;
     }
   }
 
@@ -108,12 +120,12 @@ final class KeyIndex {
    *     find {@code row}
    */
   void putRow(ByteString key, int row, int[] previousRows) {
-    ByteString[] rowKeys = keys;
-    if (row == rowKeys.length) {
-      rowKeys = Arrays.copyOf(rowKeys, Math.max(INITIAL_KEY_CAPACITY, row + row / 2));
-      keys = rowKeys;
+    long[] ranges = keyRanges;
+    if (row == ranges.length) {
+      ranges = Arrays.copyOf(ranges, Math.max(INITIAL_KEY_CAPACITY, row + row / 2));
+      keyRanges = ranges;
     }
-    rowKeys[row] = key;
+    ranges[row] = keys.appendBytes(key.getBytes(), 0, key.getLength());
     Root tree = root;
     long word = Segment.computeKeyWord(key);
     int leafIndex = findLeaf(tree, word, key);
@@ -123,10 +135,10 @@ final class KeyIndex {
     if (position < 0) {
       leaf = leaf.insertEntry(~position, word, row);
     } else {
-      leaf = new Leaf(leaf.words(), leaf.rows().clone());
+      leaf = new Leaf(leaf.words(), leaf.rows().clone(), leaf.size());
       leaf.rows()[position] = row;
     }
-    if (leaf.getSize() <= Math.max(LEAF_CAPACITY, tree.leaves().length / 4)) {
+    if (leaf.size() <= Math.max(LEAF_CAPACITY, tree.leaves().length / 4)) {
       LEAVES.setRelease(tree.leaves(), leafIndex, leaf);
     } else {
       root = splitLeaf(tree, leafIndex, leaf);
@@ -135,11 +147,11 @@ final class KeyIndex {
 
   /** A split copies the root, which is why leaves grow with it: both stay near the square root. */
   private static Root splitLeaf(Root tree, int leafIndex, Leaf leaf) {
-    int middle = leaf.getSize() / 2;
+    int middle = leaf.size() / 2;
     Leaf[] leaves = Arrays.copyOf(tree.leaves(), tree.leaves().length + 1);
     System.arraycopy(leaves, leafIndex, leaves, leafIndex + 1, tree.leaves().length - leafIndex);
     leaves[leafIndex] = leaf.copyRange(0, middle);
-    leaves[leafIndex + 1] = leaf.copyRange(middle, leaf.getSize());
+    leaves[leafIndex + 1] = leaf.copyRange(middle, leaf.size());
     return new Root(
         tree.separators().insertEntry(leafIndex, leaf.words()[middle], leaf.rows()[middle]),
         leaves);
@@ -153,12 +165,12 @@ final class KeyIndex {
   /** Searches as {@link Arrays#binarySearch} does, trying the end first since keys often ascend. */
   private int searchLeaf(Leaf leaf, long word, ByteString key) {
     int low = 0;
-    int high = leaf.getSize() - 1;
+    int high = leaf.size() - 1;
     for (int probe = high; low <= high; probe = (low + high) >>> 1) {
       long probedWord = leaf.words()[probe];
       int order =
           probedWord == word
-              ? keys[leaf.rows()[probe]].compareTo(key)
+              ? keys.compareRange(keyRanges[leaf.rows()[probe]], key)
               : Long.compare(probedWord, word);
       if (order == 0) {
         return probe;

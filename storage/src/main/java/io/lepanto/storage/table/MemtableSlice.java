@@ -1,12 +1,16 @@
 package io.lepanto.storage.table;
 
+import io.lepanto.common.codec.BinaryReader;
+import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.table.TableSchema.ColumnSchema;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
 import io.lepanto.storage.encoding.RowSelection;
+import io.lepanto.storage.segment.ValueReference;
 import io.lepanto.storage.segment.ZoneMap;
 import java.util.Arrays;
 import java.util.List;
@@ -25,6 +29,14 @@ final class MemtableSlice {
   private static final int OBJECT_OVERHEAD_BYTES = 48;
   private static final int DECIMAL_BYTES = 112;
 
+  /** The timestamps, version link and index entry of a row, with the arrays' spare capacity. */
+  private static final int ROW_OVERHEAD_BYTES = 56;
+
+  private static final int COLUMN_BYTES = 12;
+
+  /** Set in the range of a byte string that is an encoded {@link ValueReference}. */
+  private static final long REFERENCE_FLAG = Long.MIN_VALUE;
+
   private final List<ColumnSchema> columns;
 
   private final KeyIndex index = new KeyIndex();
@@ -32,13 +44,22 @@ final class MemtableSlice {
   private final long[] minimums;
   private final long[] maximums;
   private final int[] nullCounts;
+  private final boolean[] hasReferences;
+  private final ByteArena strings = new ByteArena();
+  private final BinaryWriter referenceWriter = new BinaryWriter(0);
+
+  /** The heap bytes of the row that is being added. */
+  private long addedBytes;
+
   private long maximumTimestamp = Long.MIN_VALUE;
   private volatile Storage storage;
   private volatile int rowCount;
   private volatile int deletedCount;
 
   /**
-   * For each column, {@code longs} and {@code nulls} are used if it is LONG, else {@code objects}.
+   * For each column, {@code longs} holds a LONG or the range of a short byte string in the arena.
+   * Only decimals and wide values are {@code objects}, so that a row adds no work to a young
+   * collection.
    */
   private record Storage(
       long[][] longs,
@@ -54,6 +75,7 @@ final class MemtableSlice {
     minimums = new long[count];
     maximums = new long[count];
     nullCounts = new int[count];
+    hasReferences = new boolean[count];
     Arrays.fill(minimums, Long.MAX_VALUE);
     Arrays.fill(maximums, Long.MIN_VALUE);
     storage =
@@ -66,42 +88,68 @@ final class MemtableSlice {
             new int[0]);
   }
 
-  /** Adds the newest version of {@code key}, and returns the heap bytes that it takes. */
-  long appendRow(ByteString key, List<@Nullable Object> values, long timestamp) {
+  /** Starts a row. The caller then sets every column once, and calls {@link #finishRow}. */
+  void beginRow() {
     int row = rowCount;
     if (row == storage.commitTimestamps().length) {
       storage = copyStorage(Math.max(INITIAL_CAPACITY, row + row / 2));
     }
-    Storage arrays = storage;
-    long addedBytes = 2L * OBJECT_OVERHEAD_BYTES + key.getLength();
-    for (int column = 0; column < columns.size(); column++) {
-      Object value =
-          column < values.size() ? values.get(column) : columns.get(column).missingValue();
-      addedBytes += Long.BYTES + Integer.BYTES;
-      if (value == null) {
+    addedBytes = ROW_OVERHEAD_BYTES + (long) COLUMN_BYTES * columns.size();
+  }
+
+  void setValue(int column, @Nullable Object value) {
+    switch (value) {
+      case null -> {
         nullCounts[column]++;
-        if (isLong(column)) {
-          arrays.nulls()[column][row] = true;
-        }
-      } else if (value instanceof Long number) {
-        arrays.longs()[column][row] = number;
-        minimums[column] = Math.min(minimums[column], number);
-        maximums[column] = Math.max(maximums[column], number);
-      } else {
-        arrays.objects()[column][row] = value;
+        storage.nulls()[column][rowCount] = true;
+      }
+      case Long number -> setLong(column, number);
+      case ByteString string when string.getLength() <= ValueReference.MAX_INLINE_BYTES ->
+          setBytes(column, string.getBytes(), 0, string.getLength());
+      default -> {
+        storage.objects()[column][rowCount] = value;
         addedBytes +=
             value instanceof ByteString string
                 ? OBJECT_OVERHEAD_BYTES + string.getLength()
                 : DECIMAL_BYTES;
       }
     }
+  }
+
+  void setLong(int column, long value) {
+    storage.longs()[column][rowCount] = value;
+    minimums[column] = Math.min(minimums[column], value);
+    maximums[column] = Math.max(maximums[column], value);
+  }
+
+  /** Sets a column to a copy of {@code source[offset, offset + length)}. */
+  void setBytes(int column, byte[] source, int offset, int length) {
+    if (length > ValueReference.MAX_INLINE_BYTES) {
+      setValue(column, ByteString.copyOf(source, offset, length));
+    } else {
+      storage.longs()[column][rowCount] = strings.appendBytes(source, offset, length);
+      addedBytes += length + length / 4;
+    }
+  }
+
+  void setReference(int column, ValueReference reference) {
+    referenceWriter.clear();
+    reference.write(referenceWriter);
+    setBytes(column, referenceWriter.getBuffer(), 0, referenceWriter.getSize());
+    storage.longs()[column][rowCount] |= REFERENCE_FLAG;
+    hasReferences[column] = true;
+  }
+
+  /** Publishes the row as the newest version of {@code key}, and returns its heap bytes. */
+  long finishRow(ByteString key, long timestamp) {
+    int row = rowCount;
+    Storage arrays = storage;
     arrays.commitTimestamps()[row] = timestamp;
     arrays.deleteTimestamps()[row] = GroupDeletes.NEVER;
-
     maximumTimestamp = Math.max(maximumTimestamp, timestamp);
     index.putRow(key, row, arrays.previousVersions());
     rowCount = row + 1;
-    return addedBytes;
+    return addedBytes + key.getLength();
   }
 
   /** Deletes the newest version of {@code key}; returns false if it has no version here. */
@@ -176,6 +224,16 @@ final class MemtableSlice {
     copyLongs(storage.commitTimestamps(), rows, output);
   }
 
+  boolean hasReferences(int column) {
+    return hasReferences[column];
+  }
+
+  /** Returns whether a value of a column of byte strings is a reference. */
+  boolean isReference(int column, int row) {
+    return (storage.longs()[column][row] & REFERENCE_FLAG) != 0;
+  }
+
+  /** Reads rows of a column. A value that is in the log yields its encoded reference. */
   void readColumn(int column, RowSelection rows, ColumnVector output) {
     Storage arrays = storage;
     if (output instanceof LongVector longs) {
@@ -189,18 +247,41 @@ final class MemtableSlice {
     } else {
       output.reset(rows.getCount());
       for (int position = 0; position < rows.getCount(); position++) {
-        output.setValue(position, arrays.objects()[column][rows.getRow(position)]);
+        int row = rows.getRow(position);
+        Object object = arrays.objects()[column][row];
+        if (object != null || arrays.nulls()[column][row]) {
+          output.setValue(position, object);
+        } else {
+          long range = arrays.longs()[column][row] & ~REFERENCE_FLAG;
+          ((BytesVector) output)
+              .setBytes(
+                  position,
+                  strings.getBytes(),
+                  ByteArena.getOffset(range),
+                  ByteArena.getLength(range));
+        }
       }
     }
   }
 
-  /** Returns one scalar without copying its bytes. */
+  /** Returns one scalar, or the {@link ValueReference} of a value that is in the log. */
   @Nullable Object getValue(int column, int row) {
     Storage arrays = storage;
-    if (!isLong(column)) {
-      return arrays.objects()[column][row];
+    if (arrays.nulls()[column][row]) {
+      return null;
     }
-    return arrays.nulls()[column][row] ? null : arrays.longs()[column][row];
+    long word = arrays.longs()[column][row];
+    if (isLong(column)) {
+      return word;
+    }
+    Object object = arrays.objects()[column][row];
+    if (object != null) {
+      return object;
+    }
+    ByteString string = strings.copyRange(word & ~REFERENCE_FLAG);
+    return (word & REFERENCE_FLAG) == 0
+        ? string
+        : ValueReference.read(new BinaryReader(string.getBytes()));
   }
 
   private static void copyLongs(long[] source, RowSelection rows, LongVector output) {
@@ -226,10 +307,9 @@ final class MemtableSlice {
     boolean[][] nulls = old.nulls().clone();
     @Nullable Object[][] objects = old.objects().clone();
     for (int column = 0; column < columns.size(); column++) {
-      if (isLong(column)) {
-        longs[column] = Arrays.copyOf(longs[column], capacity);
-        nulls[column] = Arrays.copyOf(nulls[column], capacity);
-      } else {
+      longs[column] = Arrays.copyOf(longs[column], capacity);
+      nulls[column] = Arrays.copyOf(nulls[column], capacity);
+      if (!isLong(column)) {
         objects[column] = Arrays.copyOf(objects[column], capacity);
       }
     }

@@ -1,7 +1,5 @@
 package io.lepanto.storage.table;
 
-import static java.util.Objects.requireNonNull;
-
 import io.lepanto.common.table.Partitioning;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.vector.BytesVector;
@@ -12,10 +10,10 @@ import io.lepanto.storage.encoding.ColumnBlock;
 import io.lepanto.storage.encoding.RowSelection;
 import io.lepanto.storage.file.BlockAccess;
 import io.lepanto.storage.segment.KeyEncoder;
-import io.lepanto.storage.segment.Segment;
 import io.lepanto.storage.segment.SegmentReader;
 import io.lepanto.storage.segment.SegmentWriter;
 import io.lepanto.storage.segment.SourceRows;
+import io.lepanto.storage.segment.ValueFileResolver;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,14 +55,18 @@ final class MergeInput {
     RowBatch columns = RowBatch.create(schema.getRepresentations());
     keyColumns =
         columns.selectColumns(schema.keyColumns().stream().mapToInt(Integer::intValue).toArray());
-    Segment segment = run instanceof SegmentRun segmentRun ? segmentRun.getSegment() : null;
+    ValueFileResolver valueFiles =
+        switch (run) {
+          case SegmentRun segmentRun -> segmentRun.getSegment();
+          case Memtable memtable -> memtable;
+        };
     boolean[] @Nullable [] isReference = new boolean[columns.getColumnCount()][];
-    for (int column = 0; segment != null && column < segment.getColumnCount(); column++) {
+    for (int column = 0; column < run.getSchema().columns().size(); column++) {
       if (columns.getColumn(column) instanceof BytesVector) {
         isReference[column] = new boolean[BATCH_ROWS];
       }
     }
-    rows = new SourceRows(columns, new BytesVector(), timestamps, segment, isReference);
+    rows = new SourceRows(columns, new BytesVector(), timestamps, valueFiles, isReference);
   }
 
   /** Makes at least one row current, or returns false at the end of the run. */
@@ -144,9 +146,11 @@ final class MergeInput {
       boolean[] flags = rows.isReference()[column];
       if (flags == null) {
         run.readColumn(reader, schema, group, column, selection, output);
+      } else if (run instanceof Memtable memtable) {
+        memtable.readUnresolved(group, column, selection, (BytesVector) output, flags);
       } else {
         reader.readUnresolved(
-            requireNonNull(rows.segment()), group, column, selection, (BytesVector) output, flags);
+            ((SegmentRun) run).getSegment(), group, column, selection, (BytesVector) output, flags);
       }
     }
     keyColumns.setRowCount(count);

@@ -9,9 +9,11 @@ import io.lepanto.common.vector.LongVector;
 import io.lepanto.storage.ColumnStatistics;
 import io.lepanto.storage.KeyRange;
 import io.lepanto.storage.encoding.RowSelection;
+import io.lepanto.storage.file.DataFile;
 import io.lepanto.storage.segment.KeySeeker;
 import io.lepanto.storage.segment.SegmentReader;
 import io.lepanto.storage.segment.ZoneMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -72,6 +74,9 @@ public abstract sealed class Run permits Memtable, SegmentRun {
 
   /** Returns the index of the first group of {@code slice} or a later slice, or the group count. */
   public abstract int getFirstGroup(int slice);
+
+  /** Returns the files that hold the wide values which the rows refer to. */
+  public abstract Collection<DataFile> getValueFiles();
 
   public abstract int getRowCount(int group);
 

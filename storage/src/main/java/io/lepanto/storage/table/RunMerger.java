@@ -50,12 +50,7 @@ public final class RunMerger {
     this.directory = directory;
     inputs = runs.stream().map(run -> new MergeInput(schema, run, horizon)).toList();
     for (ResolvedRun run : runs) {
-      if (run.run() instanceof SegmentRun segmentRun) {
-        segmentRun
-            .getSegment()
-            .getValueFiles()
-            .forEach(file -> valueFiles.put(file.getFileId(), file));
-      }
+      run.run().getValueFiles().forEach(file -> valueFiles.put(file.getFileId(), file));
     }
     fileWriter = new DataFileWriter(directory);
     writer = new SegmentWriter(schema, fileWriter, shouldCopyValues);

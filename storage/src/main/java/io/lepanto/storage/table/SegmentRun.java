@@ -9,10 +9,12 @@ import io.lepanto.common.vector.LongVector;
 import io.lepanto.storage.ColumnStatistics;
 import io.lepanto.storage.KeyRange;
 import io.lepanto.storage.encoding.RowSelection;
+import io.lepanto.storage.file.DataFile;
 import io.lepanto.storage.segment.KeySeeker;
 import io.lepanto.storage.segment.Segment;
 import io.lepanto.storage.segment.SegmentReader;
 import io.lepanto.storage.segment.ZoneMap;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 
@@ -48,6 +50,11 @@ public final class SegmentRun extends Run {
   @Override
   public TableSchema getSchema() {
     return segment.getSchema();
+  }
+
+  @Override
+  public Collection<DataFile> getValueFiles() {
+    return segment.getValueFiles();
   }
 
   @Override

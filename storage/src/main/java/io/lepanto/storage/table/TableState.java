@@ -61,17 +61,26 @@ public record TableState(
   }
 
   /**
-   * Applies one layer of writes, which may modify the active memtable.
+   * Applies one layer of uncommitted writes, which may modify the active memtable.
    *
    * @param stagedSegments returns a complete staged segment by its id
    */
   public TableState applyLayer(
       WriteLayer layer, long timestamp, LongFunction<Segment> stagedSegments) {
+    return applyLayer(layer, timestamp, stagedSegments, LogValueFiles.NONE);
+  }
+
+  /** Applies one layer of writes, whose wide values may stay in {@code logFiles}. */
+  public TableState applyLayer(
+      WriteLayer layer,
+      long timestamp,
+      LongFunction<Segment> stagedSegments,
+      LogValueFiles logFiles) {
     return switch (layer) {
       case WriteLayer.BufferedRows rows -> {
         TableState state = activeMemtable == null ? addMemtable() : this;
         Memtable memtable = requireNonNull(state.activeMemtable);
-        rows.writes().forEach((key, write) -> memtable.applyWrite(key, write, timestamp));
+        rows.writes().forEach((key, write) -> memtable.applyWrite(key, write, timestamp, logFiles));
         yield state;
       }
       case WriteLayer.StagedSegments(List<Long> stagedIds) ->

@@ -2,6 +2,8 @@ package io.lepanto.storage.wal;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.DiskFile;
+import io.lepanto.common.io.IoPriority;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,9 @@ final class LogFormat {
   static final int CHECKSUM_BYTES = Integer.BYTES;
   static final int HEADER_BYTES = 2 * Integer.BYTES + 4 * Long.BYTES + 1 + CHECKSUM_BYTES;
 
-  private static final int RECORD_OVERHEAD_BYTES = Integer.BYTES + Long.BYTES + CHECKSUM_BYTES;
+  static final int PAYLOAD_OFFSET = Integer.BYTES + Long.BYTES;
+  private static final int RECORD_OVERHEAD_BYTES = PAYLOAD_OFFSET + CHECKSUM_BYTES;
+  private static final int VERIFY_BUFFER_BYTES = 256 << 10;
   private static final int MAGIC = 0x4C45504C;
   private static final int VERSION = 1;
 
@@ -81,21 +85,58 @@ final class LogFormat {
 
   /** Consumes the record that continues the chain, or returns null if there is none. */
   static @Nullable LogEntry readRecord(ByteBuffer input, long index) {
-    if (input.remaining() < RECORD_OVERHEAD_BYTES) {
+    if (!hasValidRecord(input)) {
       return null;
+    }
+    byte[] payload = new byte[input.getInt()];
+    long epoch = input.getLong();
+    input.get(payload).position(input.position() + CHECKSUM_BYTES);
+    return new LogEntry(epoch, index, payload);
+  }
+
+  /** Reads {@code file[0, length)} a piece at a time, and checks that it is one chain. Blocks. */
+  static boolean isChainIntact(DiskFile file, long length) {
+    ByteBuffer buffer = ByteBuffer.allocate(VERIFY_BUFFER_BYTES);
+    file.read(0, buffer.limit(HEADER_BYTES), IoPriority.BACKGROUND);
+    if (readHeader(buffer.flip()) == null) {
+      return false;
+    }
+    long offset = HEADER_BYTES;
+    while (offset < length) {
+      long start = offset - CHECKSUM_BYTES;
+      buffer.clear().limit((int) Math.min(buffer.capacity(), length - start));
+      file.read(start, buffer, IoPriority.BACKGROUND);
+      buffer.position(CHECKSUM_BYTES);
+      while (hasValidRecord(buffer)) {
+        buffer.position(
+            buffer.position() + RECORD_OVERHEAD_BYTES + buffer.getInt(buffer.position()));
+      }
+      if (buffer.position() == CHECKSUM_BYTES) {
+        // The first record is either damaged or larger than the buffer.
+        long requiredBytes =
+            buffer.remaining() < RECORD_OVERHEAD_BYTES
+                ? 0
+                : (long) CHECKSUM_BYTES + RECORD_OVERHEAD_BYTES + buffer.getInt(CHECKSUM_BYTES);
+        if (requiredBytes <= buffer.capacity() || requiredBytes > length - start) {
+          return false;
+        }
+        buffer = ByteBuffer.allocate((int) requiredBytes);
+      } else {
+        offset = start + buffer.position();
+      }
+    }
+    return true;
+  }
+
+  private static boolean hasValidRecord(ByteBuffer input) {
+    if (input.remaining() < RECORD_OVERHEAD_BYTES) {
+      return false;
     }
     int start = input.position();
     int payloadLength = input.getInt(start);
-    int end = start + RECORD_OVERHEAD_BYTES + payloadLength;
-    if (payloadLength < 0
-        || payloadLength > input.remaining() - RECORD_OVERHEAD_BYTES
-        || !hasChecksum(input, start - CHECKSUM_BYTES, end - CHECKSUM_BYTES)) {
-      return null;
-    }
-    long epoch = input.position(start + Integer.BYTES).getLong();
-    byte[] payload = new byte[payloadLength];
-    input.get(payload).position(end);
-    return new LogEntry(epoch, index, payload);
+    return payloadLength >= 0
+        && payloadLength <= input.remaining() - RECORD_OVERHEAD_BYTES
+        && hasChecksum(input, start - CHECKSUM_BYTES, start + PAYLOAD_OFFSET + payloadLength);
   }
 
   private static boolean hasChecksum(ByteBuffer buffer, int start, int end) {

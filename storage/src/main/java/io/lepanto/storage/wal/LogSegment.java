@@ -17,6 +17,7 @@ import java.util.function.Supplier;
  */
 final class LogSegment {
   private final SegmentFile file;
+  private final SharedLogFile sharedFile;
   private final LogFormat.Header header;
 
   /** Element i is where the segment ends when it has i entries. */
@@ -29,11 +30,26 @@ final class LogSegment {
 
   LogSegment(SegmentFile file, LogFormat.Header header) {
     this.file = file;
+    sharedFile = new SharedLogFile(file);
     this.header = header;
   }
 
   SegmentFile getFile() {
     return file;
+  }
+
+  SharedLogFile getSharedFile() {
+    return sharedFile;
+  }
+
+  EntryLocation locateEntry(long index) {
+    int slot = (int) (index - header.previous().index() - 1);
+    return new EntryLocation(sharedFile, endOffsets[slot] + LogFormat.PAYLOAD_OFFSET);
+  }
+
+  /** Records that every added entry is synced, and that no more will follow. */
+  void finish() {
+    sharedFile.finish(endOffsets[entryCount]);
   }
 
   long getSequence() {

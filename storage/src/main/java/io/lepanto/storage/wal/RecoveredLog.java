@@ -26,7 +26,7 @@ record RecoveredLog(List<LogSegment> segments, LogOutline outline) {
       if (header == null) {
         disk.deletePath(path);
       } else {
-        SegmentFile file = new SegmentFile(disk, path, content.capacity());
+        SegmentFile file = new SegmentFile(disk, path, content.capacity(), false);
         scannedSegments.add(scanSegment(new LogSegment(file, header), content));
         // A killed process leaves writes that can be read but would not survive a power loss.
         file.getFile().sync();
@@ -59,6 +59,7 @@ record RecoveredLog(List<LogSegment> segments, LogOutline outline) {
       last = entry.getPosition();
       segment.addEntry(entry);
     }
+    segment.finish();
     return new ScannedSegment(segment, outline.extendTo(last));
   }
 }

@@ -9,10 +9,13 @@ final class SegmentFile {
   private final Disk disk;
   private final String path;
   private final int capacityBytes;
+  private final boolean isReusable;
   private @Nullable DiskFile file;
   private boolean isClosed;
 
-  SegmentFile(Disk disk, String path, int capacityBytes) {
+  /** {@code isReusable} is false for a recovered file, which may have a second name in a store. */
+  SegmentFile(Disk disk, String path, int capacityBytes, boolean isReusable) {
+    this.isReusable = isReusable;
     this.disk = disk;
     this.path = path;
     this.capacityBytes = capacityBytes;
@@ -21,6 +24,10 @@ final class SegmentFile {
   /** Returns the size after which the log moves to another file. One large entry may exceed it. */
   int getCapacityBytes() {
     return capacityBytes;
+  }
+
+  boolean isReusable() {
+    return isReusable;
   }
 
   String getPath() {

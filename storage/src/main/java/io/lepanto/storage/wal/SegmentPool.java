@@ -7,15 +7,21 @@ import io.lepanto.common.io.IoPriority;
 import io.lepanto.common.io.NodeEnvironment;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Supplies a log with files whose blocks are already written, so that a sync never waits for the
- * file system's journal. Files start small and grow while the log is busy. Runs on the event loop.
+ * file system's journal. Files start small and grow while the log is busy. While stores keep the
+ * files for their wide values, new ones are not filled first, since that would write every byte
+ * twice. Runs on the event loop.
  */
 final class SegmentPool {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentPool.class);
@@ -26,12 +32,18 @@ final class SegmentPool {
   /** Bounds the dirty data behind which a concurrent log sync may have to wait. */
   private static final int FILL_CHUNK_BYTES = 1 << 20;
 
+  /**
+   * The page cache sizes its folios by the write, and a later small write costs CPU for each page.
+   */
+  private static final int FILL_WRITE_BYTES = 32 << 10;
+
   private final Disk disk;
   private final RandomGenerator random;
   private final BlockingTasks backgroundTasks;
   private final String directory;
   private final int maxFileBytes;
   private final Deque<SegmentFile> spareFiles = new ArrayDeque<>();
+  private final List<SharedLogFile> discardedFiles = new ArrayList<>();
   private int fileBytes;
   private boolean isFilling;
 
@@ -45,18 +57,42 @@ final class SegmentPool {
   }
 
   /** Returns a spare file, or one that grows as it is written if none is ready. */
-  SegmentFile takeFile(boolean isPreviousFileFull) {
-    if (isPreviousFileFull) {
+  SegmentFile takeFile(@Nullable SharedLogFile fullFile) {
+    if (fullFile != null) {
       fileBytes = Math.min(maxFileBytes, GROWTH_FACTOR * fileBytes);
     }
     SegmentFile file = spareFiles.isEmpty() ? createFile() : spareFiles.removeFirst();
-    ensureSpareFile();
+    if (fullFile == null || !fullFile.holdsMostlyValues()) {
+      ensureSpareFile();
+    }
     return file;
   }
 
-  /** Takes back a file. Its old entries are harmless, because later segments supersede them. */
-  void recycleFile(SegmentFile file) {
-    if (file.getCapacityBytes() == fileBytes && spareFiles.size() < MAX_SPARE_FILES) {
+  /** Takes back a file, which {@link #reclaimFiles} reuses or deletes once no store pins it. */
+  void discardFile(SharedLogFile file) {
+    file.markDiscarded();
+    discardedFiles.add(file);
+  }
+
+  void reclaimFiles() {
+    for (Iterator<SharedLogFile> files = discardedFiles.iterator(); files.hasNext(); ) {
+      SharedLogFile file = files.next();
+      if (!file.isPinned()) {
+        files.remove();
+        if (file.isKept()) {
+          deleteFile(file.getFile());
+        } else {
+          recycleFile(file.getFile());
+        }
+      }
+    }
+  }
+
+  /** The old entries of a reused file are harmless, because later segments supersede them. */
+  private void recycleFile(SegmentFile file) {
+    if (file.isReusable()
+        && file.getCapacityBytes() == fileBytes
+        && spareFiles.size() < MAX_SPARE_FILES) {
       spareFiles.addLast(file);
     } else {
       deleteFile(file);
@@ -92,11 +128,12 @@ final class SegmentPool {
 
   void close() {
     spareFiles.forEach(SegmentFile::close);
+    discardedFiles.forEach(file -> file.getFile().close());
   }
 
   private SegmentFile createFile() {
     String name = HexFormat.of().toHexDigits(random.nextLong()) + ".log";
-    return new SegmentFile(disk, directory + "/" + name, fileBytes);
+    return new SegmentFile(disk, directory + "/" + name, fileBytes, true);
   }
 
   private void deleteFile(SegmentFile file) {
@@ -109,11 +146,13 @@ final class SegmentPool {
   private static void fillFile(SegmentFile file) {
     DiskFile diskFile = file.getFile();
     int capacityBytes = file.getCapacityBytes();
-    byte[] zeros = new byte[Math.min(capacityBytes, FILL_CHUNK_BYTES)];
+    byte[] zeros = new byte[Math.min(capacityBytes, FILL_WRITE_BYTES)];
     for (int offset = 0; offset < capacityBytes; offset += zeros.length) {
       int length = Math.min(zeros.length, capacityBytes - offset);
       diskFile.write(offset, ByteBuffer.wrap(zeros, 0, length), IoPriority.BACKGROUND);
-      diskFile.sync();
+      if ((offset + length) % FILL_CHUNK_BYTES == 0 || offset + length == capacityBytes) {
+        diskFile.sync();
+      }
     }
   }
 }

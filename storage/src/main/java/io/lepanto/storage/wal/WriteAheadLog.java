@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +26,7 @@ public final class WriteAheadLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
   private static final int MAX_GROUP_BYTES = 1 << 20;
   private static final long MAX_CACHED_BYTES = 32 << 20;
+  private static final int VALUE_REPLAY_DISCOUNT = 4;
   private static final Duration FULL_DISK_RETRY_DELAY = Duration.ofMillis(200);
 
   private final NodeEnvironment environment;
@@ -137,11 +140,31 @@ public final class WriteAheadLog {
 
   /** Returns the size of the finished segments that have an entry after {@code index}. */
   public long getBytesAfter(long index) {
-    long byteCount = 0;
-    for (int slot = segments.size() - 1; slot > 0 && getPreviousIndex(slot) > index; slot--) {
-      byteCount += segments.get(slot - 1).getDiskBytes();
+    return sumSegmentsAfter(index, LogSegment::getDiskBytes);
+  }
+
+  /**
+   * Like {@link #getBytesAfter}, but a segment of mostly wide values counts a quarter: it is quick
+   * to replay, and a checkpoint would not free its space.
+   */
+  public long estimateReplayBytesAfter(long index) {
+    return sumSegmentsAfter(
+        index,
+        segment ->
+            segment.getDiskBytes()
+                / (segment.getSharedFile().holdsMostlyValues() ? VALUE_REPLAY_DISCOUNT : 1));
+  }
+
+  /** Returns where the entry at {@code index} is, or null unless it is durable and held. */
+  public @Nullable EntryLocation findLocation(long index) {
+    if (index <= getBaseIndex() || index > durableIndex) {
+      return null;
     }
-    return byteCount;
+    int slot = segments.size() - 1;
+    while (getPreviousIndex(slot) >= index) {
+      slot--;
+    }
+    return segments.get(slot).locateEntry(index);
   }
 
   /** Like {@link #appendEntry}, but the write may wait up to 2 ms for a larger group. */
@@ -201,14 +224,19 @@ public final class WriteAheadLog {
     if (slot > 0) {
       advanceBase(getPreviousIndex(slot));
       List<LogSegment> discarded = segments.subList(0, slot);
-      discarded.forEach(segment -> pool.recycleFile(segment.getFile()));
+      discarded.forEach(segment -> pool.discardFile(segment.getSharedFile()));
       discarded.clear();
     }
+    pool.reclaimFiles();
   }
 
-  /** Frees the memory of the entries up to {@code index}. Later reads of them use the disk. */
+  /**
+   * Frees the memory of the entries up to {@code index}. Later reads of them use the disk. Also
+   * frees the discarded files that stores have released since.
+   */
   public void evictThrough(long index) {
     cache.evictThrough(Math.min(index, durableIndex), 0);
+    pool.reclaimFiles();
   }
 
   /** Returns the entries in memory from {@code firstIndex}, up to about {@code maxBytes}. */
@@ -272,6 +300,14 @@ public final class WriteAheadLog {
     pool.close();
   }
 
+  private long sumSegmentsAfter(long index, ToLongFunction<LogSegment> weight) {
+    long sum = 0;
+    for (int slot = segments.size() - 1; slot > 0 && getPreviousIndex(slot) > index; slot--) {
+      sum += weight.applyAsLong(segments.get(slot - 1));
+    }
+    return sum;
+  }
+
   private long getPreviousIndex(int slot) {
     return segments.get(slot).getPreviousPosition().index();
   }
@@ -330,7 +366,12 @@ public final class WriteAheadLog {
               environment.random().nextLong(),
               previous,
               previous.equals(resetPosition));
-      segments.add(new LogSegment(pool.takeFile(canContinueSegment), header));
+      if (!segments.isEmpty()) {
+        segments.getLast().finish();
+      }
+      SegmentFile file =
+          pool.takeFile(canContinueSegment ? segments.getLast().getSharedFile() : null);
+      segments.add(new LogSegment(file, header));
       canContinueSegment = true;
       isTruncationPending = false;
     }

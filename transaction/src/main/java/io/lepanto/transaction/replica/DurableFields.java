@@ -9,6 +9,7 @@ import io.lepanto.common.table.ScanConstraint;
 import io.lepanto.common.table.ValueRange;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.storage.WriteSet;
+import io.lepanto.storage.wal.EntryLocation;
 import io.lepanto.transaction.LockMode;
 import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.CommitId;
@@ -109,12 +110,12 @@ final class DurableFields {
     writeList(writer, prepared.scanReads(), DurableFields::writeScan);
   }
 
-  static PreparedTransaction readPrepared(BinaryReader reader) {
+  static PreparedTransaction readPrepared(BinaryReader reader, @Nullable EntryLocation location) {
     return new PreparedTransaction(
         readCommitId(reader),
         reader.readVarInt(),
         reader.readVarLong(),
-        WriteSet.read(reader),
+        WriteSet.read(reader, location),
         readList(reader, DurableFields::readLock),
         readList(reader, DurableFields::readScan));
   }

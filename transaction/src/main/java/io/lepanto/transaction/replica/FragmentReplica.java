@@ -56,7 +56,7 @@ final class FragmentReplica implements StateMachine {
 
   @Override
   public void applyEntry(long index, byte[] entry) {
-    state.applyRecord(index, LogRecordCodec.decodeRecord(entry));
+    state.applyRecord(index, LogRecordCodec.decodeRecord(entry, log.findLocation(index)));
     node.clock().observeTimestamp(state.getClock());
     snapshots.onRecordApplied();
     requestCheckpointIfNeeded();

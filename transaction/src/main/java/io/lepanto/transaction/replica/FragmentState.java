@@ -143,7 +143,7 @@ final class FragmentState {
     lastIndex = reader.readVarLong();
     clock = reader.readVarLong();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      PreparedTransaction transaction = DurableFields.readPrepared(reader);
+      PreparedTransaction transaction = DurableFields.readPrepared(reader, null);
       preparedById.put(transaction.getId(), new Prepared(transaction, reader.readVarLong()));
     }
     unpreparedStagedIds.addAll(DurableFields.readList(reader, BinaryReader::readVarLong));

@@ -18,10 +18,15 @@ import io.lepanto.transaction.ProcedureContext;
 import io.lepanto.transaction.protocol.KeySpan;
 import io.lepanto.transaction.protocol.Messages;
 import io.lepanto.transaction.replica.Participant.AppendedRecord;
+import io.lepanto.transaction.replica.Participant.StoreRead;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +81,11 @@ final class LockingContext implements ProcedureContext {
     TreeMap<ByteString, List<@Nullable Object>> rows = new TreeMap<>();
     if (!isCreatedInRun(tableId)) {
       int readCount = Math.clamp((long) maxRowCount + overlay.size(), 0, Integer.MAX_VALUE);
-      checkUnchanged(store.readRange(tableId, range, readCount, LATEST, earlierWrites))
+      checkUnchanged(
+              readLocked(
+                  span,
+                  readCount,
+                  () -> store.readRange(tableId, range, readCount, LATEST, earlierWrites)))
           .forEach(row -> rows.put(row.key(), row.values()));
     }
     overlay.forEach((key, write) -> rows.compute(key, (_, _) -> write.values()));
@@ -163,6 +172,7 @@ final class LockingContext implements ProcedureContext {
 
   /** Adds the run's writes to the transaction's. */
   void publishWrites() {
+    participant.coldReads = null;
     if (participant.writes.isEmpty()) {
       participant.writes = runWrites;
     } else {
@@ -200,9 +210,32 @@ final class LockingContext implements ProcedureContext {
     }
     return StoreReads.getOnlyRow(
         checkUnchanged(
-            needsValues
-                ? store.readRow(tableId, key, LATEST, earlierWrites)
-                : store.readKey(tableId, key, LATEST, earlierWrites)));
+            readLocked(
+                span,
+                needsValues ? 1 : 0,
+                () ->
+                    needsValues
+                        ? store.readRow(tableId, key, LATEST, earlierWrites)
+                        : store.readKey(tableId, key, LATEST, earlierWrites))));
+  }
+
+  /** Reads a span that is locked and has no pending write, unless an earlier run has loaded it. */
+  private ReadResult readLocked(KeySpan span, int maxRowCount, Supplier<ReadResult> read) {
+    if (participant.coldReads != null) {
+      CompletableFuture<ReadResult.Rows> loaded =
+          participant.coldReads.get(new StoreRead(span, maxRowCount));
+      if (loaded != null && loaded.state() == Future.State.SUCCESS) {
+        return loaded.resultNow();
+      }
+    }
+    ReadResult result = read.get();
+    if (result instanceof ReadResult.Cold cold) {
+      if (participant.coldReads == null) {
+        participant.coldReads = new HashMap<>();
+      }
+      participant.coldReads.put(new StoreRead(span, maxRowCount), cold.loaded());
+    }
+    return result;
   }
 
   /** Suspends the run until the store has every committed write to {@code span}. */

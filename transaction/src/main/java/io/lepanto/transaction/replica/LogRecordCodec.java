@@ -11,6 +11,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.storage.StagedChunk;
 import io.lepanto.storage.WriteSet;
+import io.lepanto.storage.wal.EntryLocation;
 import io.lepanto.transaction.replica.LogRecord.AbortUndecided;
 import io.lepanto.transaction.replica.LogRecord.AdvanceClock;
 import io.lepanto.transaction.replica.LogRecord.Commit;
@@ -18,6 +19,7 @@ import io.lepanto.transaction.replica.LogRecord.DiscardStaged;
 import io.lepanto.transaction.replica.LogRecord.EndPrepared;
 import io.lepanto.transaction.replica.LogRecord.Prepare;
 import io.lepanto.transaction.replica.LogRecord.StageChunk;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a {@link LogRecord} as {@code version:u8 type:u8} and its components in declaration
@@ -80,7 +82,8 @@ final class LogRecordCodec {
     return writer.toByteArray();
   }
 
-  static LogRecord decodeRecord(byte[] entry) {
+  /** The rows of the result refer to {@code entry}, and to its {@code location} on disk. */
+  static LogRecord decodeRecord(byte[] entry, @Nullable EntryLocation location) {
     BinaryReader reader = new BinaryReader(entry);
     DurableFields.checkVersion(reader);
     int type = reader.readByte();
@@ -90,12 +93,13 @@ final class LogRecordCodec {
               readCommitId(reader),
               reader.readVarLong(),
               reader.readVarLong(),
-              WriteSet.read(reader),
+              WriteSet.read(reader, location),
               DurableFields.readOptionalBytes(reader),
               readList(reader, BinaryReader::readVarInt),
               readList(reader, DurableFields::readTransactionId));
       case ABORT_UNDECIDED -> new AbortUndecided(readCommitId(reader));
-      case PREPARE -> new Prepare(DurableFields.readPrepared(reader), reader.readVarLong());
+      case PREPARE ->
+          new Prepare(DurableFields.readPrepared(reader, location), reader.readVarLong());
       case END_PREPARED ->
           new EndPrepared(DurableFields.readTransactionId(reader), reader.readLong());
       case ADVANCE_CLOCK -> new AdvanceClock(reader.readVarLong());

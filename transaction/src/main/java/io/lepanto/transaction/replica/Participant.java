@@ -1,6 +1,7 @@
 package io.lepanto.transaction.replica;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.storage.ReadResult;
 import io.lepanto.storage.WriteSet;
 import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.KeySpan;
@@ -35,6 +36,9 @@ final class Participant {
    */
   record Wait(@Nullable Participant waiter, CompletableFuture<Boolean> ended, long startNanos) {}
 
+  /** A read of {@code span}. {@code maxRowCount} is 0 for one that needs only the key. */
+  record StoreRead(KeySpan span, int maxRowCount) {}
+
   /** A commit record, and the future of its application. */
   record AppendedRecord(long index, CompletableFuture<Long> applied) {}
 
@@ -55,6 +59,12 @@ final class Participant {
   Phase phase = Phase.ACTIVE;
   WriteSet writes = new WriteSet();
   long snapshotTimestamp = Messages.NO_TIMESTAMP;
+
+  /**
+   * The reads that went to the disk since its last complete run. Its locks keep their results
+   * valid, so a run that reads more than the block cache holds still makes progress.
+   */
+  @Nullable Map<StoreRead, CompletableFuture<ReadResult.Rows>> coldReads;
 
   /** Whether it only waits to send its last answer, and takes no further request. */
   boolean isFinished;

@@ -33,6 +33,9 @@ final class Ledger {
   static final long TABLE_ID = 7;
   static final int SLOT_COUNT = 3;
 
+  /** The zeros after the writers of a row's first version, so that it becomes a wide value. */
+  static final ScopedValue<Integer> PADDING_BYTES = ScopedValue.newInstance();
+
   private static final ColumnSchema LONG_COLUMN = new ColumnSchema(Representation.LONG, null);
   private static final int GENERATION_COLUMN = 2;
 
@@ -94,6 +97,8 @@ final class Ledger {
     List<@Nullable Object> encodeValues() {
       BinaryWriter writer = new BinaryWriter();
       DurableFields.writeList(writer, writers, BinaryWriter::writeVarInt);
+      int paddingBytes = writers.size() == 1 ? PADDING_BYTES.orElse(0) : 0;
+      writer.writeRawBytes(new byte[paddingBytes], 0, paddingBytes);
       List<@Nullable Object> values = new ArrayList<>(id.getKeyValues());
       values.add((long) id.generation());
       values.add(balance);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lepanto.simulation.PlantedBug;
 import io.lepanto.simulation.SeedRunner;
 import java.io.IOException;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 
 /** Checks every {@link Invariant} under random faults, for the seeds of a {@link SeedRunner}. */
@@ -12,6 +13,15 @@ class RandomFaultTest {
   @Test
   void keepsInvariantsAndRecovers() {
     assertThat(SeedRunner.findFailures(128, new RandomFaultSimulation())).isEmpty();
+  }
+
+  @Test
+  void keepsInvariantsWithWideValuesInLogFiles() {
+    LongConsumer simulation =
+        seed ->
+            ScopedValue.where(Ledger.PADDING_BYTES, 3_000)
+                .run(() -> RandomFaultSimulation.runSeed(seed));
+    assertThat(SeedRunner.findFailures(64, simulation)).isEmpty();
   }
 
   @Test
