@@ -23,10 +23,17 @@ public interface TransactionManager {
    * <p>The last call runs after the others have prepared, decides the outcome and holds its locks
    * for the shortest time, so it should be the one most likely to be contended.
    *
+   * @param cancellation ends the attempts; one that it aborts fails with 40001
    * @return a result for each call, in order, even if some are failed. A failed result rests on
    *     durable, current rows.
    */
-  CompletableFuture<List<ProcedureResult>> executeAndCommit(List<ProcedureCall> calls);
+  CompletableFuture<List<ProcedureResult>> executeAndCommit(
+      List<ProcedureCall> calls, Cancellation cancellation);
+
+  /** Runs {@code calls} as one transaction that nobody cancels. */
+  default CompletableFuture<List<ProcedureResult>> executeAndCommit(List<ProcedureCall> calls) {
+    return executeAndCommit(calls, new Cancellation());
+  }
 
   /** Runs a read-only call as a transaction of its own: linearizable, and without locks. */
   CompletableFuture<ProcedureResult> readLatest(ProcedureCall call);

@@ -10,14 +10,17 @@ import io.lepanto.common.type.TypeKind;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Locale;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The formats of date, timestamp and timestamptz, with DateStyle {@code ISO, MDY}. */
 final class DateTimeCodec extends LongCodec {
   private static final long NOT_ISO = Long.MIN_VALUE;
   private static final int DATE_LENGTH = "2000-01-01".length();
   private static final int SECONDS_LENGTH = "2000-01-01 00:00:00".length();
+  private static final int HOUR_OFFSET_LENGTH = "+00".length();
   private static final int FRACTION_DIGITS = 6;
 
   private final ZoneId timeZone;
@@ -33,9 +36,12 @@ final class DateTimeCodec extends LongCodec {
 
   @Override
   long parseLong(byte[] source, int offset, int length) {
-    long local = parseIso(source, offset, length);
+    ZoneId zone = parseHourOffset(source, offset, length);
+    long local = parseIso(source, offset, zone == null ? length : length - HOUR_OFFSET_LENGTH);
     if (local != NOT_ISO) {
-      return isDate ? DateTimes.convertTimestampToDate(local) : finishTimestamp(local, timeZone);
+      return isDate
+          ? DateTimes.convertTimestampToDate(local)
+          : finishTimestamp(local, zone == null ? timeZone : zone);
     }
     String text = Formats.decodeText(source, offset, length);
     return switch (text.trim().toLowerCase(Locale.ROOT)) {
@@ -65,6 +71,18 @@ final class DateTimeCodec extends LongCodec {
     return DateTimes.applyPrecision(
         type.kind() == TypeKind.TIMESTAMPTZ ? DateTimes.convertToInstant(local, zone) : local,
         type);
+  }
+
+  /** Returns the offset of a timestamp that ends with +hh or -hh, as drivers send it, or null. */
+  private static @Nullable ZoneId parseHourOffset(byte[] source, int offset, int length) {
+    if (length < SECONDS_LENGTH + HOUR_OFFSET_LENGTH) {
+      return null;
+    }
+    byte sign = source[offset + length - HOUR_OFFSET_LENGTH];
+    int hours = Formats.readDigits(source, offset + length - 2, 2);
+    return (sign == '+' || sign == '-') && hours >= 0 && hours <= DateTimeParser.MAX_OFFSET_HOURS
+        ? ZoneOffset.ofHours(sign == '+' ? hours : -hours)
+        : null;
   }
 
   /** Returns the timestamp of a valid {@code yyyy-mm-dd[ hh:mm:ss[.ffffff]]}, or NOT_ISO. */

@@ -22,7 +22,7 @@ final class DateTimeParser {
   record Fields(long date, long microseconds, @Nullable ZoneId zone) {}
 
   private static final int MAX_TEXT_LENGTH = 128;
-  private static final int MAX_OFFSET_HOURS = 15;
+  static final int MAX_OFFSET_HOURS = 15;
 
   private static final Pattern SYNTAX =
       Pattern.compile(

@@ -6,6 +6,7 @@ import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes a field count and length-prefixed fields, as DataRow messages and binary COPY do. */
 public class TupleEncoder implements RowEncoder {
@@ -32,9 +33,32 @@ public class TupleEncoder implements RowEncoder {
       } else {
         codecs.get(columnIndex).formatText(column, rowIndex, writer);
       }
-      int length = writer.getSize() - lengthOffset - Integer.BYTES;
-      writer.overwriteInt(lengthOffset, Integer.reverseBytes(length));
+      finishField(writer, lengthOffset);
     }
+  }
+
+  /** Encodes a row of scalars. */
+  public final void encodeScalars(List<@Nullable Object> row, BinaryWriter writer) {
+    writeFieldCount(writer, codecs.size());
+    for (int columnIndex = 0; columnIndex < codecs.size(); columnIndex++) {
+      Object value = row.get(columnIndex);
+      int lengthOffset = writer.getSize();
+      writer.writeInt(RecordScanner.NULL_LENGTH);
+      if (value == null) {
+        continue;
+      }
+      if (isBinaryColumn.test(columnIndex)) {
+        codecs.get(columnIndex).formatBinary(value, writer);
+      } else {
+        codecs.get(columnIndex).formatText(value, writer);
+      }
+      finishField(writer, lengthOffset);
+    }
+  }
+
+  private static void finishField(BinaryWriter writer, int lengthOffset) {
+    int length = writer.getSize() - lengthOffset - Integer.BYTES;
+    writer.overwriteInt(lengthOffset, Integer.reverseBytes(length));
   }
 
   static void writeFieldCount(BinaryWriter writer, int fieldCount) {

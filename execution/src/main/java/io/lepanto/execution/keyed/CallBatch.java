@@ -1,5 +1,6 @@
 package io.lepanto.execution.keyed;
 
+import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.transaction.ProcedureCall;
 import io.lepanto.transaction.ProcedureResult;
@@ -7,8 +8,6 @@ import io.lepanto.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 
@@ -20,51 +19,54 @@ final class CallBatch {
     CompletableFuture<List<ProcedureResult>> sendCalls(List<ProcedureCall> calls);
   }
 
+  /** The last call holds its locks for the shortest time, and new rows are rarely contended. */
+  private static final Comparator<FragmentCall> CALL_ORDER =
+      Comparator.comparing(FragmentCall::changesRows).thenComparingInt(FragmentCall::getFragmentId);
+
   private final List<RoutedStatement> statements;
   private final Messages.Mode mode;
-  private final List<FragmentCall> calls;
+  private final BinaryWriter scratch;
+  private final List<FragmentCall> calls = new ArrayList<>(2);
+  private final CompletableFuture<KeyedOutcome> outcome = new CompletableFuture<>();
 
-  /** Statements that can run anywhere go to a fragment that others need, or else the local one. */
-  CallBatch(List<RoutedStatement> statements, Messages.Mode mode, IntSupplier defaultFragment) {
+  /**
+   * Statements that can run anywhere go to a fragment that others need, or else the local one.
+   *
+   * @param scratch a buffer that is overwritten whenever a call is encoded
+   */
+  CallBatch(
+      List<RoutedStatement> statements,
+      Messages.Mode mode,
+      IntSupplier defaultFragment,
+      BinaryWriter scratch) {
     this.statements = statements;
     this.mode = mode;
+    this.scratch = scratch;
     int defaultFragmentId = findDefaultFragment(defaultFragment);
-    Map<Integer, FragmentCall> callsByFragment = new TreeMap<>();
     for (int index = 0; index < statements.size(); index++) {
       RoutedStatement statement = statements.get(index);
-      for (var entry : statement.rowsByFragment().entrySet()) {
-        int fragmentId =
-            entry.getKey() == RoutedStatement.ANY_FRAGMENT ? defaultFragmentId : entry.getKey();
-        callsByFragment
-            .computeIfAbsent(fragmentId, FragmentCall::new)
-            .addStatement(index, statement, entry.getValue());
+      for (RoutedStatement.Share share : statement.shares()) {
+        int fragmentId = share.fragmentId();
+        getCall(fragmentId == RoutedStatement.ANY_FRAGMENT ? defaultFragmentId : fragmentId)
+            .addStatement(index, statement, share.rows());
       }
     }
-    calls = new ArrayList<>(callsByFragment.values());
-    // The last call holds its locks for the shortest time, and new rows are rarely contended.
-    calls.sort(Comparator.comparing(FragmentCall::changesRows));
+    if (calls.size() > 1) {
+      calls.sort(CALL_ORDER);
+    }
   }
 
   int getFragmentCount() {
     return calls.size();
   }
 
-  /** Runs the calls, and repeats them once with their programs if a node lacks one. */
+  /**
+   * Runs the calls, and repeats them once with their programs if a node lacks one. The future
+   * reports a failure in the outcome.
+   */
   CompletableFuture<KeyedOutcome> runCalls(Sender sender) {
-    return send(calls, false, sender)
-        .thenCompose(
-            _ -> {
-              List<FragmentCall> unknown = new ArrayList<>(0);
-              for (FragmentCall call : calls) {
-                if (call.getStatus() == Messages.Status.UNKNOWN_PROGRAM) {
-                  unknown.add(call);
-                }
-              }
-              return unknown.isEmpty()
-                  ? CompletableFuture.completedFuture(combineResults())
-                  : send(mode == Messages.Mode.AUTOCOMMIT ? calls : unknown, true, sender)
-                      .thenApply(_ -> combineResults());
-            });
+    sendCalls(calls, false, sender);
+    return outcome;
   }
 
   /** Registers what a finished batch read from the snapshot. */
@@ -72,9 +74,20 @@ final class CallBatch {
     calls.forEach(call -> call.recordReads(transaction));
   }
 
+  private FragmentCall getCall(int fragmentId) {
+    for (FragmentCall call : calls) {
+      if (call.getFragmentId() == fragmentId) {
+        return call;
+      }
+    }
+    FragmentCall call = new FragmentCall(fragmentId);
+    calls.add(call);
+    return call;
+  }
+
   private int findDefaultFragment(IntSupplier defaultFragment) {
     for (RoutedStatement statement : statements) {
-      int fragmentId = statement.rowsByFragment().keySet().iterator().next();
+      int fragmentId = statement.shares()[0].fragmentId();
       if (fragmentId != RoutedStatement.ANY_FRAGMENT) {
         return fragmentId;
       }
@@ -82,26 +95,52 @@ final class CallBatch {
     return defaultFragment.getAsInt();
   }
 
-  private CompletableFuture<Void> send(
-      List<FragmentCall> selected, boolean attachesPrograms, Sender sender) {
+  private void sendCalls(List<FragmentCall> selected, boolean attachesPrograms, Sender sender) {
     List<ProcedureCall> requests = new ArrayList<>(selected.size());
     for (FragmentCall call : selected) {
-      requests.add(call.encodeRequest(mode, attachesPrograms));
+      requests.add(call.encodeRequest(mode, attachesPrograms, scratch));
     }
-    return sender
+    sender
         .sendCalls(requests)
-        .thenAccept(
-            results -> {
-              for (int index = 0; index < selected.size(); index++) {
-                selected.get(index).setResponse(results.get(index));
+        .whenComplete(
+            (results, failure) -> {
+              try {
+                if (failure == null) {
+                  receiveResults(selected, results, attachesPrograms, sender);
+                } else {
+                  outcome.complete(KeyedOutcome.createFailure(failure));
+                }
+              } catch (RuntimeException defect) {
+                outcome.complete(KeyedOutcome.createFailure(defect));
               }
             });
+  }
+
+  private void receiveResults(
+      List<FragmentCall> selected,
+      List<ProcedureResult> results,
+      boolean hasAttachedPrograms,
+      Sender sender) {
+    boolean lacksProgram = false;
+    for (int index = 0; index < selected.size(); index++) {
+      selected.get(index).setResponse(results.get(index));
+      lacksProgram |= selected.get(index).lacksProgram();
+    }
+    if (!lacksProgram || hasAttachedPrograms) {
+      outcome.complete(combineResults());
+    } else if (mode == Messages.Mode.AUTOCOMMIT) {
+      sendCalls(calls, true, sender);
+    } else {
+      sendCalls(calls.stream().filter(FragmentCall::lacksProgram).toList(), true, sender);
+    }
   }
 
   /** Returns the results up to the first statement that did not complete on every fragment. */
   private KeyedOutcome combineResults() {
     List<ResultBuilder> builders = new ArrayList<>(statements.size());
-    statements.forEach(statement -> builders.add(new ResultBuilder(statement.getStatement())));
+    for (RoutedStatement statement : statements) {
+      builders.add(new ResultBuilder(statement.getStatement()));
+    }
     int completedCount = statements.size();
     DatabaseException firstError = null;
     for (FragmentCall call : calls) {

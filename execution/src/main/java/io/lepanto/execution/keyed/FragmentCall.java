@@ -17,12 +17,12 @@ final class FragmentCall {
   private record Part(
       int statementIndex, RoutedStatement statement, List<List<@Nullable Object>> rows) {}
 
-  private static final int ESTIMATED_ROW_BYTES = 96;
+  private static final BinaryReader NO_RESPONSE = new BinaryReader(new byte[0]);
 
   private final int fragmentId;
   private final List<Part> parts = new ArrayList<>();
   private boolean changesRows;
-  private BinaryReader response = new BinaryReader(new byte[0]);
+  private BinaryReader response = NO_RESPONSE;
   private Messages.Status status = Messages.Status.UNKNOWN_PROGRAM;
   private int resultCount;
 
@@ -43,14 +43,18 @@ final class FragmentCall {
     return status;
   }
 
+  boolean lacksProgram() {
+    return status == Messages.Status.UNKNOWN_PROGRAM;
+  }
+
   void addStatement(
       int statementIndex, RoutedStatement statement, List<List<@Nullable Object>> rows) {
     parts.add(new Part(statementIndex, statement, rows));
     changesRows |= statement.getStatement().getTraits().changesRows();
   }
 
-  ProcedureCall encodeRequest(Messages.Mode mode, boolean attachesPrograms) {
-    BinaryWriter writer = new BinaryWriter(ESTIMATED_ROW_BYTES * (parts.size() + 1));
+  ProcedureCall encodeRequest(Messages.Mode mode, boolean attachesPrograms, BinaryWriter writer) {
+    writer.truncate(0);
     writer.writeByte(mode.ordinal());
     writer.writeVarInt(parts.size());
     Set<KeyedStatement> attached = attachesPrograms ? new HashSet<>() : null;

@@ -12,9 +12,8 @@ import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.ExpressionTrees;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -33,7 +32,8 @@ final class GatewayInput {
   /** For each column after the ordinal, the evaluator of each row, or one for all rows. */
   private final List<List<RowEvaluator>> cells = new ArrayList<>();
 
-  private final Map<List<Expression>, List<RowEvaluator>> distributionKeys = new LinkedHashMap<>();
+  private final Set<List<Expression>> keyExpressions = new HashSet<>();
+  private final List<RowEvaluator[]> distributionKeys = new ArrayList<>();
   private final int parameterCount;
   private int rowCount = 1;
 
@@ -82,7 +82,9 @@ final class GatewayInput {
 
   /** Requires that each row runs on the fragment of a key, for which {@link #canEvaluate} holds. */
   void addDistributionKey(List<Expression> key) {
-    distributionKeys.computeIfAbsent(key, _ -> key.stream().map(this::compileShared).toList());
+    if (keyExpressions.add(key)) {
+      distributionKeys.add(key.stream().map(this::compileShared).toArray(RowEvaluator[]::new));
+    }
   }
 
   boolean hasDistributionKey() {
@@ -111,7 +113,7 @@ final class GatewayInput {
   /** Returns the fragment of the distribution keys of {@code row}, or -1 if they differ. */
   int findFragment(List<@Nullable Object> row, StatementContext context) {
     int fragmentId = -1;
-    for (List<RowEvaluator> key : distributionKeys.values()) {
+    for (RowEvaluator[] key : distributionKeys) {
       long hash = Hashing.SEED;
       for (RowEvaluator value : key) {
         hash = Hashing.absorbValue(hash, value.evaluate(row, context));

@@ -1,6 +1,8 @@
 package io.lepanto.execution.keyed;
 
+import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.transaction.Cancellation;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionManager;
 import java.util.ArrayList;
@@ -9,12 +11,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 
 /**
- * Runs batches of keyed statements from a gateway. Any thread may call it, it never blocks, and its
+ * Runs batches of keyed statements from a gateway. It is confined to the event loop, and its
  * futures report failures in the outcome and never complete exceptionally.
  */
 public final class KeyedExecutor {
   private final TransactionManager transactions;
   private final IntSupplier defaultFragment;
+
+  /** Reused, so that encoding a call allocates only its result. */
+  private final BinaryWriter scratch = new BinaryWriter();
 
   /** Reads replicated tables from {@code defaultFragment}, unless a batch needs another anyway. */
   public KeyedExecutor(TransactionManager transactions, IntSupplier defaultFragment) {
@@ -26,7 +31,8 @@ public final class KeyedExecutor {
    * Runs {@code invocations} as one transaction, with one call for each fragment. If the outcome is
    * declined, nothing was applied, and the caller runs the batch in an open transaction instead.
    */
-  public CompletableFuture<KeyedOutcome> executeAndCommit(List<Invocation> invocations) {
+  public CompletableFuture<KeyedOutcome> executeAndCommit(
+      List<Invocation> invocations, Cancellation cancellation) {
     List<RoutedStatement> statements = new ArrayList<>(invocations.size());
     boolean isReadOnly = true;
     long totalCost = 0;
@@ -46,7 +52,7 @@ public final class KeyedExecutor {
       totalCost += statement.cost();
       isReadOnly &= invocation.statement().isReadOnly();
     }
-    CallBatch batch = new CallBatch(statements, Messages.Mode.AUTOCOMMIT, defaultFragment);
+    CallBatch batch = new CallBatch(statements, Messages.Mode.AUTOCOMMIT, defaultFragment, scratch);
     if (isReadOnly && batch.getFragmentCount() != 1) {
       // Only a snapshot reads several fragments consistently without locks.
       return CompletableFuture.completedFuture(KeyedOutcome.DECLINED);
@@ -54,8 +60,8 @@ public final class KeyedExecutor {
     CallBatch.Sender sender =
         isReadOnly
             ? calls -> transactions.readLatest(calls.getFirst()).thenApply(List::of)
-            : transactions::executeAndCommit;
-    return batch.runCalls(sender).exceptionally(KeyedOutcome::createFailure);
+            : calls -> transactions.executeAndCommit(calls, cancellation);
+    return batch.runCalls(sender);
   }
 
   /**
@@ -90,15 +96,17 @@ public final class KeyedExecutor {
   private CompletableFuture<KeyedOutcome> runInTransaction(
       Transaction transaction, List<RoutedStatement> statements) {
     if (!statements.getFirst().getStatement().isReadOnly()) {
-      return new CallBatch(statements, Messages.Mode.LOCKED, defaultFragment)
+      return new CallBatch(statements, Messages.Mode.LOCKED, defaultFragment, scratch)
           .runCalls(transaction::execute);
     }
-    CallBatch batch = new CallBatch(statements, Messages.Mode.SNAPSHOT, defaultFragment);
+    CallBatch batch = new CallBatch(statements, Messages.Mode.SNAPSHOT, defaultFragment, scratch);
     return batch
         .runCalls(transaction::readSnapshot)
         .thenApply(
             outcome -> {
-              batch.recordReads(transaction);
+              if (outcome.error() == null) {
+                batch.recordReads(transaction);
+              }
               return outcome;
             });
   }
@@ -124,7 +132,7 @@ public final class KeyedExecutor {
       boolean mayStopAfterWrites = traits.readsRanges() && !isReadOnly;
       if (statement == null
           || totalCost + statement.cost() > RoutedStatement.MAX_COST
-          || (mayStopAfterWrites && statement.rowsByFragment().size() > 1)) {
+          || (mayStopAfterWrites && statement.shares().length > 1)) {
         break;
       }
       statements.add(statement);

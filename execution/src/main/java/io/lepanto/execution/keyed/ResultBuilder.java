@@ -38,6 +38,9 @@ final class ResultBuilder {
   }
 
   KeyedResult buildResult() {
+    if (rows.isEmpty()) {
+      return new KeyedResult(rowCount, rows);
+    }
     if (partCount > 1) {
       rows.sort(Comparator.comparingInt(Rows::getOrdinal));
     }

@@ -2,6 +2,7 @@ package io.lepanto.execution.keyed;
 
 import io.lepanto.execution.function.StatementContext;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,11 +11,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * An invocation with the gateway's rows computed and assigned to fragments.
  *
- * @param rowsByFragment has the single key {@link #ANY_FRAGMENT} if every fragment has the tables
+ * @param shares has one element, for {@link #ANY_FRAGMENT}, if every fragment has the tables
  * @param cost the number of rows, plus one for each kilobyte of their values and the parameters
  */
-record RoutedStatement(
-    Invocation invocation, Map<Integer, List<List<@Nullable Object>>> rowsByFragment, long cost) {
+record RoutedStatement(Invocation invocation, Share[] shares, long cost) {
+  /** The rows that one fragment receives. */
+  record Share(int fragmentId, List<List<@Nullable Object>> rows) {}
+
   static final int ANY_FRAGMENT = -1;
 
   /** The largest total cost of the statements in one call, which bounds its time and size. */
@@ -37,26 +40,41 @@ record RoutedStatement(
     if (rows.isEmpty() || rows.size() > Program.MAX_ROW_COUNT || cost > MAX_COST) {
       return null;
     }
-    Map<Integer, List<List<@Nullable Object>>> rowsByFragment = new TreeMap<>();
+    Share[] shares;
     if (traits.needsAllFragments()) {
-      for (int fragmentId = 0; fragmentId < context.fragmentCount(); fragmentId++) {
-        rowsByFragment.put(fragmentId, rows);
-      }
+      shares = new Share[context.fragmentCount()];
+      Arrays.setAll(shares, fragmentId -> new Share(fragmentId, rows));
     } else if (!input.hasDistributionKey()) {
-      rowsByFragment.put(ANY_FRAGMENT, rows);
+      shares = new Share[] {new Share(ANY_FRAGMENT, rows)};
     } else {
-      for (List<@Nullable Object> row : rows) {
-        int fragmentId = input.findFragment(row, context);
-        if (fragmentId < 0) {
-          return null;
-        }
-        rowsByFragment.computeIfAbsent(fragmentId, _ -> new ArrayList<>()).add(row);
-      }
-      if (rowsByFragment.size() > 1 && !traits.isSplittable()) {
+      shares = divideRows(rows, input, context);
+      if (shares[0].fragmentId() < 0 || (shares.length > 1 && !traits.isSplittable())) {
         return null;
       }
     }
-    return new RoutedStatement(invocation, rowsByFragment, cost);
+    return new RoutedStatement(invocation, shares, cost);
+  }
+
+  /** Returns shares in order of fragment. Rows whose keys disagree have the fragment -1. */
+  private static Share[] divideRows(
+      List<List<@Nullable Object>> rows, GatewayInput input, StatementContext context) {
+    int[] fragmentIds = new int[rows.size()];
+    boolean isOneFragment = true;
+    for (int index = 0; index < fragmentIds.length; index++) {
+      fragmentIds[index] = input.findFragment(rows.get(index), context);
+      isOneFragment &= fragmentIds[index] == fragmentIds[0];
+    }
+    if (isOneFragment) {
+      return new Share[] {new Share(fragmentIds[0], rows)};
+    }
+    Map<Integer, Share> shares = new TreeMap<>();
+    for (int index = 0; index < fragmentIds.length; index++) {
+      shares
+          .computeIfAbsent(fragmentIds[index], id -> new Share(id, new ArrayList<>()))
+          .rows()
+          .add(rows.get(index));
+    }
+    return shares.values().toArray(Share[]::new);
   }
 
   KeyedStatement getStatement() {

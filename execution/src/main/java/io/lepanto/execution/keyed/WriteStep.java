@@ -39,13 +39,13 @@ final class WriteStep implements CompiledStep {
     TableSchema schema = table.schema();
     List<List<@Nullable Object>> output = new ArrayList<>(rows.size());
     List<Insertion> insertions = new ArrayList<>(rows.size());
-    Set<ByteString> oldKeys = new HashSet<>();
+    Set<ByteString> oldKeys = oldKeyIndexes.length > 0 && rows.size() > 1 ? new HashSet<>() : null;
     for (List<@Nullable Object> row : rows) {
       ByteString oldKey =
           oldKeyIndexes.length == 0
               ? null
               : Rows.encodeKey(schema, Rows.selectValues(row, oldKeyIndexes));
-      if (oldKey != null && rows.size() > 1 && !oldKeys.add(oldKey)) {
+      if (oldKey != null && oldKeys != null && !oldKeys.add(oldKey)) {
         continue;
       }
       Insertion insertion = prepareInsertion(row, run.getContext());

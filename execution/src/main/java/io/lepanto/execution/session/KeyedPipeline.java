@@ -3,8 +3,6 @@ package io.lepanto.execution.session;
 import static java.util.Objects.requireNonNull;
 
 import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.type.DataType;
-import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.keyed.Invocation;
 import io.lepanto.execution.keyed.KeyedExecutor;
 import io.lepanto.execution.keyed.KeyedOutcome;
@@ -25,9 +23,9 @@ import java.util.concurrent.CompletableFuture;
  */
 final class KeyedPipeline {
   /** These bound the time for which one procedure occupies its fragment's event loop. */
-  private static final int MAX_STATEMENT_COUNT = 128;
+  static final int MAX_STATEMENT_COUNT = 128;
 
-  private static final long MAX_PARAMETER_BYTES = 1 << 20;
+  static final long MAX_PARAMETER_BYTES = 1 << 20;
 
   private record Entry(Portal portal, Invocation invocation, ResponseQueue.Mark mark) {}
 
@@ -76,7 +74,7 @@ final class KeyedPipeline {
   CompletableFuture<Void> runAndCommitStatements() {
     List<Entry> batch = takeEntries();
     return executor
-        .executeAndCommit(listInvocations(batch))
+        .executeAndCommit(listInvocations(batch), state.createCancellation())
         .thenCompose(
             outcome -> {
               if (outcome.isDeclined()) {
@@ -129,13 +127,12 @@ final class KeyedPipeline {
   private void addResult(Portal portal, KeyedResult result) {
     PortalOutput output = portal.output();
     StatementShape shape = portal.prepared().shape();
-    if (shape.returnsRows() && !result.rows().isEmpty()) {
-      RowBatch rows =
-          RowBatch.create(shape.columnTypes().stream().map(DataType::getRepresentation).toList());
-      result.rows().forEach(rows::appendValues);
-      RowChunkBuilder builder = portal.createRowBuilder(state.getSettings(), output::addResponse);
-      builder.addRows(rows);
-      builder.finishRows();
+    if (shape.returnsRows()) {
+      shape.encodeRows(
+          result.rows(),
+          portal.resultFormats(),
+          state.getSettings().getTimeZone(),
+          output::addResponse);
     }
     output.finishOutput(portal.getQuery().formatTag(result.rowCount()));
     output.transferResponses(state.responses);

@@ -1,7 +1,5 @@
 package io.lepanto.execution.session;
 
-import io.lepanto.common.format.TypeCodec;
-import io.lepanto.execution.copy.TupleEncoder;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -26,12 +24,6 @@ record Portal(
 
   /** Returns a builder that passes the statement's rows to {@code sink} as DataRow messages. */
   RowChunkBuilder createRowBuilder(Settings settings, Consumer<Response> sink) {
-    List<TypeCodec> codecs =
-        prepared.shape().columnTypes().stream()
-            .map(type -> TypeCodec.of(type, settings.getTimeZone()))
-            .toList();
-    return new RowChunkBuilder(
-        new TupleEncoder(codecs, resultFormats::isBinary),
-        rows -> sink.accept(new Response.DataRows(rows)));
+    return prepared.shape().createRowBuilder(resultFormats, settings.getTimeZone(), sink);
   }
 }

@@ -19,6 +19,10 @@ final class RequestQueue {
     this.connection = connection;
   }
 
+  boolean isEmpty() {
+    return requests.isEmpty();
+  }
+
   void addRequest(Request request) {
     requests.add(request);
     changeByteCount(REQUEST_BYTES + request.getPayloadBytes());

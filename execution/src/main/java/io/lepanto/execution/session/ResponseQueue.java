@@ -78,10 +78,12 @@ final class ResponseQueue {
   }
 
   void sendResponses(Settings settings) {
-    responses.removeIf(
-        response ->
-            response instanceof Response.Diagnostic diagnostic
-                && !settings.showsSeverity(diagnostic.severity()));
+    for (int index = responses.size() - 1; index >= 0; index--) {
+      if (responses.get(index) instanceof Response.Diagnostic diagnostic
+          && !settings.showsSeverity(diagnostic.severity())) {
+        responses.remove(index);
+      }
+    }
     if (!responses.isEmpty()) {
       connection.sendResponses(responses);
     }

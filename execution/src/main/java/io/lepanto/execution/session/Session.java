@@ -3,6 +3,7 @@ package io.lepanto.execution.session;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.execution.keyed.KeyedOutcome;
 import io.lepanto.execution.session.Response.Severity;
 import io.lepanto.execution.session.SessionMetrics.Event;
 import io.lepanto.execution.session.SessionTransaction.State;
@@ -38,6 +39,10 @@ public final class Session {
   private final SessionTimer statementTimer;
   private Settings reportedSettings;
 
+  /** Whether the next request begins a transaction, and so may begin a {@link KeyedTransaction}. */
+  private boolean isBetweenTransactions;
+
+  private @Nullable KeyedTransaction keyedTransaction;
   private boolean isWaiting;
   private boolean isSkippingToSync;
   private boolean isClosed;
@@ -62,6 +67,17 @@ public final class Session {
 
   /** Queues {@code request}, and serves it at once unless the session is waiting. */
   public void submitRequest(Request request) {
+    if (isBetweenTransactions
+        && !isWaiting
+        && !isClosed
+        && state.requests.isEmpty()
+        && connection.isWritable()) {
+      addToKeyedTransaction(request);
+      if (!isBetweenTransactions) {
+        runSteps();
+      }
+      return;
+    }
     state.requests.addRequest(request);
     if (isWaiting) {
       state.serveCopyInput();
@@ -104,10 +120,11 @@ public final class Session {
     return state.cancelKey;
   }
 
-  /** Fails the running statement with {@code reason}. A commit in progress is not affected. */
+  /** Fails the running statement with {@code reason}, unless its commit has been logged. */
   void cancelStatement(DatabaseException reason) {
     if (isWaiting && cancellation == null) {
       cancellation = reason;
+      state.cancelCommit();
       state.stopWork();
     }
   }
@@ -133,6 +150,8 @@ public final class Session {
       if (step == null) {
         handleIdle();
         return;
+      } else if (isBetweenTransactions && step instanceof Request request) {
+        addToKeyedTransaction(request);
       } else if (!keyedPipeline.isEmpty() && !canRunAhead(step)) {
         state.steps.addFirst(step);
         runAction(null, () -> runKeyedStatements(isSync(step)));
@@ -140,6 +159,71 @@ public final class Session {
         runAction(step, () -> runStep(step));
       }
     }
+  }
+
+  private void addToKeyedTransaction(Request request) {
+    KeyedTransaction transaction = keyedTransaction;
+    if (transaction == null) {
+      transaction = new KeyedTransaction(state);
+      keyedTransaction = transaction;
+    }
+    boolean isRegular = transaction.addRequest(request);
+    if (isRegular && !isSync(request)) {
+      return;
+    }
+    if (isRegular) {
+      keyedTransaction = null;
+      isBetweenTransactions = false;
+      runKeyedTransaction(transaction);
+    } else {
+      continueAsSteps();
+    }
+  }
+
+  private void continueAsSteps() {
+    if (keyedTransaction != null) {
+      keyedTransaction.returnRequests();
+    }
+    keyedTransaction = null;
+    isBetweenTransactions = false;
+  }
+
+  private void runKeyedTransaction(KeyedTransaction transaction) {
+    CompletableFuture<KeyedOutcome> outcome = transaction.runStatements(state.createCancellation());
+    if (outcome.isDone()) {
+      finishKeyedTransaction(transaction, outcome.resultNow());
+      return;
+    }
+    isWaiting = true;
+    statementTimer.startTimer(state.getSettings().getStatementTimeout());
+    outcome.thenAccept(
+        result ->
+            runGuarded(
+                () -> {
+                  isWaiting = false;
+                  if (!isClosed) {
+                    finishKeyedTransaction(transaction, result);
+                    runSteps();
+                  }
+                }));
+  }
+
+  private void finishKeyedTransaction(KeyedTransaction transaction, KeyedOutcome outcome) {
+    DatabaseException reason = cancellation;
+    cancellation = null;
+    DatabaseException error = outcome.error();
+    boolean isStale = error != null && error.getSqlState() == SqlState.STALE_PLAN;
+    if (reason != null && (outcome.isDeclined() || (error != null && isAbort(error)))) {
+      error = reason;
+    } else if (isStale || outcome.isDeclined()) {
+      transaction.returnRequests();
+      return;
+    }
+    transaction.addResponses(outcome);
+    if (error != null) {
+      reportError(error, true);
+    }
+    finishSync();
   }
 
   /** Returns whether {@code step} may precede the execution of the collected keyed statements. */
@@ -169,6 +253,7 @@ public final class Session {
   }
 
   private void awaitWritability() {
+    continueAsSteps();
     CompletableFuture<Void> future = new CompletableFuture<>();
     writability = future;
     state.startClientTimer();
@@ -331,6 +416,9 @@ public final class Session {
 
   private void finishSync() {
     isSkippingToSync = false;
+    isBetweenTransactions =
+        state.getTransaction().getState() == State.IMPLICIT && state.steps.isEmpty();
+    state.forgetCancellation();
     statementTimer.stopTimer();
     Settings settings = state.getSettings();
     if (!settings.equals(reportedSettings)) {

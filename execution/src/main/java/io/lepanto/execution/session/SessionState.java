@@ -3,8 +3,10 @@ package io.lepanto.execution.session;
 import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.type.DateTimes;
 import io.lepanto.execution.function.StatementContext;
+import io.lepanto.transaction.Cancellation;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ final class SessionState {
   private final SessionTimer clientTimer;
   private SessionTransaction transaction;
   private @Nullable CopyInput copyInput;
+  private @Nullable Cancellation commitCancellation;
   private @Nullable CompletableFuture<?> cancellableTask;
 
   SessionState(
@@ -78,14 +81,41 @@ final class SessionState {
 
   /** Returns what the expressions of the portal's statement can observe, except for settings. */
   StatementContext createContext(Portal portal) {
-    long timestamp = DateTimes.convertUnixMicros(services.environment().clock().getEpochMicros());
+    long timestamp = getCurrentTimestamp();
+    return createContext(portal.parameters(), transaction.fixStartTimestamp(timestamp), timestamp);
+  }
+
+  StatementContext createContext(
+      List<@Nullable Object> parameters, long transactionTimestamp, long statementTimestamp) {
     return new StatementContext(
-        portal.parameters(),
-        transaction.fixStartTimestamp(timestamp),
-        timestamp,
-        getSettings().getValue(Setting.TIMEZONE),
+        parameters,
+        transactionTimestamp,
+        statementTimestamp,
+        getSettings().getTimeZoneName(),
         services.environment().nodeCount(),
         Map.of());
+  }
+
+  long getCurrentTimestamp() {
+    return DateTimes.convertUnixMicros(services.environment().clock().getEpochMicros());
+  }
+
+  /** Returns the means by which {@link #cancelCommit} reaches a transaction of one exchange. */
+  Cancellation createCancellation() {
+    commitCancellation = new Cancellation();
+    return commitCancellation;
+  }
+
+  /** Aborts the transaction of one exchange, unless it is already committing. */
+  void cancelCommit() {
+    if (commitCancellation != null) {
+      commitCancellation.requestCancellation();
+    }
+  }
+
+  /** Keeps an idle session from retaining its last transaction's parameters. */
+  void forgetCancellation() {
+    commitCancellation = null;
   }
 
   CopyInput openCopyInput() {

@@ -132,6 +132,10 @@ final class SessionTransaction {
     return hasWritten;
   }
 
+  boolean isReadOnly() {
+    return isReadOnly;
+  }
+
   void setReadOnly(boolean newIsReadOnly) {
     if (isReadOnly && !newIsReadOnly && hasStatement) {
       throw new DatabaseException(

@@ -14,13 +14,15 @@ final class Settings {
   static final Settings DEFAULT = new Settings(new EnumMap<>(Setting.class));
 
   private final EnumMap<Setting, String> changedValues;
+  private final String timeZoneName;
   private final ZoneId timeZone;
   private final Duration statementTimeout;
   private final Duration idleTimeout;
 
   private Settings(EnumMap<Setting, String> changedValues) {
     this.changedValues = changedValues;
-    timeZone = DateTimes.parseTimeZone(getValue(Setting.TIMEZONE));
+    timeZoneName = getValue(Setting.TIMEZONE);
+    timeZone = DateTimes.parseTimeZone(timeZoneName);
     statementTimeout = parseDuration(Setting.STATEMENT_TIMEOUT);
     idleTimeout = parseDuration(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT);
   }
@@ -42,6 +44,10 @@ final class Settings {
 
   boolean isOn(Setting setting) {
     return getValue(setting).equals("on");
+  }
+
+  String getTimeZoneName() {
+    return timeZoneName;
   }
 
   ZoneId getTimeZone() {

@@ -1,15 +1,12 @@
 package io.lepanto.execution.session;
 
 import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.common.format.TypeCodec;
 import io.lepanto.common.type.DataType;
 import io.lepanto.execution.backup.BackupProcedure;
 import io.lepanto.sql.ast.SessionStatement;
 import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.ast.TransactionStatement;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -91,9 +88,8 @@ final class StatementBinder {
     return compileStatement(
         prepared.statement(),
         query -> {
-          checkShape(prepared, query);
-          checkCounts(bind, prepared.shape());
-          List<@Nullable Object> parameters = decodeParameters(bind, prepared.shape());
+          List<@Nullable Object> parameters =
+              prepared.bindParameters(bind, query, state.getSettings().getTimeZone());
           state.portals.addPortal(
               bind.portalName(),
               new Portal(
@@ -158,8 +154,7 @@ final class StatementBinder {
         .thenAccept(action);
   }
 
-  private static StatementShape describeShape(
-      ParsedStatement statement, @Nullable CompiledQuery query) {
+  static StatementShape describeShape(ParsedStatement statement, @Nullable CompiledQuery query) {
     if (query != null) {
       return query.shape();
     }
@@ -175,58 +170,5 @@ final class StatementBinder {
           parameterTypes, BackupProcedure.resolveCall(call).getColumnNames());
     }
     return StatementShape.createWithoutRows(parameterTypes);
-  }
-
-  /** Fails if DDL has changed what the client was told about the statement. */
-  private static void checkShape(PreparedStatement prepared, @Nullable CompiledQuery query) {
-    if (query != null && !query.shape().equals(prepared.shape())) {
-      throw new DatabaseException(
-              SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
-          .withField(ErrorField.ROUTINE, "RevalidateCachedQuery");
-    }
-  }
-
-  private static void checkCounts(Request.Bind bind, StatementShape shape) {
-    int valueCount = bind.values().length;
-    int parameterCount = shape.parameterTypes().size();
-    int columnCount = shape.columnTypes().size();
-    String mismatch;
-    if (!bind.parameterFormats().appliesTo(valueCount)) {
-      mismatch =
-          "has %d parameter formats but %d parameters"
-              .formatted(bind.parameterFormats().binaryFlags().length, valueCount);
-    } else if (valueCount != parameterCount) {
-      mismatch =
-          "supplies %d parameters, but prepared statement \"%s\" requires %d"
-              .formatted(valueCount, bind.statementName(), parameterCount);
-    } else if (shape.returnsRows() && !bind.resultFormats().appliesTo(columnCount)) {
-      mismatch =
-          "has %d result formats but query has %d columns"
-              .formatted(bind.resultFormats().binaryFlags().length, columnCount);
-    } else {
-      return;
-    }
-    throw new DatabaseException(SqlState.PROTOCOL_VIOLATION, "bind message " + mismatch);
-  }
-
-  private List<@Nullable Object> decodeParameters(Request.Bind bind, StatementShape shape) {
-    @Nullable Object[] parameters = new Object[bind.values().length];
-    for (int index = 0; index < parameters.length; index++) {
-      byte[] bytes = bind.values()[index];
-      if (bytes == null) {
-        continue;
-      }
-      TypeCodec codec =
-          TypeCodec.of(shape.parameterTypes().get(index), state.getSettings().getTimeZone());
-      try {
-        parameters[index] =
-            bind.parameterFormats().isBinary(index)
-                ? codec.parseBinary(bytes, 0, bytes.length)
-                : codec.parseText(bytes, 0, bytes.length);
-      } catch (DatabaseException e) {
-        throw e.withField(ErrorField.CONTEXT, "parameter $" + (index + 1));
-      }
-    }
-    return Arrays.asList(parameters);
   }
 }

@@ -27,6 +27,7 @@ import io.lepanto.sql.parser.Parser;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Plan;
 import io.lepanto.transaction.protocol.Futures;
+import java.nio.IntBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -58,7 +59,8 @@ final class StatementCompiler {
               FunctionRegistry.getSignatures().stream(), OperatorFunctions.getSignatures().stream())
           .toList();
 
-  private record CacheKey(String text, List<DataType> declaredTypes) {}
+  /** The buffer is never read relatively, so it compares as its array does. */
+  private record CacheKey(String text, IntBuffer typeOids) {}
 
   private final NodeEnvironment environment;
   private final CatalogCache catalogCache;
@@ -89,7 +91,7 @@ final class StatementCompiler {
             .<CacheKey, List<ParsedStatement>>weigher(
                 (key, _) ->
                     ENTRY_BYTES
-                        + BYTES_PER_CHARACTER * (key.text().length() + key.declaredTypes().size()))
+                        + BYTES_PER_CHARACTER * (key.text().length() + key.typeOids().limit()))
             .build();
   }
 
@@ -99,19 +101,21 @@ final class StatementCompiler {
 
   /** Returns the statements of {@code text}, or one without syntax if it has none. */
   CompletableFuture<List<ParsedStatement>> parseText(String text, int[] parameterTypeOids) {
-    CacheKey key =
-        new CacheKey(
-            text,
-            parameterTypeOids.length == 0
-                ? List.of()
-                : Arrays.stream(parameterTypeOids).mapToObj(StatementCompiler::getType).toList());
-    List<ParsedStatement> cached = isCacheable(text) ? cache.getIfPresent(key) : null;
+    List<ParsedStatement> cached = findParsedText(text, parameterTypeOids);
     if (cached != null) {
       return CompletableFuture.completedFuture(cached);
     }
+    CacheKey key = new CacheKey(text, IntBuffer.wrap(parameterTypeOids));
     return text.length() <= MAX_INLINE_TEXT_LENGTH
         ? CompletableFuture.completedFuture(parseStatements(key))
         : Worker.startTask(environment.eventLoop(), () -> parseStatements(key));
+  }
+
+  /** Returns what {@link #parseText} would, or null if that is not cached. */
+  @Nullable List<ParsedStatement> findParsedText(String text, int[] parameterTypeOids) {
+    return isCacheable(text)
+        ? cache.getIfPresent(new CacheKey(text, IntBuffer.wrap(parameterTypeOids)))
+        : null;
   }
 
   /** Returns the cached plan if the cached catalog agrees with it, without waiting. */
@@ -207,12 +211,14 @@ final class StatementCompiler {
   }
 
   private List<ParsedStatement> parseStatements(CacheKey key) {
+    List<DataType> declaredTypes =
+        Arrays.stream(key.typeOids().array()).mapToObj(StatementCompiler::getType).toList();
     List<Statement> syntaxTrees = Parser.parseStatements(key.text());
     List<ParsedStatement> statements =
         syntaxTrees.isEmpty()
-            ? List.of(new ParsedStatement(key.text(), null, key.declaredTypes()))
+            ? List.of(new ParsedStatement(key.text(), null, declaredTypes))
             : syntaxTrees.stream()
-                .map(syntax -> new ParsedStatement(key.text(), syntax, key.declaredTypes()))
+                .map(syntax -> new ParsedStatement(key.text(), syntax, declaredTypes))
                 .toList();
     if (isCacheable(key.text())) {
       cache.put(key, statements);

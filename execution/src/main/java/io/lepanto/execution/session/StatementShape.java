@@ -1,10 +1,16 @@
 package io.lepanto.execution.session;
 
+import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.format.TypeCodec;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeOids;
+import io.lepanto.execution.copy.TupleEncoder;
+import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The parameters and the result columns of a statement. */
 record StatementShape(
@@ -30,10 +36,44 @@ record StatementShape(
     if (!returnsRows) {
       return Response.Signal.NO_DATA;
     }
-    return new Response.RowDescription(
-        IntStream.range(0, columnNames.size())
-            .mapToObj(columnIndex -> describeColumn(columnIndex, formats))
-            .toList());
+    List<Response.Field> fields = new ArrayList<>(columnNames.size());
+    while (fields.size() < columnNames.size()) {
+      fields.add(describeColumn(fields.size(), formats));
+    }
+    return new Response.RowDescription(fields);
+  }
+
+  /** Returns a builder that passes the statement's rows to {@code sink} as DataRow messages. */
+  RowChunkBuilder createRowBuilder(Formats formats, ZoneId timeZone, Consumer<Response> sink) {
+    return new RowChunkBuilder(
+        createEncoder(formats, timeZone), rows -> sink.accept(new Response.DataRows(rows)));
+  }
+
+  /** Passes rows of scalars to {@code sink} as DataRow messages. */
+  void encodeRows(
+      List<List<@Nullable Object>> rows,
+      Formats formats,
+      ZoneId timeZone,
+      Consumer<Response> sink) {
+    if (rows.isEmpty()) {
+      return;
+    }
+    TupleEncoder encoder = createEncoder(formats, timeZone);
+    BinaryWriter writer = new BinaryWriter();
+    int[] offsets = new int[rows.size() + 1];
+    for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+      encoder.encodeScalars(rows.get(rowIndex), writer);
+      offsets[rowIndex + 1] = writer.getSize();
+    }
+    sink.accept(new Response.DataRows(new RowChunk(writer.getBuffer(), offsets, 0, rows.size())));
+  }
+
+  private TupleEncoder createEncoder(Formats formats, ZoneId timeZone) {
+    List<TypeCodec> codecs = new ArrayList<>(columnTypes.size());
+    for (DataType type : columnTypes) {
+      codecs.add(TypeCodec.of(type, timeZone));
+    }
+    return new TupleEncoder(codecs, formats::isBinary);
   }
 
   private Response.Field describeColumn(int columnIndex, Formats formats) {

@@ -8,6 +8,7 @@ import io.lepanto.common.type.ByteString;
 import io.lepanto.execution.catalog.CatalogTable;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.storage.KeyRange;
+import io.lepanto.transaction.Cancellation;
 import io.lepanto.transaction.LockMode;
 import io.lepanto.transaction.ProcedureCall;
 import io.lepanto.transaction.ProcedureContext;
@@ -78,7 +79,8 @@ final class InMemoryCluster implements TransactionManager {
   }
 
   @Override
-  public CompletableFuture<List<ProcedureResult>> executeAndCommit(List<ProcedureCall> batch) {
+  public CompletableFuture<List<ProcedureResult>> executeAndCommit(
+      List<ProcedureCall> batch, Cancellation cancellation) {
     OpenTransaction transaction = new OpenTransaction();
     CompletableFuture<List<ProcedureResult>> results = transaction.runCalls("commit", batch);
     if (results.join().stream().noneMatch(ProcedureResult::isFailed)) {

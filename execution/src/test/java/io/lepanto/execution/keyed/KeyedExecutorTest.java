@@ -13,6 +13,7 @@ import io.lepanto.execution.expression.TestPlanner;
 import io.lepanto.execution.function.StatementContext;
 import io.lepanto.sql.analyzer.AnalyzedStatement;
 import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.transaction.Cancellation;
 import io.lepanto.transaction.Transaction;
 import java.util.Collections;
 import java.util.List;
@@ -156,7 +157,8 @@ class KeyedExecutorTest {
   void namesTheConstraintAndKeyOfADuplicate() {
     ErrorReport report =
         executor
-            .executeAndCommit(createBatch("INSERT INTO items VALUES (1, 9, 'b')"))
+            .executeAndCommit(
+                createBatch("INSERT INTO items VALUES (1, 9, 'b')"), new Cancellation())
             .join()
             .error()
             .getReport();
@@ -170,11 +172,12 @@ class KeyedExecutorTest {
     KeyedStatement statement =
         compile("UPDATE orders SET total = total + $2 WHERE id = $1 RETURNING total");
     List<Invocation> batch = List.of(new Invocation(statement, createContext(1L, 5L)));
-    executor.executeAndCommit(batch);
-    executor.executeAndCommit(batch);
+    executor.executeAndCommit(batch, new Cancellation());
+    executor.executeAndCommit(batch, new Cancellation());
     assertThat(cluster.requestBytes).isLessThan(64);
     cluster.forgetPrograms();
-    assertThat(describe(executor.executeAndCommit(batch))).isEqualTo("1 [[25]]");
+    assertThat(describe(executor.executeAndCommit(batch, new Cancellation())))
+        .isEqualTo("1 [[25]]");
     cluster.forgetPrograms();
     assertThat(describe(executor.execute(cluster.beginTransaction(), batch))).isEqualTo("1 [[30]]");
     assertThat(cluster.calls).hasSize(6);
@@ -185,7 +188,7 @@ class KeyedExecutorTest {
     cluster.setVersion("shops", shops.version() + 100);
     List<Invocation> batch =
         createBatch("INSERT INTO orders VALUES (7, (SELECT id FROM shops WHERE id = 1))");
-    assertThat(executor.executeAndCommit(batch).join().error().getSqlState())
+    assertThat(executor.executeAndCommit(batch, new Cancellation()).join().error().getSqlState())
         .isEqualTo(SqlState.STALE_PLAN);
   }
 
@@ -251,7 +254,7 @@ class KeyedExecutorTest {
     KeyedStatement statement = compile("INSERT INTO events VALUES ($1)");
     List<Invocation> batch =
         Collections.nCopies(5000, new Invocation(statement, createContext(1L)));
-    assertThat(executor.executeAndCommit(batch).join().isDeclined()).isTrue();
+    assertThat(executor.executeAndCommit(batch, new Cancellation()).join().isDeclined()).isTrue();
     assertThat(executor.execute(cluster.beginTransaction(), batch).join().results()).hasSize(5000);
     assertThat(cluster.calls).hasSizeGreaterThan(1);
   }
@@ -282,7 +285,7 @@ class KeyedExecutorTest {
   }
 
   private String run(String... statements) {
-    return describe(executor.executeAndCommit(createBatch(statements)));
+    return describe(executor.executeAndCommit(createBatch(statements), new Cancellation()));
   }
 
   private static String describe(CompletableFuture<KeyedOutcome> future) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.integration.SharedServers;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,28 @@ final class CancellationTest {
       }
     }
     assertThat(client.runQuery("COMMIT; SELECT amount FROM cancelled")).contains("D[1]");
+  }
+
+  @Test
+  void timesOutPreparedTransactionThatWaitsOnAnyFragmentWithoutEffect() throws IOException {
+    client.runQuery("INSERT INTO cancelled SELECT value, 0 FROM generate_series(1, 8) value");
+    client.runQuery("SET idle_in_transaction_session_timeout = '30s'");
+    client.runQuery("BEGIN; UPDATE cancelled SET amount = 1 WHERE id = 0");
+    try (WireClient waiter = WireClient.connect(cluster, 1)) {
+      waiter.runQuery("SET statement_timeout = 100");
+      for (int otherId = 1; otherId <= 8; otherId++) {
+        List<String> lines = new ArrayList<>();
+        lines.add("Parse - UPDATE cancelled SET amount = 2 WHERE id = $1");
+        lines.addAll(
+            List.of("Bind - - " + otherId, "Execute -", "Bind - - 0", "Execute -", "Sync"));
+        for (byte[] message : new Conversation("two keys", lines).encodeMessages()) {
+          waiter.sendBytes(message);
+        }
+        assertThat(waiter.readUntilReady()).endsWith("E ERROR 57014", "Z I");
+      }
+    }
+    // Had each waiter run into the lock timeout, this transaction would have been idle too long.
+    assertThat(client.runQuery("COMMIT; SELECT sum(amount) FROM cancelled")).contains("D[1]");
   }
 
   @Test

@@ -30,6 +30,9 @@ final class ProtocolFuzzTest {
           "UPDATE item SET label = 'many' WHERE id % 3 = $1",
           "SELECT missing FROM item WHERE id = $1");
 
+  /** The leading elements of {@link #STATEMENTS} that touch one known key. */
+  private static final int KEYED_STATEMENT_COUNT = 5;
+
   private final LocalCluster cluster;
 
   ProtocolFuzzTest(LocalCluster cluster) {
@@ -44,6 +47,34 @@ final class ProtocolFuzzTest {
   @MethodSource("generateSeeds")
   void answersRandomMessagesAsPostgreSql(long seed, PostgresServer postgres) throws IOException {
     ConversationTest.assertSameReplies(generateMessages(seed), cluster, postgres);
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void answersWholeKeyedTransactionsAsPostgreSql(long seed, PostgresServer postgres)
+      throws IOException {
+    Random random = new Random(seed);
+    List<String> lines =
+        new ArrayList<>(List.of("Parse begin BEGIN", "Parse commit COMMIT", "Sync"));
+    for (int transactionIndex = 0; transactionIndex < 40; transactionIndex++) {
+      boolean isBlock = random.nextInt(3) == 0;
+      if (isBlock) {
+        lines.addAll(List.of("Bind - begin", "Execute -"));
+      }
+      for (int remaining = 1 + random.nextInt(4); remaining > 0; remaining--) {
+        String name = choose(random, "-", "s" + random.nextInt(60));
+        lines.add("Parse " + name + " " + STATEMENTS.get(random.nextInt(KEYED_STATEMENT_COUNT)));
+        lines.add("Bind - " + name + " " + (random.nextInt(30) == 0 ? "x" : random.nextInt(12)));
+        lines.addAll(
+            random.nextBoolean() ? List.of("Execute -") : List.of("Describe P -", "Execute -"));
+      }
+      if (isBlock) {
+        lines.addAll(List.of("Bind - commit", "Execute -", "Sync", "Query ROLLBACK"));
+      } else {
+        lines.add("Sync");
+      }
+    }
+    ConversationTest.assertSameReplies(new Conversation("seed " + seed, lines), cluster, postgres);
   }
 
   @ParameterizedTest

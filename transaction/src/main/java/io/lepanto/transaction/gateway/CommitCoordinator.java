@@ -48,6 +48,8 @@ final class CommitCoordinator {
   private final List<ProcedureResult> results = new ArrayList<>();
   private final CompletableFuture<List<ProcedureResult>> completion = new CompletableFuture<>();
   private Part decider;
+  private boolean isDeciding;
+  private boolean isAbortRequested;
 
   CommitCoordinator(
       NodeContext node,
@@ -76,6 +78,17 @@ final class CommitCoordinator {
     return completion;
   }
 
+  /**
+   * Ends the attempt's lock waits. Once the decider may commit, only it is asked to abort, and its
+   * answer remains the outcome.
+   */
+  void requestAbort() {
+    if (!completion.isDone()) {
+      isAbortRequested = true;
+      sendAborts(isDeciding ? List.of(decider) : parts);
+    }
+  }
+
   private void prepare() {
     List<Part> preparers = parts.subList(0, parts.size() - 1);
     Step step = new Step.Prepare(commitSequence, decider.fragmentId());
@@ -100,7 +113,9 @@ final class CommitCoordinator {
       prepareTimestamp = Math.max(prepareTimestamp, answer.timestamp());
       addResult(answer.result());
     }
-    if (hasFailedResult()) {
+    if (isAbortRequested) {
+      abort(GatewayErrors.createCancellationError());
+    } else if (hasFailedResult()) {
       // The decider may hold an earlier statement's error, so it runs, but does not commit.
       node.scheduler()
           .addCallbacks(send(decider, new Step.Discard()), this::onDecided, this::abort);
@@ -110,6 +125,7 @@ final class CommitCoordinator {
   }
 
   private void decide(long prepareTimestamp, List<Integer> preparedFragmentIds) {
+    isDeciding = true;
     node.clock().observeTimestamp(prepareTimestamp);
     Step step =
         new Step.Commit(

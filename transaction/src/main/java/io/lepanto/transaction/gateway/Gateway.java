@@ -1,6 +1,8 @@
 package io.lepanto.transaction.gateway;
 
+import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.transaction.Cancellation;
 import io.lepanto.transaction.ProcedureCall;
 import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.Transaction;
@@ -57,7 +59,8 @@ public final class Gateway implements TransactionManager {
   }
 
   @Override
-  public CompletableFuture<List<ProcedureResult>> executeAndCommit(List<ProcedureCall> calls) {
+  public CompletableFuture<List<ProcedureResult>> executeAndCommit(
+      List<ProcedureCall> calls, Cancellation cancellation) {
     if (calls.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
@@ -65,11 +68,9 @@ public final class Gateway implements TransactionManager {
     for (ProcedureCall call : calls) {
       parts.add(new Part(call.fragmentId(), true, call.request(), ReadSet.EMPTY));
     }
-    CompletableFuture<List<ProcedureResult>> result = new CompletableFuture<>();
-    long priority = node.clock().generateTimestamp();
-    long startNanos = scheduler.getNanos();
-    scheduler.dispatch(() -> attemptCommit(parts, priority, startNanos, result));
-    return result;
+    RetriedCommit commit = new RetriedCommit(parts, cancellation);
+    scheduler.dispatch(commit::startAttempt);
+    return commit.result;
   }
 
   @Override
@@ -79,25 +80,38 @@ public final class Gateway implements TransactionManager {
         () -> node.router().sendIdempotent(Messages.READ, request).thenApply(ReadAnswer::result));
   }
 
-  private void attemptCommit(
-      List<Part> parts,
-      long priority,
-      long startNanos,
-      CompletableFuture<List<ProcedureResult>> result) {
-    CommitCoordinator coordinator =
-        new CommitCoordinator(
-            node, state, state.createTransactionId(), priority, Messages.NO_TIMESTAMP, parts);
-    scheduler.addCallbacks(
-        coordinator.commit(),
-        result::complete,
-        error -> {
-          if (error.getSqlState() == SqlState.SERIALIZATION_FAILURE
-              && !scheduler.hasElapsed(startNanos, RETRY_TIMEOUT)) {
-            scheduler.schedule(
-                RETRY_DELAY, () -> attemptCommit(parts, priority, startNanos, result));
-          } else {
-            result.completeExceptionally(error);
-          }
-        });
+  /** The attempts of one {@link #executeAndCommit}, which share their priority. */
+  private final class RetriedCommit {
+    final CompletableFuture<List<ProcedureResult>> result = new CompletableFuture<>();
+    private final List<Part> parts;
+    private final Cancellation cancellation;
+    private final long priority = node.clock().generateTimestamp();
+    private final long startNanos = scheduler.getNanos();
+
+    RetriedCommit(List<Part> parts, Cancellation cancellation) {
+      this.parts = parts;
+      this.cancellation = cancellation;
+    }
+
+    void startAttempt() {
+      if (cancellation.isRequested()) {
+        result.completeExceptionally(GatewayErrors.createCancellationError());
+        return;
+      }
+      CommitCoordinator coordinator =
+          new CommitCoordinator(
+              node, state, state.createTransactionId(), priority, Messages.NO_TIMESTAMP, parts);
+      cancellation.setAction(coordinator::requestAbort);
+      scheduler.addCallbacks(coordinator.commit(), result::complete, this::handleFailure);
+    }
+
+    private void handleFailure(DatabaseException error) {
+      if (error.getSqlState() == SqlState.SERIALIZATION_FAILURE
+          && !scheduler.hasElapsed(startNanos, RETRY_TIMEOUT)) {
+        scheduler.schedule(RETRY_DELAY, this::startAttempt);
+      } else {
+        result.completeExceptionally(error);
+      }
+    }
   }
 }

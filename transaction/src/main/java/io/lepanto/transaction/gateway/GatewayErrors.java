@@ -8,6 +8,11 @@ import io.lepanto.transaction.protocol.TransactionErrors;
 final class GatewayErrors {
   private GatewayErrors() {}
 
+  static DatabaseException createCancellationError() {
+    return new DatabaseException(
+        SqlState.SERIALIZATION_FAILURE, "the transaction was aborted by a cancellation");
+  }
+
   /**
    * Returns the error of a transaction that aborted because a request failed with {@code error}.
    */
