@@ -15,6 +15,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A replica's term as primary, which spans one epoch for each backup that it has.
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * meanwhile. A missing home copy first follows as a learner, on which no commit waits.
  */
 final class Primary {
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Primary.class);
 
   /** How long a commit index waits for an append on which to travel to the backup. */
   private static final Duration COMMIT_NOTICE_DELAY = Duration.ofMillis(2);
@@ -168,6 +172,7 @@ final class Primary {
     if (!isServing && index >= markerIndex) {
       isServing = true;
       stateMachine.onBecomePrimary(configuration.epoch());
+      LOGGER.info("Serving fragment {}: epoch={}", context.getFragmentId(), configuration.epoch());
     }
     pending.completeAppends(index);
   }

@@ -246,7 +246,7 @@ public final class FailureDetector {
         if (latenessNanos > TICK_NANOS) {
           peer.heardNanos = Math.min(nowNanos, peer.heardNanos + latenessNanos);
         }
-        updateVerdicts(peer);
+        updateVerdicts(peer, nowNanos);
         long intervalNanos = Math.min(peer.announcedIntervalNanos, getIntervalNanos(peer));
         if (nowNanos - peer.sentNanos > intervalNanos - TICK_NANOS / 2 || intervalNanos == 0) {
           sendHeartbeat(peer);
@@ -293,7 +293,7 @@ public final class FailureDetector {
   private void sendHeartbeat(Peer peer) {
     peer.sentNanos = getNanos();
     peer.announcedIntervalNanos = getIntervalNanos(peer);
-    boolean hearsPeer = getLatenessNanos(peer) <= timeout.getNanos();
+    boolean hearsPeer = getLatenessNanos(peer, lastTickNanos) <= timeout.getNanos();
     Heartbeat heartbeat =
         new Heartbeat(
             self,
@@ -306,11 +306,11 @@ public final class FailureDetector {
     rpc.sendMessage(peer.nodeId, HEARTBEAT, heartbeat);
   }
 
-  private long getLatenessNanos(Peer peer) {
+  private static long getLatenessNanos(Peer peer, long nowNanos) {
     Heartbeat heartbeat = peer.heartbeat;
     return heartbeat == null
         ? Long.MAX_VALUE
-        : getNanos() - peer.heardNanos - heartbeat.intervalNanos();
+        : nowNanos - peer.heardNanos - heartbeat.intervalNanos();
   }
 
   private void handleHeartbeat(int sourceNodeId, Heartbeat heartbeat) {
@@ -321,7 +321,7 @@ public final class FailureDetector {
     boolean wasLive = peer.isLive;
     peer.heartbeat = heartbeat;
     peer.heardNanos = getNanos();
-    updateVerdicts(peer);
+    updateVerdicts(peer, peer.heardNanos);
     if (!wasLive || !heartbeat.hearsReceiver()) {
       sendHeartbeat(peer);
     }
@@ -346,12 +346,13 @@ public final class FailureDetector {
   private void handleLossOfContact(Peer peer) {
     peer.heartbeat = null;
     peer.isSuspectedOfStall = false;
-    updateVerdicts(peer);
+    updateVerdicts(peer, getNanos());
   }
 
-  private void updateVerdicts(Peer peer) {
+  /** Takes the time as a parameter, because this process may stall between two readings. */
+  private void updateVerdicts(Peer peer, long nowNanos) {
     Heartbeat heartbeat = peer.heartbeat;
-    long latenessNanos = getLatenessNanos(peer);
+    long latenessNanos = getLatenessNanos(peer, nowNanos);
     boolean hasLongWork = heartbeat != null && heartbeat.hasOnlyLongTransactions();
     long timeoutNanos = Math.max(timeout.getNanos(), hasLongWork ? LONG_WORK_TIMEOUT_NANOS : 0);
     // Nodes that share a device stall together, and then no failover can help.
@@ -394,7 +395,7 @@ public final class FailureDetector {
       LOGGER.warn(
           "Suspecting node {}: heartbeatDelayMillis={}, diskStallMillis={}, timeoutMillis={}",
           peer.nodeId,
-          Duration.ofNanos(getLatenessNanos(peer)).toMillis(),
+          Duration.ofNanos(getLatenessNanos(peer, getNanos())).toMillis(),
           Duration.ofNanos(heartbeat.diskStallNanos()).toMillis(),
           Duration.ofNanos(timeout.getNanos()).toMillis());
     }

@@ -5,6 +5,7 @@ import io.lepanto.workload.promise.Access.Read;
 import io.lepanto.workload.promise.SqlCall.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,14 +13,15 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Random transactions that append to and read a few contended keys, for {@link AppendChecker}. A
  * statement finds its rows by primary key, or by scanning for {@code key_copy}. A transaction is
- * pipelined or interactive. A key is replaced once it has enough elements.
+ * pipelined or interactive. A key is replaced once it has enough elements. One more client forces
+ * the interleaving of write skew, so that finding it does not depend on timing.
  */
 final class AppendWorkload implements Workload {
   private static final int ACTIVE_KEY_COUNT = 24;
@@ -30,6 +32,10 @@ final class AppendWorkload implements Workload {
   private static final String READ_LISTS = "SELECT list_key, elements FROM promise_lists";
   private static final String READ_SETS = "SELECT set_key, element FROM promise_sets";
 
+  /** Above all contended keys, and belongs to a set. */
+  private static final long FIRST_SKEW_KEY = (1L << 40) + 1;
+
+  private final AtomicLong nextSkewKey = new AtomicLong(FIRST_SKEW_KEY);
   private final long[] activeKeys = LongStream.range(0, ACTIVE_KEY_COUNT).toArray();
   private final int[] elementCounts = new int[ACTIVE_KEY_COUNT];
   private final Queue<Operation<List<Access>, List<Access>>> operations =
@@ -53,9 +59,14 @@ final class AppendWorkload implements Workload {
 
   @Override
   public List<Client> getClients() {
-    return IntStream.range(0, KEYED_CLIENT_COUNT + SCANNING_CLIENT_COUNT)
-        .<Client>mapToObj(index -> session -> runTransaction(session, index >= KEYED_CLIENT_COUNT))
-        .toList();
+    List<Client> clients = new ArrayList<>();
+    clients.addAll(
+        Collections.<Client>nCopies(KEYED_CLIENT_COUNT, session -> runTransaction(session, false)));
+    clients.addAll(
+        Collections.<Client>nCopies(
+            SCANNING_CLIENT_COUNT, session -> runTransaction(session, true)));
+    clients.add(this::runWriteSkew);
+    return clients;
   }
 
   @Override
@@ -111,6 +122,39 @@ final class AppendWorkload implements Workload {
                   }
                   return convertResults(steps, results);
                 }));
+  }
+
+  /** Runs two transactions, one inside the other. Each reads the new key that the other writes. */
+  private void runWriteSkew(ClientSession session) throws InterruptedException {
+    long key = nextSkewKey.getAndAdd(4);
+    long otherKey = key + 2;
+    runReadThenAppend(
+        session, key, otherKey, nested -> runReadThenAppend(nested, otherKey, key, _ -> {}));
+    Thread.sleep(session.getRandom().nextInt(400));
+  }
+
+  /** The read is a scan, which takes no lock for which {@code between} could wait. */
+  private void runReadThenAppend(
+      ClientSession session, long readKey, long appendKey, Client between)
+      throws InterruptedException {
+    Append append = new Append(appendKey, 1, false);
+    Step read =
+        new Step(new SqlCall(READ_SETS + " WHERE key_copy = ?", readKey), null, List.of(readKey));
+    Step write =
+        new Step(
+            new SqlCall("INSERT INTO promise_sets VALUES (?, ?, 1)", appendKey, appendKey),
+            append,
+            List.of());
+    operations.add(
+        session.runBlock(
+            "append, interleaved",
+            List.of(append),
+            connection -> {
+              List<Row> rows = read.call.fetchRows(connection);
+              between.runStep(session.getNestedSession());
+              return convertResults(
+                  List.of(read, write), List.of(rows, write.call.fetchRows(connection)));
+            }));
   }
 
   private synchronized Step createRead(Random random, boolean scans) {

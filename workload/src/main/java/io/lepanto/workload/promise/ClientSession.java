@@ -35,6 +35,7 @@ final class ClientSession implements AutoCloseable {
   private int nodeIndex;
   private boolean mayHaveCommitted;
   private @Nullable TerminalClient terminal;
+  private @Nullable ClientSession nestedSession;
 
   ClientSession(
       ClusterEndpoints endpoints, History history, Random random, Duration responseTimeout) {
@@ -51,6 +52,14 @@ final class ClientSession implements AutoCloseable {
 
   long createId() {
     return history.createId();
+  }
+
+  /** Returns the session for transactions that run while one of this session is open. */
+  ClientSession getNestedSession() {
+    if (nestedSession == null) {
+      nestedSession = new ClientSession(endpoints, history, random, responseTimeout);
+    }
+    return nestedSession;
   }
 
   void selectNode(int index) {
@@ -73,15 +82,21 @@ final class ClientSession implements AutoCloseable {
         });
   }
 
+  /** The statements of a transaction block, between which other transactions may run. */
+  @FunctionalInterface
+  interface Block<A> {
+    A runStatements(Connection connection) throws SQLException, InterruptedException;
+  }
+
   /** Runs a task between BEGIN and COMMIT. Any error before the COMMIT means not applied. */
-  <Q, A> Operation<Q, A> runBlock(String kind, Q request, ConnectionTask<A> task)
+  <Q, A> Operation<Q, A> runBlock(String kind, Q request, Block<A> task)
       throws InterruptedException {
     return runAttempt(
         kind,
         request,
         connection -> {
           connection.setAutoCommit(false);
-          A response = task.runTask(connection);
+          A response = task.runStatements(connection);
           mayHaveCommitted = true;
           connection.commit();
           connection.setAutoCommit(true);
@@ -136,9 +151,12 @@ final class ClientSession implements AutoCloseable {
     if (terminal != null) {
       terminal.close();
     }
+    if (nestedSession != null) {
+      nestedSession.close();
+    }
   }
 
-  private <Q, A> Operation<Q, A> runAttempt(String kind, Q request, ConnectionTask<A> task)
+  private <Q, A> Operation<Q, A> runAttempt(String kind, Q request, Block<A> task)
       throws InterruptedException {
     mayHaveCommitted = false;
     long startMicros = history.getMicros();
@@ -149,7 +167,7 @@ final class ClientSession implements AutoCloseable {
         connections.put(nodeIndex, connection);
         startMicros = history.getMicros();
       }
-      A response = task.runTask(connection);
+      A response = task.runStatements(connection);
       return history.addOperation(
           finishAttempt(kind, startMicros, Status.COMMITTED, null), request, response);
     } catch (SQLException error) {

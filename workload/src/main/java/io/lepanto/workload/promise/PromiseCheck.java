@@ -137,21 +137,21 @@ public final class PromiseCheck {
   }
 
   /**
-   * Runs one client. Those that change nodes send new requests to a paused node, which exposes
-   * stale answers. The others keep the load up meanwhile.
+   * Runs one client, for at least one step. Those that change nodes send new requests to a paused
+   * node, which exposes stale answers. The others keep the load up meanwhile.
    */
   private void runClient(Workload.Client client, ClientSession session, boolean changesNodes) {
     Random random = session.getRandom();
     long changeMicros = 0;
     try (session) {
-      while (!isStopping) {
+      do {
         if (changesNodes && history.getMicros() >= changeMicros) {
           session.selectRandomNode();
           changeMicros = history.getMicros() + 1000L * random.nextInt(MAX_MILLIS_ON_ONE_NODE);
         }
         client.runStep(session);
         Thread.sleep(random.nextInt(MAX_THINK_TIME_MILLIS));
-      }
+      } while (!isStopping);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     } catch (RuntimeException error) {

@@ -28,6 +28,7 @@ final class TransferWorkload implements Workload {
   static final long INITIAL_BALANCE = 1000;
 
   private static final int TRANSFER_CLIENT_COUNT = 6;
+  private static final int MAX_INTERLEAVED_ATTEMPTS = 10;
   private static final int MAX_AMOUNT = 100;
   private static final String ADD_AMOUNT =
       "UPDATE promise_balances SET balance = balance + ? WHERE account_id = ?";
@@ -79,7 +80,7 @@ final class TransferWorkload implements Workload {
   public List<Client> getClients() {
     List<Client> clients =
         new ArrayList<>(Collections.<Client>nCopies(TRANSFER_CLIENT_COUNT, this::runTransfer));
-    clients.addAll(List.of(this::runSum, this::runSum, this::runAudit));
+    clients.addAll(List.of(this::runSum, this::runSum, this::runAudit, this::runInterleavedAudit));
     return clients;
   }
 
@@ -140,7 +141,8 @@ final class TransferWorkload implements Workload {
     CountChecker.checkCounts(applied, counts, findings);
   }
 
-  private void runTransfer(ClientSession session) throws InterruptedException {
+  /** Returns whether the transfer committed. */
+  private boolean runTransfer(ClientSession session) throws InterruptedException {
     Random random = session.getRandom();
     long sourceId = random.nextInt(ACCOUNT_COUNT);
     long targetId = (sourceId + 1 + random.nextInt(ACCOUNT_COUNT - 1)) % ACCOUNT_COUNT;
@@ -156,15 +158,14 @@ final class TransferWorkload implements Workload {
             amount);
     if (random.nextInt(3) > 0) {
       List<SqlCall> calls = List.of(credit, insert, new SqlCall(ADD_AMOUNT, -amount, sourceId));
-      transfers.add(
+      return recordTransfer(
           session.runImplicit(
               "transfer, pipelined",
               transfer,
               connection -> !SqlCall.executePipeline(connection, calls).isEmpty()));
-      return;
     }
     // The client computes the new balance, so weak isolation loses an update.
-    transfers.add(
+    return recordTransfer(
         session.runBlock(
             "transfer, interactive",
             transfer,
@@ -173,6 +174,29 @@ final class TransferWorkload implements Workload {
               new SqlCall(SET_BALANCE, balance - amount, sourceId).fetchLong(connection);
               return !SqlCall.executePipeline(connection, List.of(credit, insert)).isEmpty();
             }));
+  }
+
+  private boolean recordTransfer(Operation<Transfer, Boolean> operation) {
+    transfers.add(operation);
+    return operation.isCommitted();
+  }
+
+  /** Commits a transfer between the two reads, so one step exposes a snapshot that moves. */
+  private void runInterleavedAudit(ClientSession session) throws InterruptedException {
+    audits.add(
+        session.runBlock(
+            "audit, interleaved",
+            "",
+            connection -> {
+              List<Row> balances = READ_BALANCES.fetchRows(connection);
+              for (int count = 0; count < MAX_INTERLEAVED_ATTEMPTS; count++) {
+                if (runTransfer(session.getNestedSession())) {
+                  return createAudit(balances, READ_JOURNAL_TOTALS.fetchRows(connection));
+                }
+              }
+              throw new SQLException("the interleaved transfer did not commit", "40001");
+            }));
+    Thread.sleep(session.getRandom().nextInt(400));
   }
 
   private void runSum(ClientSession session) throws InterruptedException {
@@ -189,7 +213,7 @@ final class TransferWorkload implements Workload {
     sums.add(
         switch (session.getRandom().nextInt(4)) {
           case 0 -> session.runImplicit("sum, pipelined point reads", "", sumPointReads);
-          case 1 -> session.runBlock("sum, point reads in a block", "", sumPointReads);
+          case 1 -> session.runBlock("sum, point reads in a block", "", sumPointReads::runTask);
           default ->
               session.runImplicit(
                   "sum, scan",

@@ -11,7 +11,10 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** Runs the whole check on PostgreSQL, whose isolation levels have known anomalies. */
+/**
+ * Runs the whole check on PostgreSQL, whose isolation levels have known anomalies. The interleaved
+ * clients produce each expected anomaly in their first step, however slow the machine.
+ */
 class PromiseCheckTest {
   private static final Duration LOAD_DURATION = Duration.ofSeconds(8);
 
