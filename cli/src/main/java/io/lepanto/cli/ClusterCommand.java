@@ -1,5 +1,9 @@
 package io.lepanto.cli;
 
+import io.lepanto.cli.cluster.ClusterAccess;
+import io.lepanto.cli.cluster.Deployment;
+import java.util.List;
+
 import io.lepanto.cli.cluster.ClusterDirectory;
 import io.lepanto.cli.cluster.ClusterSettings;
 import io.lepanto.cli.cluster.LocalCluster;
@@ -16,8 +20,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code lepanto cluster}: the commands that control a local cluster. */
-@Command(name = "cluster", description = "Control a cluster of nodes on this machine.")
+/** {@code lepanto cluster}: the commands that control a local cluster or configure a real one. */
+@Command(name = "cluster", description = "Control a local cluster, or configure and watch a cluster of machines.", subcommands = InitCommand.class)
 final class ClusterCommand {
   private static final ClusterSettings DEFAULT_SETTINGS =
       new ClusterSettings(5, 5440, ResourceLimits.DEFAULT);
@@ -32,6 +36,7 @@ final class ClusterCommand {
               paramLabel = "P",
               description = "Node i takes clients on port P + i. Default: 5440.")
           @Nullable Integer basePort,
+      @Option(names = "--tls", negatable = true, description = "Use TLS, as a cluster of machines does.") @Nullable Boolean usesTls,
       @Mixin LimitOptions limits)
       throws IOException, InterruptedException {
     ClusterSettings stored =
@@ -42,14 +47,15 @@ final class ClusterCommand {
             new ClusterSettings(
                 Objects.requireNonNullElse(nodeCount, stored.nodeCount()),
                 Objects.requireNonNullElse(basePort, stored.basePort()),
-                limits.overrideLimits(stored.limits())));
+                limits.overrideLimits(stored.limits()), Objects.requireNonNullElse(usesTls, stored.usesTls())));
     System.out.printf(
         "%d nodes serve on ports %d to %d. Connect with:%n"
-            + "  PGPASSWORD=$(cat '%s') psql -h %s -p %d -U %s%n",
+            + "  PGPASSWORD=$(cat '%s')%s psql -h %s -p %d -U %s%n",
         cluster.getNodeCount(),
         cluster.getClientPort(0),
         cluster.getClientPort(cluster.getNodeCount() - 1),
         cluster.getPasswordFile(),
+ cluster.getAccess().findAuthorityFile().map(" PGSSLMODE=verify-full PGSSLROOTCERT='%s'"::formatted).orElse(""),
         NodeConfiguration.LOOPBACK_ADDRESS,
         cluster.getClientPort(0),
         LocalCluster.USER_NAME);
@@ -62,27 +68,25 @@ final class ClusterCommand {
 
   @Command(name = "status", description = "Show each node and its replicas.")
   void printStatus(@Mixin DirectoryOption directory) throws IOException {
-    LocalCluster cluster = directory.openCluster();
-    String rowFormat = "%-5s %-8s %-6s %-13s %s%n";
-    System.out.printf(rowFormat, "NODE", "PID", "PORT", "STATE", "REPLICAS");
-    int inSyncCount = 0;
+    ClusterAccess cluster = ClusterAccess.openDirectory(directory.path);
+    boolean isLocal = new ClusterDirectory(directory.path).holdsLocalCluster();
+    List<ClusterAccess.Probe> probes = cluster.probeNodes();
+    String rowFormat = "%-5s %-8s %-21s %-13s %s%n";
+    System.out.printf(rowFormat, "NODE", "PID", "ADDRESS", "STATE", "REPLICAS");
     for (int nodeId = 0; nodeId < cluster.getNodeCount(); nodeId++) {
-      Optional<ProcessHandle> process = cluster.findProcess(nodeId);
-      Optional<NodeStatus> status = cluster.fetchStatus(nodeId);
-      String state =
-          status
-              .map(known -> known.serving() ? "serving" : "recovering")
-              .orElse(process.isPresent() ? "unresponsive" : "down");
+      Optional<ProcessHandle> process = isLocal ? directory.openCluster().findProcess(nodeId) : Optional.empty();
+      ClusterAccess.Probe probe = probes.get(nodeId);
+      String silentState = process.isPresent() ? "unresponsive" : "down";
       System.out.printf(
           rowFormat,
           nodeId,
           process.map(handle -> Long.toString(handle.pid())).orElse("-"),
-          cluster.getClientPort(nodeId),
-          state,
-          status.map(ClusterCommand::formatReplicas).orElse("-"));
-      inSyncCount += status.filter(LocalCluster::isInSync).isPresent() ? 1 : 0;
+          cluster.getClientAddress(nodeId),
+          probe.status().map(status -> status.serving() ? "serving" : "recovering").orElse(isLocal ? silentState : "unreachable"),
+          probe.status().map(ClusterCommand::formatReplicas).orElse(isLocal ? "-" : probe.failure()));
     }
-    System.out.printf("%d of %d nodes are in sync.%n", inSyncCount, cluster.getNodeCount());
+    System.out.printf(
+        "%d of %d nodes are in sync.%n", probes.stream().filter(ClusterAccess.Probe::isInSync).count(), probes.size());
   }
 
   @Command(name = "start-node", description = "Launch a dead node on whatever data it has.")
@@ -104,7 +108,24 @@ final class ClusterCommand {
               description = "Fail after this time. Default: 60.")
           int timeoutSeconds)
       throws IOException, InterruptedException {
-    directory.openCluster().awaitInSync(Duration.ofSeconds(timeoutSeconds));
+    ClusterAccess.openDirectory(directory.path).awaitInSync(Duration.ofSeconds(timeoutSeconds));
+  }
+
+  @Command(name = "renew", description = "Issue new certificates for the nodes of cluster init.")
+  void renewCertificates(@Mixin DirectoryOption directory) throws IOException {
+    new Deployment(directory.path).renewCertificates();
+    System.out.printf("Copy %s/node-I to each machine I. Running nodes reload it.%n", directory.path);
+  }
+
+  @Command(name = "replace-host", description = "Move a node of cluster init to another machine.")
+  void replaceHost(
+      @Mixin DirectoryOption directory,
+      @Option(names = "--node", required = true, paramLabel = "I", description = "The node's id.") int nodeId,
+      @Option(names = "--host", required = true, paramLabel = "HOST", description = "The new machine.") String host)
+      throws IOException {
+    new Deployment(directory.path).replaceHost(nodeId, host);
+    System.out.printf(
+        "Copy %s/node-I to each machine I. Running nodes reload it. Then start node %d on %s.%n", directory.path, nodeId, host);
   }
 
   private static String formatReplicas(NodeStatus status) {

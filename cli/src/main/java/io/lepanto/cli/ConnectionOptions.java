@@ -1,5 +1,7 @@
 package io.lepanto.cli;
 
+import io.lepanto.cli.cluster.ClusterAccess;
+
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.client.ClusterEndpoints;
 import java.io.IOException;
@@ -19,7 +21,7 @@ final class ConnectionOptions {
   @Option(
       names = "--dir",
       paramLabel = "D",
-      description = "Use the running local cluster in this directory.")
+      description = "Use the running cluster of this directory, from cluster start or cluster init.")
   @Nullable Path clusterDirectory;
 
   @Option(
@@ -31,14 +33,33 @@ final class ConnectionOptions {
   @Option(
       names = "--password-file",
       paramLabel = "FILE",
-      description = "Holds the password for --url. Default: PGPASSWORD, then ~/.pgpass.")
+      description = "Holds the password for --url or --user. Default: PGPASSWORD, then ~/.pgpass.")
   @Nullable Path passwordFile;
 
-  /** Returns the servers of {@code --url}, for {@code defaultUserName} unless PGUSER is set. */
+  @Option(names = "--user", paramLabel = "NAME", description = "The role. Default: lepanto; for --url, PGUSER first.")
+  @Nullable String userName;
+
+  @Option(
+      names = "--ca-file",
+      paramLabel = "FILE",
+      description = "Require TLS for --url, and verify the servers with this ca.crt. Default: PGSSLROOTCERT.")
+  @Nullable String authorityFile = System.getenv("PGSSLROOTCERT");
+
+  /** Returns the servers of {@code --dir} or {@code --url}, with a user and its password. */
   ClusterEndpoints parseEndpoints(String defaultUserName) throws IOException {
-    ClusterEndpoints endpoints =
-        ClusterEndpoints.parseUrl(Objects.requireNonNullElse(url, ""))
-            .withProperty("user", System.getenv().getOrDefault("PGUSER", defaultUserName));
+    if (clusterDirectory != null) {
+      ClusterAccess cluster = ClusterAccess.openDirectory(clusterDirectory);
+      return userName == null ? cluster.getEndpoints() : addLogin(cluster.getAnonymousEndpoints(), userName);
+    }
+    ClusterEndpoints endpoints = ClusterEndpoints.parseUrl(Objects.requireNonNullElse(url, ""));
+    if (authorityFile != null) {
+      endpoints = endpoints.withProperty("sslmode", "verify-full").withProperty("sslrootcert", authorityFile);
+    }
+    return addLogin(endpoints, Objects.requireNonNullElse(userName, System.getenv().getOrDefault("PGUSER", defaultUserName)));
+  }
+
+  private ClusterEndpoints addLogin(ClusterEndpoints servers, String user) throws IOException {
+    ClusterEndpoints endpoints = servers.withProperty("user", user);
     String password =
         passwordFile == null ? System.getenv("PGPASSWORD") : Files.readString(passwordFile).strip();
     return password == null ? endpoints : endpoints.withProperty("password", password);
@@ -50,9 +71,7 @@ final class ConnectionOptions {
       throw new IllegalArgumentException("give exactly one of --dir and --url");
     }
     ClusterEndpoints endpoints =
-        (clusterDirectory == null
-                ? parseEndpoints(LocalCluster.USER_NAME)
-                : LocalCluster.openCluster(clusterDirectory).getEndpoints())
+parseEndpoints(LocalCluster.USER_NAME)
             .withProperty("preferQueryMode", "simple")
             .withProperty("maxResultBuffer", "25percent");
     for (int nodeIndex = 0; ; nodeIndex++) {

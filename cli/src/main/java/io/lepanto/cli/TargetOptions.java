@@ -1,5 +1,7 @@
 package io.lepanto.cli;
 
+import io.lepanto.cli.cluster.ClusterDirectory;
+
 import io.lepanto.cli.cluster.ClusterSettings;
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.client.ClusterEndpoints;
@@ -51,6 +53,9 @@ final class TargetOptions {
       description = "Limit on a COPY or a settlement statement. Default: ${DEFAULT-VALUE}.")
   int statementTimeoutSeconds = 900;
 
+  @Option(names = "--tls", description = "Use TLS for --nodes, as a cluster of machines does.")
+  boolean usesTls;
+
   @Mixin ConnectionOptions servers = new ConnectionOptions();
   @Mixin LimitOptions limits = new LimitOptions();
 
@@ -63,25 +68,25 @@ final class TargetOptions {
     if (targetCount > 1 || (targetCount == 0 && dialect != Dialect.DUCKDB)) {
       throw new IllegalArgumentException("give exactly one of --nodes, --dir and --url");
     }
-    if (dialect != Dialect.LEPANTO && isLocalCluster()) {
+    if (dialect != Dialect.LEPANTO && (nodeCount != null || servers.clusterDirectory != null)) {
       throw new IllegalArgumentException("--dialect applies only to --url");
     }
     if (nodeCount == null
-        && (basePort != null
+        && (basePort != null || usesTls
             || !limits.overrideLimits(ResourceLimits.DEFAULT).equals(ResourceLimits.DEFAULT))) {
       throw new IllegalArgumentException(
-          "--base-port, --memory and the throttles apply only to --nodes");
+          "--base-port, --tls, --memory and the throttles apply only to --nodes");
     }
   }
 
   boolean isLocalCluster() {
-    return nodeCount != null || servers.clusterDirectory != null;
+    return nodeCount != null || (servers.clusterDirectory != null && new ClusterDirectory(servers.clusterDirectory).holdsLocalCluster());
   }
 
-  /** Returns the local cluster, or null for {@code --url}. Closing it removes a temporary one. */
+  /** Returns the local cluster, or null for other servers. Closing it removes a temporary one. */
   @Nullable LocalCluster openCluster() throws IOException, InterruptedException {
     if (nodeCount == null) {
-      return servers.clusterDirectory == null
+      return servers.clusterDirectory == null || !isLocalCluster()
           ? null
           : LocalCluster.openCluster(servers.clusterDirectory);
     }
@@ -91,7 +96,7 @@ final class TargetOptions {
             ? ClusterSettings.createOnFreePorts(nodeCount, nodeLimits)
             : new ClusterSettings(nodeCount, basePort, nodeLimits);
     System.err.printf("Starting %d nodes%n", nodeCount);
-    return LocalCluster.startTemporaryCluster(workDirectory, settings);
+    return LocalCluster.startTemporaryCluster(workDirectory, settings.withTls(usesTls));
   }
 
   Database openDatabase(@Nullable LocalCluster cluster) throws IOException, SQLException {

@@ -10,7 +10,7 @@ public final class ConfigurationException extends RuntimeException {
     super(message, cause);
   }
 
-  static void checkRange(String name, int value, int minimum, int maximum) {
+  public static void checkRange(String name, int value, int minimum, int maximum) {
     if (value < minimum || value > maximum) {
       throw new ConfigurationException(
           "%s must be between %d and %d, but is %d".formatted(name, minimum, maximum, value));

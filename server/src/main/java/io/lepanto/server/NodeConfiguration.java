@@ -1,5 +1,8 @@
 package io.lepanto.server;
 
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+
 import io.lepanto.rpc.security.TlsContexts;
 import java.io.IOException;
 import java.io.Reader;
@@ -22,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param listenAddress the local address of the client and HTTP ports
  * @param secretFile holds the secret with which nodes authenticate each other
  * @param passwordFile holds the password of the user {@code lepanto}
- * @param tlsDirectory holds the files of {@link TlsContexts}; null turns TLS off
+ * @param tlsDirectory holds the files of {@link TlsContexts}; it may be null only on loopback
  */
 public record NodeConfiguration(
     int nodeId,
@@ -37,10 +40,10 @@ public record NodeConfiguration(
     @Nullable Path tlsDirectory) {
   public static final String LOOPBACK_ADDRESS = "127.0.0.1";
 
-  private static final int MAX_PORT = 65_535;
+  public static final int MAX_PORT = 65_535;
   private static final int DEFAULT_CLIENT_PORT = 5432;
-  private static final int HTTP_PORT_OFFSET = 1000;
-  private static final int RPC_PORT_OFFSET = 500;
+  public static final int HTTP_PORT_OFFSET = 1000;
+  public static final int RPC_PORT_OFFSET = 500;
 
   public NodeConfiguration {
     rpcAddresses = List.copyOf(rpcAddresses);
@@ -49,7 +52,11 @@ public record NodeConfiguration(
           "rpc_addresses must list at least 2 nodes, but lists " + rpcAddresses.size());
     }
     if (rpcAddresses.stream().distinct().count() < rpcAddresses.size()) {
-      throw new ConfigurationException("rpc_addresses lists an address twice: " + rpcAddresses);
+      throw new ConfigurationException("rpc_addresses lists an address twice: " + formatAddresses(rpcAddresses));
+    }
+    if (tlsDirectory == null) {
+      checkLoopback("listen_address", listenAddress);
+      rpcAddresses.forEach(address -> checkLoopback("rpc_addresses", address.getHostString()));
     }
     ConfigurationException.checkRange("node_id", nodeId, 0, rpcAddresses.size() - 1);
     ConfigurationException.checkRange("client_port", clientPort, 1, MAX_PORT);
@@ -119,9 +126,7 @@ public record NodeConfiguration(
       writeSetting(
           writer,
           "rpc_addresses",
-          rpcAddresses.stream()
-              .map(address -> address.getHostString() + ":" + address.getPort())
-              .collect(Collectors.joining(",")));
+formatAddresses(rpcAddresses));
       writeSetting(writer, "listen_address", listenAddress);
       writeSetting(writer, "client_port", clientPort);
       writeSetting(writer, "http_port", httpPort);
@@ -157,6 +162,22 @@ public record NodeConfiguration(
 
   public int getNodeCount() {
     return rpcAddresses.size();
+  }
+
+  /** Returns the value of {@code rpc_addresses} for {@code addresses}. */
+  public static String formatAddresses(List<InetSocketAddress> addresses) {
+    return addresses.stream()
+        .map(address -> address.getHostString() + ":" + address.getPort())
+        .collect(Collectors.joining(","));
+  }
+
+  private static void checkLoopback(String settingName, String host) {
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+    if (!(literal == null ? host.equals("localhost") : literal.isLoopbackAddress())) {
+      throw new ConfigurationException(
+          "%s has the host %s, which is not loopback, so tls_directory is required; lepanto cluster init writes one"
+              .formatted(settingName, host));
+    }
   }
 
   private static void writeSetting(Writer writer, String name, Object value) throws IOException {

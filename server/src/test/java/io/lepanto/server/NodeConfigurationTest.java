@@ -19,6 +19,7 @@ final class NodeConfigurationTest {
       data_directory = data
       secret_file = secret
       password_file = password
+      tls_directory = .
       """;
 
   @TempDir Path directory;
@@ -53,6 +54,7 @@ final class NodeConfigurationTest {
         "rpc_addresses = alpha:1 | rpc_addresses must list at least 2 nodes",
         "rpc_addresses = alpha:1,alpha:1 | rpc_addresses lists an address twice",
         "rpc_addresses = alpha,beta | rpc_addresses must list host:port pairs",
+        "tls_directory = | rpc_addresses has the host alpha, which is not loopback",
         "memory_mb = -1 | memory_mb must be between 0",
         "secret_file = | required setting secret_file is missing"
       })

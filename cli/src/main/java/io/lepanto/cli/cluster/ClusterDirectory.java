@@ -13,20 +13,24 @@ import java.util.stream.Stream;
 
 /** The files that the nodes of a local cluster have in common: settings, secret and password. */
 public record ClusterDirectory(Path path) {
-  private static final int SECRET_BYTES = 24;
-  private static final SecureRandom RANDOM = new SecureRandom();
+  public boolean holdsLocalCluster() {
+    return Files.exists(getSettingsFile());
+  }
 
   /** Returns the stored settings, or empty if the directory holds no cluster. */
   public Optional<ClusterSettings> readSettings() throws IOException {
-    return Files.exists(getSettingsFile())
+    return holdsLocalCluster()
         ? Optional.of(Json.readFile(getSettingsFile(), ClusterSettings.class))
         : Optional.empty();
   }
 
   /** Stores {@code settings}, and generates the secret and the password unless they exist. */
   void writeSettings(ClusterSettings settings) throws IOException {
-    generateSecretFile(path.resolve("secret"));
-    generateSecretFile(getPasswordFile());
+    PrivateFiles.generateSecretFile(path.resolve("secret"));
+    PrivateFiles.generateSecretFile(getPasswordFile());
+    if (settings.usesTls()) {
+ new CertificateAuthority(path).createAuthority();
+}
     Json.writeFile(getSettingsFile(), settings);
   }
 
@@ -52,16 +56,5 @@ public record ClusterDirectory(Path path) {
 
   private Path getSettingsFile() {
     return path.resolve("cluster.json");
-  }
-
-  private static void generateSecretFile(Path file) throws IOException {
-    if (Files.exists(file)) {
-      return;
-    }
-    byte[] secret = new byte[SECRET_BYTES];
-    RANDOM.nextBytes(secret);
-    Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(file, HexFormat.of().formatHex(secret) + "\n");
   }
 }

@@ -1,5 +1,7 @@
 package io.lepanto.cli.cluster;
 
+import io.lepanto.server.StartupChecks;
+
 import com.sun.management.OperatingSystemMXBean;
 import io.lepanto.server.NodeConfiguration;
 import io.lepanto.server.ResourceLimits;
@@ -21,8 +23,10 @@ import java.util.stream.IntStream;
  * The shape of a local cluster.
  *
  * @param limits the limits of each node; a memory of 0 means a share of the machine's memory
+ * @param usesTls whether the nodes use TLS, as they must on separate machines. It is off by default,
+ *     because loopback needs no encryption; turn it on to test clients or to measure its cost (journal/tls.md).
  */
-public record ClusterSettings(int nodeCount, int basePort, ResourceLimits limits) {
+public record ClusterSettings(int nodeCount, int basePort, ResourceLimits limits, boolean usesTls) {
   private static final int FIRST_AUTOMATIC_PORT = 12_000;
   private static final int AUTOMATIC_PORT_RANGE = 480;
   private static final int PORT_SEARCH_ATTEMPTS = 50;
@@ -40,6 +44,14 @@ public record ClusterSettings(int nodeCount, int basePort, ResourceLimits limits
     NodeConfiguration.createLocal(Path.of(""), 0, nodeCount, basePort, limits);
   }
 
+  public ClusterSettings(int nodeCount, int basePort, ResourceLimits limits) {
+    this(nodeCount, basePort, limits, false);
+  }
+
+  public ClusterSettings withTls(boolean isEnabled) {
+    return new ClusterSettings(nodeCount, basePort, limits, isEnabled);
+  }
+
   /**
    * Returns settings whose ports are free. Until this process ends, no other call in any process
    * chooses them, even while the nodes are down.
@@ -53,7 +65,7 @@ public record ClusterSettings(int nodeCount, int basePort, ResourceLimits limits
       if (IntStream.range(0, nodeCount)
           .allMatch(
               id ->
-                  findUsedPort(settings.createConfiguration(Path.of(""), id)).isEmpty()
+                  StartupChecks.findPortConflict(settings.createConfiguration(Path.of(""), id)).isEmpty()
                       && reservePort(basePort + RESERVATION_PORT_OFFSET + id))) {
         return settings;
       }
@@ -61,17 +73,11 @@ public record ClusterSettings(int nodeCount, int basePort, ResourceLimits limits
     throw new ClusterException("no free ports were found for %d nodes".formatted(nodeCount));
   }
 
-  static OptionalInt findUsedPort(NodeConfiguration node) {
-    int rpcPort = node.rpcAddresses().get(node.nodeId()).getPort();
-    return IntStream.of(node.clientPort(), node.httpPort(), rpcPort)
-        .filter(port -> !isPortFree(node.listenAddress(), port))
-        .findFirst();
-  }
-
   NodeConfiguration createConfiguration(Path clusterDirectory, int nodeId) {
     ResourceLimits nodeLimits =
         limits.memoryMegabytes() == 0 ? limits.withMemory(getDefaultMemoryMegabytes()) : limits;
-    return NodeConfiguration.createLocal(clusterDirectory, nodeId, nodeCount, basePort, nodeLimits);
+    NodeConfiguration node = NodeConfiguration.createLocal(clusterDirectory, nodeId, nodeCount, basePort, nodeLimits);
+    return usesTls ? node.withTlsDirectory(node.dataDirectory().resolveSibling("tls")) : node;
   }
 
   /** Returns one node's share of the cores, but at least two if the machine has them. */
@@ -106,16 +112,6 @@ public record ClusterSettings(int nodeCount, int basePort, ResourceLimits limits
       return RESERVATIONS.add(socket);
     } catch (IOException error) {
       throw new UncheckedIOException(error);
-    }
-  }
-
-  private static boolean isPortFree(String address, int port) {
-    try (ServerSocket socket = new ServerSocket()) {
-      socket.setReuseAddress(true);
-      socket.bind(new InetSocketAddress(address, port));
-      return true;
-    } catch (IOException _) {
-      return false;
     }
   }
 }

@@ -35,12 +35,12 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
-  private static final int STATUS_TIMEOUT_MILLIS = 2000;
 
   private final ClusterDirectory directory;
   private final ClusterSettings settings;
   private final boolean isTemporary;
   private final List<NodeProcess> nodes;
+  private final ClusterAccess access;
   private volatile boolean isClosed;
 
   private LocalCluster(Path path, ClusterSettings settings, boolean isTemporary)
@@ -48,6 +48,7 @@ public final class LocalCluster implements AutoCloseable {
     this.directory = new ClusterDirectory(path.toRealPath());
     this.settings = settings;
     this.isTemporary = isTemporary;
+    this.access = new ClusterAccess(settings.createConfiguration(directory.path(), 0));
     this.nodes =
         IntStream.range(0, settings.nodeCount())
             .mapToObj(nodeId -> new NodeProcess(directory.getNodeDirectory(nodeId)))
@@ -86,8 +87,12 @@ public final class LocalCluster implements AutoCloseable {
         new ClusterDirectory(path)
             .readSettings()
             .orElseThrow(
-                () -> new ClusterException("directory %s holds no cluster".formatted(path)));
+                () -> new ClusterException("directory %s holds no local cluster".formatted(path)));
     return new LocalCluster(path, settings, false);
+  }
+
+  public ClusterAccess getAccess() {
+    return access;
   }
 
   public int getNodeCount() {
@@ -141,7 +146,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public ClusterEndpoints getEndpoints() throws IOException {
-    return ClusterEndpoints.parseUrl(getJdbcUrl()).withProperty("password", readPassword());
+    return access.getEndpoints();
   }
 
   /** Opens a connection with pgjdbc's default settings. */
@@ -159,7 +164,7 @@ public final class LocalCluster implements AutoCloseable {
           launchedIds.add(nodeId);
         }
       }
-      awaitStatus(getNodeIds(), NodeStatus::serving, "serving", START_TIMEOUT, true);
+      awaitStatus(getNodeIds(), NodeStatus::serving, "serving");
     } catch (ClusterException error) {
       terminateNodes(launchedIds, false);
       throw error;
@@ -174,7 +179,7 @@ public final class LocalCluster implements AutoCloseable {
           "node %d is already running with pid %d".formatted(nodeId, process.get().pid()));
     }
     launchNode(nodeId);
-    awaitStatus(List.of(nodeId), _ -> true, "reachable", START_TIMEOUT, true);
+    awaitStatus(List.of(nodeId), _ -> true, "reachable");
   }
 
   /** Sends SIGKILL to the given nodes at once, and waits until their processes have ended. */
@@ -205,7 +210,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until every node serves and every fragment has both home copies in sync. */
   public void awaitInSync(Duration timeout) throws IOException, InterruptedException {
-    awaitStatus(getNodeIds(), LocalCluster::isInSync, "in sync", timeout, false);
+    access.awaitInSync(timeout);
   }
 
   public static boolean isInSync(NodeStatus status) {
@@ -219,20 +224,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns the node's status, or empty if it is not running or does not answer. */
   public Optional<NodeStatus> fetchStatus(int nodeId) throws IOException {
-    if (findProcess(nodeId).isEmpty()) {
-      return Optional.empty();
-    }
-    String url =
-        "http://%s:%d/status".formatted(NodeConfiguration.LOOPBACK_ADDRESS, getHttpPort(nodeId));
-    URLConnection connection = URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
-    connection.setConnectTimeout(STATUS_TIMEOUT_MILLIS);
-    connection.setReadTimeout(STATUS_TIMEOUT_MILLIS);
-    try (InputStream body = connection.getInputStream()) {
-      return Optional.of(
-          NodeStatus.parseJson(new String(body.readAllBytes(), StandardCharsets.UTF_8)));
-    } catch (IOException _) {
-      return Optional.empty();
-    }
+    return findProcess(nodeId).flatMap(_ -> access.probeNode(nodeId).status());
   }
 
   @Override
@@ -280,6 +272,11 @@ public final class LocalCluster implements AutoCloseable {
     NodeProcess node = getNode(nodeId);
     Files.createDirectories(getDataDirectory(nodeId));
     if (!Files.exists(node.getConfigurationFile())) {
+      Path tlsDirectory = getConfiguration(nodeId).tlsDirectory();
+      if (tlsDirectory != null) {
+        new CertificateAuthority(directory.path())
+            .issueCertificate(Files.createDirectories(tlsDirectory), List.of(NodeConfiguration.LOOPBACK_ADDRESS, "localhost"));
+      }
       getConfiguration(nodeId).writeFile(node.getConfigurationFile());
     }
     node.launchProcess(settings.getProcessorsPerNode(), !isTemporary);
@@ -326,15 +323,13 @@ public final class LocalCluster implements AutoCloseable {
   private void awaitStatus(
       List<Integer> nodeIds,
       Predicate<NodeStatus> condition,
-      String conditionName,
-      Duration timeout,
-      boolean failsOnExit)
+String conditionName)
       throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     while (true) {
       List<Integer> pendingIds = new ArrayList<>();
       for (int nodeId : nodeIds) {
-        if (failsOnExit && findProcess(nodeId).isEmpty()) {
+        if (findProcess(nodeId).isEmpty()) {
           throw new ClusterException(
               "node %d exited; its log %s ends with:\n%s"
                   .formatted(nodeId, getLogFile(nodeId), getNode(nodeId).readLogTail()));
@@ -349,18 +344,14 @@ public final class LocalCluster implements AutoCloseable {
       if (System.nanoTime() - deadlineNanos >= 0) {
         throw new ClusterException(
             "nodes %s are not %s after %d s"
-                .formatted(pendingIds, conditionName, timeout.toSeconds()));
+                .formatted(pendingIds, conditionName, START_TIMEOUT.toSeconds()));
       }
       Thread.sleep(POLL_INTERVAL.multipliedBy(4));
     }
   }
 
   private String buildJdbcUrl(IntStream nodeIds) {
-    String hosts =
-        nodeIds
-            .mapToObj(nodeId -> NodeConfiguration.LOOPBACK_ADDRESS + ":" + getClientPort(nodeId))
-            .collect(Collectors.joining(","));
-    return "jdbc:postgresql://%s/%s?user=%s".formatted(hosts, DATABASE_NAME, USER_NAME);
+    return access.buildJdbcUrl(nodeIds) + (settings.usesTls() ? "&" : "?") + "user=" + USER_NAME;
   }
 
   private List<Integer> getNodeIds() {

@@ -17,7 +17,7 @@ public final class NodeCommandLine {
   private static final int MIN_G1_HEAP_MEGABYTES = 256;
 
   private static final Pattern CLIENT_ONLY_JAR =
-      Pattern.compile("(duckdb_jdbc|postgresql|sql-logic-test)-.*\\.jar");
+      Pattern.compile("(bcpkix|bcprov|bcutil|duckdb_jdbc|postgresql|sql-logic-test)-.*\\.jar");
 
   private NodeCommandLine() {}
 

@@ -1,5 +1,7 @@
 package io.lepanto.cli.cluster;
 
+import io.lepanto.server.StartupChecks;
+
 import io.lepanto.server.NodeConfiguration;
 import io.lepanto.server.NodeMain;
 import java.io.File;
@@ -18,6 +20,8 @@ import java.util.Optional;
  * belongs to another program is never signalled.
  */
 final class NodeProcess {
+  static final String CONFIGURATION_FILE = "node.properties";
+
   private static final Path SETSID_PROGRAM = Path.of("/usr/bin/setsid");
   private static final int LOG_TAIL_LINES = 15;
 
@@ -29,7 +33,7 @@ final class NodeProcess {
   }
 
   Path getConfigurationFile() {
-    return directory.resolve("node.properties");
+    return directory.resolve(CONFIGURATION_FILE);
   }
 
   Path getLogFile() {
@@ -39,12 +43,12 @@ final class NodeProcess {
   /** Starts the process. A detached one outlives the terminal; any other ends with this JVM. */
   void launchProcess(int processorCount, boolean isDetached) throws IOException {
     NodeConfiguration configuration = NodeConfiguration.readFile(getConfigurationFile());
-    ClusterSettings.findUsedPort(configuration)
+    StartupChecks.findPortConflict(configuration)
         .ifPresent(
-            port -> {
+            conflict -> {
               throw new ClusterException(
-                  "node %d cannot start: port %d is in use"
-                      .formatted(configuration.nodeId(), port));
+                  "node %d cannot start: %s"
+                      .formatted(configuration.nodeId(), conflict));
             });
     List<String> command = new ArrayList<>();
     if (isDetached && Files.isExecutable(SETSID_PROGRAM)) {

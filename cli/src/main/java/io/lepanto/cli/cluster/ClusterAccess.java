@@ -1,0 +1,179 @@
+package io.lepanto.cli.cluster;
+
+import io.lepanto.client.ClusterEndpoints;
+import io.lepanto.rpc.security.Certificates;
+import io.lepanto.rpc.security.TlsContexts;
+import io.lepanto.server.NodeConfiguration;
+import io.lepanto.server.NodeStatus;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URLConnection;
+import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.Proxy;
+
+/**
+ * Reaches the nodes of a running cluster, local or not, given the configuration of any one of them.
+ * It assumes that the three ports of every node are as far apart as those of that node.
+ */
+public final class ClusterAccess {
+  private static final int STATUS_TIMEOUT_MILLIS = 2000;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /**
+   * A node's answer to a request for its status.
+   *
+   * @param failure why there is no status, or empty
+   */
+  public record Probe(Optional<NodeStatus> status, String failure) {
+    public boolean isInSync() {
+      return status.filter(LocalCluster::isInSync).isPresent();
+    }
+  }
+
+  private final NodeConfiguration configuration;
+  private @Nullable SSLSocketFactory socketFactory;
+
+  ClusterAccess(NodeConfiguration configuration) {
+    this.configuration = configuration;
+  }
+
+  /** Opens the directory of a local cluster, that of {@code cluster init}, or that of one node. */
+  public static ClusterAccess openDirectory(Path directory) throws IOException {
+    Path file =
+        Stream.of(directory, directory.resolve("node-0"))
+            .map(path -> path.resolve(NodeProcess.CONFIGURATION_FILE))
+            .filter(Files::exists)
+            .findFirst()
+            .orElseThrow(() -> new ClusterException("directory %s holds no cluster".formatted(directory)));
+    return new ClusterAccess(NodeConfiguration.readFile(file));
+  }
+
+  public int getNodeCount() {
+    return configuration.getNodeCount();
+  }
+
+  /** Returns {@code host:port} of the node's client port. */
+  public String getClientAddress(int nodeId) {
+    return formatAddress(nodeId, configuration.clientPort());
+  }
+
+  /** Returns the URL of the node's HTTP port, without a path. */
+  public String getHttpUrl(int nodeId) {
+    return (findAuthorityFile().isPresent() ? "https://" : "http://") + formatAddress(nodeId, configuration.httpPort());
+  }
+
+  /** Returns the certificate that signs those of the nodes, or empty without TLS. */
+  public Optional<Path> findAuthorityFile() {
+    return Optional.ofNullable(configuration.tlsDirectory())
+        .map(directory -> directory.resolve(TlsContexts.AUTHORITY_FILE));
+  }
+
+  /** Returns a URL of the given nodes, with the TLS settings but without user and password. */
+  public String buildJdbcUrl(IntStream nodeIds) {
+    return "jdbc:postgresql://%s/%s%s"
+        .formatted(
+            nodeIds.mapToObj(this::getClientAddress).collect(Collectors.joining(",")),
+            LocalCluster.DATABASE_NAME,
+            findAuthorityFile()
+                .map(file -> "?sslmode=verify-full&sslrootcert=" + URLEncoder.encode(file.toString(), UTF_8))
+                .orElse(""));
+  }
+
+  /** Returns all nodes, without user and password. */
+  public ClusterEndpoints getAnonymousEndpoints() {
+    return ClusterEndpoints.parseUrl(buildJdbcUrl(IntStream.range(0, getNodeCount())));
+  }
+
+  /** Returns all nodes, with the name and the password of the built-in superuser. */
+  public ClusterEndpoints getEndpoints() throws IOException {
+    return getAnonymousEndpoints()
+        .withProperty("user", LocalCluster.USER_NAME)
+        .withProperty("password", Files.readString(configuration.passwordFile()).strip());
+  }
+
+  public Probe probeNode(int nodeId) {
+    try {
+      URLConnection connection =
+          URI.create(getHttpUrl(nodeId) + "/status").toURL().openConnection(Proxy.NO_PROXY);
+      if (connection instanceof HttpsURLConnection secureConnection) {
+        secureConnection.setSSLSocketFactory(getSocketFactory());
+      }
+      connection.setConnectTimeout(STATUS_TIMEOUT_MILLIS);
+      connection.setReadTimeout(STATUS_TIMEOUT_MILLIS);
+      try (InputStream body = connection.getInputStream()) {
+        return new Probe(Optional.of(NodeStatus.parseJson(new String(body.readAllBytes(), UTF_8))), "");
+      }
+    } catch (IOException e) {
+      return new Probe(Optional.empty(), e.getClass().getSimpleName() + ": " + e.getMessage());
+    }
+  }
+
+  /** Probes all nodes at once, and returns their answers by node id. */
+  public List<Probe> probeNodes() {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<CompletableFuture<Probe>> probes =
+          IntStream.range(0, getNodeCount())
+              .mapToObj(nodeId -> CompletableFuture.supplyAsync(() -> probeNode(nodeId), executor))
+              .toList();
+      return probes.stream().map(CompletableFuture::join).toList();
+    }
+  }
+
+  /** Waits until every node serves and every fragment has both home copies in sync. */
+  public void awaitInSync(Duration timeout) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      List<Probe> probes = probeNodes();
+      List<Integer> pendingIds =
+          IntStream.range(0, getNodeCount()).filter(id -> !probes.get(id).isInSync()).boxed().toList();
+      if (pendingIds.isEmpty()) {
+        return;
+      }
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new ClusterException(
+            "nodes %s are not in sync after %d s".formatted(pendingIds, timeout.toSeconds()));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private String formatAddress(int nodeId, int referencePort) {
+    InetSocketAddress rpcAddress = configuration.rpcAddresses().get(nodeId);
+    int port = referencePort + rpcAddress.getPort() - configuration.getRpcAddress().getPort();
+    return rpcAddress.getHostString() + ":" + port;
+  }
+
+  private synchronized SSLSocketFactory getSocketFactory() throws IOException {
+    if (socketFactory == null) {
+      SslContext context =
+          SslContextBuilder.forClient()
+              .sslProvider(SslProvider.JDK)
+              .trustManager(Certificates.readCertificates(findAuthorityFile().orElseThrow()))
+              .build();
+      socketFactory = ((JdkSslContext) context).context().getSocketFactory();
+    }
+    return socketFactory;
+  }
+}
