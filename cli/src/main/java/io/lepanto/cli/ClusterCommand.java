@@ -1,11 +1,9 @@
 package io.lepanto.cli;
 
 import io.lepanto.cli.cluster.ClusterAccess;
-import io.lepanto.cli.cluster.Deployment;
-import java.util.List;
-
 import io.lepanto.cli.cluster.ClusterDirectory;
 import io.lepanto.cli.cluster.ClusterSettings;
+import io.lepanto.cli.cluster.Deployment;
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.server.NodeConfiguration;
 import io.lepanto.server.NodeStatus;
@@ -13,6 +11,7 @@ import io.lepanto.server.ResourceLimits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +20,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code lepanto cluster}: the commands that control a local cluster or configure a real one. */
-@Command(name = "cluster", description = "Control a local cluster, or configure and watch a cluster of machines.", subcommands = InitCommand.class)
+@Command(
+    name = "cluster",
+    description = "Control a local cluster, or configure and watch a cluster of machines.",
+    subcommands = InitCommand.class)
 final class ClusterCommand {
   private static final ClusterSettings DEFAULT_SETTINGS =
       new ClusterSettings(5, 5440, ResourceLimits.DEFAULT);
@@ -36,7 +38,11 @@ final class ClusterCommand {
               paramLabel = "P",
               description = "Node i takes clients on port P + i. Default: 5440.")
           @Nullable Integer basePort,
-      @Option(names = "--tls", negatable = true, description = "Use TLS, as a cluster of machines does.") @Nullable Boolean usesTls,
+      @Option(
+              names = "--tls",
+              negatable = true,
+              description = "Use TLS, as a cluster of machines does.")
+          @Nullable Boolean usesTls,
       @Mixin LimitOptions limits)
       throws IOException, InterruptedException {
     ClusterSettings stored =
@@ -47,7 +53,8 @@ final class ClusterCommand {
             new ClusterSettings(
                 Objects.requireNonNullElse(nodeCount, stored.nodeCount()),
                 Objects.requireNonNullElse(basePort, stored.basePort()),
-                limits.overrideLimits(stored.limits()), Objects.requireNonNullElse(usesTls, stored.usesTls())));
+                limits.overrideLimits(stored.limits()),
+                Objects.requireNonNullElse(usesTls, stored.usesTls())));
     System.out.printf(
         "%d nodes serve on ports %d to %d. Connect with:%n"
             + "  PGPASSWORD=$(cat '%s')%s psql -h %s -p %d -U %s%n",
@@ -55,7 +62,11 @@ final class ClusterCommand {
         cluster.getClientPort(0),
         cluster.getClientPort(cluster.getNodeCount() - 1),
         cluster.getPasswordFile(),
- cluster.getAccess().findAuthorityFile().map(" PGSSLMODE=verify-full PGSSLROOTCERT='%s'"::formatted).orElse(""),
+        cluster
+            .getAccess()
+            .findAuthorityFile()
+            .map(" PGSSLMODE=verify-full PGSSLROOTCERT='%s'"::formatted)
+            .orElse(""),
         NodeConfiguration.LOOPBACK_ADDRESS,
         cluster.getClientPort(0),
         LocalCluster.USER_NAME);
@@ -74,7 +85,8 @@ final class ClusterCommand {
     String rowFormat = "%-5s %-8s %-21s %-13s %s%n";
     System.out.printf(rowFormat, "NODE", "PID", "ADDRESS", "STATE", "REPLICAS");
     for (int nodeId = 0; nodeId < cluster.getNodeCount(); nodeId++) {
-      Optional<ProcessHandle> process = isLocal ? directory.openCluster().findProcess(nodeId) : Optional.empty();
+      Optional<ProcessHandle> process =
+          isLocal ? directory.openCluster().findProcess(nodeId) : Optional.empty();
       ClusterAccess.Probe probe = probes.get(nodeId);
       String silentState = process.isPresent() ? "unresponsive" : "down";
       System.out.printf(
@@ -82,11 +94,18 @@ final class ClusterCommand {
           nodeId,
           process.map(handle -> Long.toString(handle.pid())).orElse("-"),
           cluster.getClientAddress(nodeId),
-          probe.status().map(status -> status.serving() ? "serving" : "recovering").orElse(isLocal ? silentState : "unreachable"),
-          probe.status().map(ClusterCommand::formatReplicas).orElse(isLocal ? "-" : probe.failure()));
+          probe
+              .status()
+              .map(status -> status.serving() ? "serving" : "recovering")
+              .orElse(isLocal ? silentState : "unreachable"),
+          probe
+              .status()
+              .map(ClusterCommand::formatReplicas)
+              .orElse(isLocal ? "-" : probe.failure()));
     }
     System.out.printf(
-        "%d of %d nodes are in sync.%n", probes.stream().filter(ClusterAccess.Probe::isInSync).count(), probes.size());
+        "%d of %d nodes are in sync.%n",
+        probes.stream().filter(ClusterAccess.Probe::isInSync).count(), probes.size());
   }
 
   @Command(name = "start-node", description = "Launch a dead node on whatever data it has.")
@@ -114,18 +133,26 @@ final class ClusterCommand {
   @Command(name = "renew", description = "Issue new certificates for the nodes of cluster init.")
   void renewCertificates(@Mixin DirectoryOption directory) throws IOException {
     new Deployment(directory.path).renewCertificates();
-    System.out.printf("Copy %s/node-I to each machine I. Running nodes reload it.%n", directory.path);
+    System.out.printf(
+        "Copy %s/node-I to each machine I. Running nodes reload it.%n", directory.path);
   }
 
   @Command(name = "replace-host", description = "Move a node of cluster init to another machine.")
   void replaceHost(
       @Mixin DirectoryOption directory,
-      @Option(names = "--node", required = true, paramLabel = "I", description = "The node's id.") int nodeId,
-      @Option(names = "--host", required = true, paramLabel = "HOST", description = "The new machine.") String host)
+      @Option(names = "--node", required = true, paramLabel = "I", description = "The node's id.")
+          int nodeId,
+      @Option(
+              names = "--host",
+              required = true,
+              paramLabel = "HOST",
+              description = "The new machine.")
+          String host)
       throws IOException {
     new Deployment(directory.path).replaceHost(nodeId, host);
     System.out.printf(
-        "Copy %s/node-I to each machine I. Running nodes reload it. Then start node %d on %s.%n", directory.path, nodeId, host);
+        "Copy %s/node-I to each machine I. Running nodes reload it. Then start node %d on %s.%n",
+        directory.path, nodeId, host);
   }
 
   private static String formatReplicas(NodeStatus status) {

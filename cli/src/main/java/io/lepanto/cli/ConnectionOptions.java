@@ -1,7 +1,6 @@
 package io.lepanto.cli;
 
 import io.lepanto.cli.cluster.ClusterAccess;
-
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.client.ClusterEndpoints;
 import java.io.IOException;
@@ -21,7 +20,8 @@ final class ConnectionOptions {
   @Option(
       names = "--dir",
       paramLabel = "D",
-      description = "Use the running cluster of this directory, from cluster start or cluster init.")
+      description =
+          "Use the running cluster of this directory, from cluster start or cluster init.")
   @Nullable Path clusterDirectory;
 
   @Option(
@@ -36,26 +36,38 @@ final class ConnectionOptions {
       description = "Holds the password for --url or --user. Default: PGPASSWORD, then ~/.pgpass.")
   @Nullable Path passwordFile;
 
-  @Option(names = "--user", paramLabel = "NAME", description = "The role. Default: lepanto; for --url, PGUSER first.")
+  @Option(
+      names = "--user",
+      paramLabel = "NAME",
+      description = "The role. Default: lepanto; for --url, PGUSER first.")
   @Nullable String userName;
 
   @Option(
       names = "--ca-file",
       paramLabel = "FILE",
-      description = "Require TLS for --url, and verify the servers with this ca.crt. Default: PGSSLROOTCERT.")
+      description =
+          "Require TLS for --url, and verify the servers with this ca.crt. Default: PGSSLROOTCERT.")
   @Nullable String authorityFile = System.getenv("PGSSLROOTCERT");
 
   /** Returns the servers of {@code --dir} or {@code --url}, with a user and its password. */
   ClusterEndpoints parseEndpoints(String defaultUserName) throws IOException {
     if (clusterDirectory != null) {
       ClusterAccess cluster = ClusterAccess.openDirectory(clusterDirectory);
-      return userName == null ? cluster.getEndpoints() : addLogin(cluster.getAnonymousEndpoints(), userName);
+      return userName == null
+          ? cluster.getEndpoints()
+          : addLogin(cluster.getAnonymousEndpoints(), userName);
     }
     ClusterEndpoints endpoints = ClusterEndpoints.parseUrl(Objects.requireNonNullElse(url, ""));
     if (authorityFile != null) {
-      endpoints = endpoints.withProperty("sslmode", "verify-full").withProperty("sslrootcert", authorityFile);
+      endpoints =
+          endpoints
+              .withProperty("sslmode", "verify-full")
+              .withProperty("sslrootcert", authorityFile);
     }
-    return addLogin(endpoints, Objects.requireNonNullElse(userName, System.getenv().getOrDefault("PGUSER", defaultUserName)));
+    return addLogin(
+        endpoints,
+        Objects.requireNonNullElse(
+            userName, System.getenv().getOrDefault("PGUSER", defaultUserName)));
   }
 
   private ClusterEndpoints addLogin(ClusterEndpoints servers, String user) throws IOException {
@@ -71,7 +83,7 @@ final class ConnectionOptions {
       throw new IllegalArgumentException("give exactly one of --dir and --url");
     }
     ClusterEndpoints endpoints =
-parseEndpoints(LocalCluster.USER_NAME)
+        parseEndpoints(LocalCluster.USER_NAME)
             .withProperty("preferQueryMode", "simple")
             .withProperty("maxResultBuffer", "25percent");
     for (int nodeIndex = 0; ; nodeIndex++) {

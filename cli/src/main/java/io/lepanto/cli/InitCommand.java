@@ -35,7 +35,8 @@ final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--port",
       paramLabel = "P",
-      description = "Clients use port P, nodes P + 500 and HTTP P + 1000. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Clients use port P, nodes P + 500 and HTTP P + 1000. Default: ${DEFAULT-VALUE}.")
   int clientPort = 5432;
 
   @Option(
@@ -66,14 +67,22 @@ final class InitCommand implements Callable<Integer> {
     }
     List<String> ring =
         (hostsFile == null ? hosts : Files.readAllLines(hostsFile))
-            .stream().map(line -> line.replaceFirst("#.*", "").strip()).filter(host -> !host.isEmpty()).toList();
+            .stream()
+                .map(line -> line.replaceFirst("#.*", "").strip())
+                .filter(host -> !host.isEmpty())
+                .toList();
     if (ring.size() < 2) {
-      throw new IllegalArgumentException("a cluster needs at least 2 hosts, but the list has " + ring.size());
+      throw new IllegalArgumentException(
+          "a cluster needs at least 2 hosts, but the list has " + ring.size());
     }
     new Deployment(directory.path)
         .createFiles(
             new Deployment.Options(
-                ring, clientPort, dataDirectory, listenAddress, alternativeNames,
+                ring,
+                clientPort,
+                dataDirectory,
+                listenAddress,
+                alternativeNames,
                 limits.overrideLimits(ResourceLimits.DEFAULT)));
     System.out.printf(
         "Wrote %d nodes to %s. Keep that directory: it holds the certificate authority's key.%n"

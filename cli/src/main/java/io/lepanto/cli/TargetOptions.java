@@ -1,7 +1,6 @@
 package io.lepanto.cli;
 
 import io.lepanto.cli.cluster.ClusterDirectory;
-
 import io.lepanto.cli.cluster.ClusterSettings;
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.client.ClusterEndpoints;
@@ -72,7 +71,8 @@ final class TargetOptions {
       throw new IllegalArgumentException("--dialect applies only to --url");
     }
     if (nodeCount == null
-        && (basePort != null || usesTls
+        && (basePort != null
+            || usesTls
             || !limits.overrideLimits(ResourceLimits.DEFAULT).equals(ResourceLimits.DEFAULT))) {
       throw new IllegalArgumentException(
           "--base-port, --tls, --memory and the throttles apply only to --nodes");
@@ -80,7 +80,9 @@ final class TargetOptions {
   }
 
   boolean isLocalCluster() {
-    return nodeCount != null || (servers.clusterDirectory != null && new ClusterDirectory(servers.clusterDirectory).holdsLocalCluster());
+    return nodeCount != null
+        || (servers.clusterDirectory != null
+            && new ClusterDirectory(servers.clusterDirectory).holdsLocalCluster());
   }
 
   /** Returns the local cluster, or null for other servers. Closing it removes a temporary one. */

@@ -120,6 +120,7 @@ public final class Node implements AutoCloseable {
     resources.push(
         new StatusServer(
             getListenAddress(configuration.httpPort()),
+            tls,
             this::getStatus,
             NodeMetrics.createRegistry(sessionManager, coordinator, disk, network, replication)));
     resources.push(this::stopSessions);

@@ -1,12 +1,11 @@
 package io.lepanto.server;
 
-import io.netty.util.NetUtil;
-import java.net.InetAddress;
-
 import io.lepanto.rpc.security.TlsContexts;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.Writer;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,7 +51,8 @@ public record NodeConfiguration(
           "rpc_addresses must list at least 2 nodes, but lists " + rpcAddresses.size());
     }
     if (rpcAddresses.stream().distinct().count() < rpcAddresses.size()) {
-      throw new ConfigurationException("rpc_addresses lists an address twice: " + formatAddresses(rpcAddresses));
+      throw new ConfigurationException(
+          "rpc_addresses lists an address twice: " + formatAddresses(rpcAddresses));
     }
     if (tlsDirectory == null) {
       checkLoopback("listen_address", listenAddress);
@@ -123,10 +123,7 @@ public record NodeConfiguration(
   public void writeFile(Path file) throws IOException {
     try (Writer writer = Files.newBufferedWriter(file)) {
       writeSetting(writer, "node_id", nodeId);
-      writeSetting(
-          writer,
-          "rpc_addresses",
-formatAddresses(rpcAddresses));
+      writeSetting(writer, "rpc_addresses", formatAddresses(rpcAddresses));
       writeSetting(writer, "listen_address", listenAddress);
       writeSetting(writer, "client_port", clientPort);
       writeSetting(writer, "http_port", httpPort);

@@ -2,6 +2,8 @@ package io.lepanto.server;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.lepanto.rpc.security.TlsContexts;
+import io.lepanto.server.security.HttpServers;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
@@ -11,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves {@code /health}, {@code /status} and {@code /metrics}. None of them exposes user data. */
 final class StatusServer implements AutoCloseable {
@@ -21,11 +24,15 @@ final class StatusServer implements AutoCloseable {
   private final PrometheusRegistry registry;
 
   StatusServer(
-      InetSocketAddress address, Supplier<NodeStatus> statusSupplier, PrometheusRegistry registry)
+      InetSocketAddress address,
+      @Nullable TlsContexts tls,
+      Supplier<NodeStatus> statusSupplier,
+      PrometheusRegistry registry)
       throws IOException {
     this.statusSupplier = statusSupplier;
     this.registry = registry;
-    server = HttpServer.create(address, 0, "/", this::handleRequest);
+    server = HttpServers.createServer(address, tls);
+    server.createContext("/", this::handleRequest);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.start();
   }

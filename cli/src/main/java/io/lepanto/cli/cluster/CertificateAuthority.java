@@ -17,9 +17,9 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.UUID;
-
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
@@ -41,7 +41,6 @@ import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
-import java.util.Date;
 
 /** The authority of one cluster: {@code ca.crt} and {@code ca.key}, with ECDSA P-256 keys. */
 record CertificateAuthority(Path directory) {
@@ -83,7 +82,10 @@ record CertificateAuthority(Path directory) {
       X500Name issuer = X500Name.getInstance(authority.getSubjectX500Principal().getEncoded());
       KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
       GeneralName[] names =
-          hosts.stream().distinct().map(CertificateAuthority::convertHost).toArray(GeneralName[]::new);
+          hosts.stream()
+              .distinct()
+              .map(CertificateAuthority::convertHost)
+              .toArray(GeneralName[]::new);
       X509v3CertificateBuilder certificate =
           startCertificate(issuer, createName(hosts.getFirst()), keys.getPublic(), NODE_LIFETIME)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
@@ -93,12 +95,15 @@ record CertificateAuthority(Path directory) {
               .addExtension(
                   Extension.authorityKeyIdentifier,
                   false,
-                  new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(authority.getPublicKey()));
+                  new JcaX509ExtensionUtils()
+                      .createAuthorityKeyIdentifier(authority.getPublicKey()));
       PrivateFiles.writeFile(nodeDirectory.resolve(TlsContexts.KEY_FILE), encodeKey(keys));
       Files.writeString(
-          nodeDirectory.resolve(TlsContexts.CERTIFICATE_FILE), signCertificate(certificate, authorityKey));
+          nodeDirectory.resolve(TlsContexts.CERTIFICATE_FILE),
+          signCertificate(certificate, authorityKey));
       Files.writeString(
-          nodeDirectory.resolve(TlsContexts.AUTHORITY_FILE), Files.readString(getCertificateFile()));
+          nodeDirectory.resolve(TlsContexts.AUTHORITY_FILE),
+          Files.readString(getCertificateFile()));
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("cannot issue a certificate for " + hosts, e);
     }
@@ -147,7 +152,8 @@ record CertificateAuthority(Path directory) {
   }
 
   private static GeneralName convertHost(String host) {
-    return new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
+    return new GeneralName(
+        IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
   }
 
   private static String signCertificate(X509v3CertificateBuilder certificate, PrivateKey key)

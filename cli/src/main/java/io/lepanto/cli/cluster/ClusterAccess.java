@@ -1,5 +1,7 @@
 package io.lepanto.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.lepanto.client.ClusterEndpoints;
 import io.lepanto.rpc.security.Certificates;
 import io.lepanto.rpc.security.TlsContexts;
@@ -12,6 +14,7 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
 import java.net.URI;
 import java.net.URLConnection;
 import java.net.URLEncoder;
@@ -29,9 +32,6 @@ import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.net.Proxy;
 
 /**
  * Reaches the nodes of a running cluster, local or not, given the configuration of any one of them.
@@ -66,7 +66,8 @@ public final class ClusterAccess {
             .map(path -> path.resolve(NodeProcess.CONFIGURATION_FILE))
             .filter(Files::exists)
             .findFirst()
-            .orElseThrow(() -> new ClusterException("directory %s holds no cluster".formatted(directory)));
+            .orElseThrow(
+                () -> new ClusterException("directory %s holds no cluster".formatted(directory)));
     return new ClusterAccess(NodeConfiguration.readFile(file));
   }
 
@@ -81,7 +82,8 @@ public final class ClusterAccess {
 
   /** Returns the URL of the node's HTTP port, without a path. */
   public String getHttpUrl(int nodeId) {
-    return (findAuthorityFile().isPresent() ? "https://" : "http://") + formatAddress(nodeId, configuration.httpPort());
+    return (findAuthorityFile().isPresent() ? "https://" : "http://")
+        + formatAddress(nodeId, configuration.httpPort());
   }
 
   /** Returns the certificate that signs those of the nodes, or empty without TLS. */
@@ -97,7 +99,10 @@ public final class ClusterAccess {
             nodeIds.mapToObj(this::getClientAddress).collect(Collectors.joining(",")),
             LocalCluster.DATABASE_NAME,
             findAuthorityFile()
-                .map(file -> "?sslmode=verify-full&sslrootcert=" + URLEncoder.encode(file.toString(), UTF_8))
+                .map(
+                    file ->
+                        "?sslmode=verify-full&sslrootcert="
+                            + URLEncoder.encode(file.toString(), UTF_8))
                 .orElse(""));
   }
 
@@ -123,7 +128,8 @@ public final class ClusterAccess {
       connection.setConnectTimeout(STATUS_TIMEOUT_MILLIS);
       connection.setReadTimeout(STATUS_TIMEOUT_MILLIS);
       try (InputStream body = connection.getInputStream()) {
-        return new Probe(Optional.of(NodeStatus.parseJson(new String(body.readAllBytes(), UTF_8))), "");
+        return new Probe(
+            Optional.of(NodeStatus.parseJson(new String(body.readAllBytes(), UTF_8))), "");
       }
     } catch (IOException e) {
       return new Probe(Optional.empty(), e.getClass().getSimpleName() + ": " + e.getMessage());
@@ -147,7 +153,10 @@ public final class ClusterAccess {
     while (true) {
       List<Probe> probes = probeNodes();
       List<Integer> pendingIds =
-          IntStream.range(0, getNodeCount()).filter(id -> !probes.get(id).isInSync()).boxed().toList();
+          IntStream.range(0, getNodeCount())
+              .filter(id -> !probes.get(id).isInSync())
+              .boxed()
+              .toList();
       if (pendingIds.isEmpty()) {
         return;
       }

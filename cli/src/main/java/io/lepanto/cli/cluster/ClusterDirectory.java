@@ -4,10 +4,7 @@ import io.lepanto.workload.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.security.SecureRandom;
 import java.util.Comparator;
-import java.util.HexFormat;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -29,8 +26,8 @@ public record ClusterDirectory(Path path) {
     PrivateFiles.generateSecretFile(path.resolve("secret"));
     PrivateFiles.generateSecretFile(getPasswordFile());
     if (settings.usesTls()) {
- new CertificateAuthority(path).createAuthority();
-}
+      new CertificateAuthority(path).createAuthority();
+    }
     Json.writeFile(getSettingsFile(), settings);
   }
 

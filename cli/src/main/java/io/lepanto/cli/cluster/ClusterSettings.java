@@ -1,19 +1,16 @@
 package io.lepanto.cli.cluster;
 
-import io.lepanto.server.StartupChecks;
-
 import com.sun.management.OperatingSystemMXBean;
 import io.lepanto.server.NodeConfiguration;
 import io.lepanto.server.ResourceLimits;
+import io.lepanto.server.StartupChecks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
-import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -23,8 +20,9 @@ import java.util.stream.IntStream;
  * The shape of a local cluster.
  *
  * @param limits the limits of each node; a memory of 0 means a share of the machine's memory
- * @param usesTls whether the nodes use TLS, as they must on separate machines. It is off by default,
- *     because loopback needs no encryption; turn it on to test clients or to measure its cost (journal/tls.md).
+ * @param usesTls whether the nodes use TLS, as they must on separate machines. It is off by
+ *     default, because loopback needs no encryption; turn it on to test clients or to measure its
+ *     cost (journal/tls.md).
  */
 public record ClusterSettings(int nodeCount, int basePort, ResourceLimits limits, boolean usesTls) {
   private static final int FIRST_AUTOMATIC_PORT = 12_000;
@@ -65,7 +63,8 @@ public record ClusterSettings(int nodeCount, int basePort, ResourceLimits limits
       if (IntStream.range(0, nodeCount)
           .allMatch(
               id ->
-                  StartupChecks.findPortConflict(settings.createConfiguration(Path.of(""), id)).isEmpty()
+                  StartupChecks.findPortConflict(settings.createConfiguration(Path.of(""), id))
+                          .isEmpty()
                       && reservePort(basePort + RESERVATION_PORT_OFFSET + id))) {
         return settings;
       }
@@ -76,7 +75,8 @@ public record ClusterSettings(int nodeCount, int basePort, ResourceLimits limits
   NodeConfiguration createConfiguration(Path clusterDirectory, int nodeId) {
     ResourceLimits nodeLimits =
         limits.memoryMegabytes() == 0 ? limits.withMemory(getDefaultMemoryMegabytes()) : limits;
-    NodeConfiguration node = NodeConfiguration.createLocal(clusterDirectory, nodeId, nodeCount, basePort, nodeLimits);
+    NodeConfiguration node =
+        NodeConfiguration.createLocal(clusterDirectory, nodeId, nodeCount, basePort, nodeLimits);
     return usesTls ? node.withTlsDirectory(node.dataDirectory().resolveSibling("tls")) : node;
   }
 

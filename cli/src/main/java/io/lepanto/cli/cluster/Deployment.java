@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * The key of the certificate authority is in none of them.
  */
 public record Deployment(Path directory) {
-  private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9]([A-Za-z0-9.-]{0,251}[A-Za-z0-9])?");
+  private static final Pattern HOST_NAME =
+      Pattern.compile("[A-Za-z0-9]([A-Za-z0-9.-]{0,251}[A-Za-z0-9])?");
   private static final Pattern HOST_AND_PORT = Pattern.compile("([^:]+):(\\d{1,5})");
   private static final Path SECRET_FILE = Path.of("secret");
   private static final Path PASSWORD_FILE = Path.of("password");
@@ -45,11 +46,15 @@ public record Deployment(Path directory) {
       List<String> alternativeNames,
       ResourceLimits limits) {}
 
-  /** Writes every file. The directory must be missing or empty, since secrets are never replaced. */
+  /**
+   * Writes every file. The directory must be missing or empty, since secrets are never replaced.
+   */
   public void createFiles(Options options) throws IOException {
     options.alternativeNames().forEach(Deployment::checkHost);
     List<InetSocketAddress> rpcAddresses =
-        options.hosts().stream().map(host -> parseRpcAddress(host, options.defaultClientPort())).toList();
+        options.hosts().stream()
+            .map(host -> parseRpcAddress(host, options.defaultClientPort()))
+            .toList();
     List<NodeConfiguration> nodes =
         IntStream.range(0, rpcAddresses.size())
             .mapToObj(nodeId -> createConfiguration(nodeId, rpcAddresses, options))
@@ -62,7 +67,8 @@ public record Deployment(Path directory) {
       Path nodeDirectory = Files.createDirectory(getNodeDirectory(node.nodeId()));
       node.writeFile(getConfigurationFile(node.nodeId()));
       for (Path file : List.of(SECRET_FILE, PASSWORD_FILE)) {
-        PrivateFiles.writeFile(nodeDirectory.resolve(file), Files.readString(directory.resolve(file)));
+        PrivateFiles.writeFile(
+            nodeDirectory.resolve(file), Files.readString(directory.resolve(file)));
       }
       List<String> hosts = new ArrayList<>(options.alternativeNames());
       hosts.addFirst(node.getRpcAddress().getHostString());
@@ -83,11 +89,13 @@ public record Deployment(Path directory) {
     checkHost(newHost);
     NodeConfiguration moved = readConfiguration(movedNodeId);
     InetSocketAddress oldAddress = moved.getRpcAddress();
-    InetSocketAddress newAddress = InetSocketAddress.createUnresolved(newHost, oldAddress.getPort());
+    InetSocketAddress newAddress =
+        InetSocketAddress.createUnresolved(newHost, oldAddress.getPort());
     List<InetSocketAddress> addresses = new ArrayList<>(moved.rpcAddresses());
     addresses.set(movedNodeId, newAddress);
     if (addresses.indexOf(newAddress) != addresses.lastIndexOf(newAddress)) {
-      throw new ConfigurationException("host %s already belongs to another node".formatted(newHost));
+      throw new ConfigurationException(
+          "host %s already belongs to another node".formatted(newHost));
     }
     List<String> hosts = new ArrayList<>(readCertifiedHosts(movedNodeId));
     hosts.set(0, newHost);
@@ -109,8 +117,10 @@ public record Deployment(Path directory) {
   }
 
   private NodeConfiguration readConfiguration(int nodeId) throws IOException {
-    if (!Files.exists(getConfigurationFile(nodeId)) || new ClusterDirectory(directory).holdsLocalCluster()) {
-      throw new ClusterException("directory %s holds no node %d from cluster init".formatted(directory, nodeId));
+    if (!Files.exists(getConfigurationFile(nodeId))
+        || new ClusterDirectory(directory).holdsLocalCluster()) {
+      throw new ClusterException(
+          "directory %s holds no node %d from cluster init".formatted(directory, nodeId));
     }
     return NodeConfiguration.readFile(getConfigurationFile(nodeId));
   }
@@ -125,7 +135,8 @@ public record Deployment(Path directory) {
     Files.writeString(
         file,
         Files.readString(file)
-            .replaceAll("(?m)^ *" + name + "\\b.*", Matcher.quoteReplacement(name + " = " + value)));
+            .replaceAll(
+                "(?m)^ *" + name + "\\b.*", Matcher.quoteReplacement(name + " = " + value)));
   }
 
   private CertificateAuthority getAuthority() {
@@ -167,13 +178,17 @@ public record Deployment(Path directory) {
     int clientPort = matcher.matches() ? Integer.parseInt(matcher.group(2)) : defaultClientPort;
     checkHost(host);
     ConfigurationException.checkRange(
-        "the client port of " + host, clientPort, 1, NodeConfiguration.MAX_PORT - NodeConfiguration.HTTP_PORT_OFFSET);
+        "the client port of " + host,
+        clientPort,
+        1,
+        NodeConfiguration.MAX_PORT - NodeConfiguration.HTTP_PORT_OFFSET);
     return InetSocketAddress.createUnresolved(host, clientPort + NodeConfiguration.RPC_PORT_OFFSET);
   }
 
   private static void checkHost(String host) {
     if (!HOST_NAME.matcher(host).matches()) {
-      throw new ConfigurationException("\"%s\" is neither a host name nor an IPv4 address".formatted(host));
+      throw new ConfigurationException(
+          "\"%s\" is neither a host name nor an IPv4 address".formatted(host));
     }
   }
 }

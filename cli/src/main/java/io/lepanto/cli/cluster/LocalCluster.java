@@ -4,12 +4,7 @@ import io.lepanto.client.ClusterEndpoints;
 import io.lepanto.server.NodeConfiguration;
 import io.lepanto.server.NodeStatus;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.Proxy;
-import java.net.URI;
-import java.net.URLConnection;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -20,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -275,7 +269,9 @@ public final class LocalCluster implements AutoCloseable {
       Path tlsDirectory = getConfiguration(nodeId).tlsDirectory();
       if (tlsDirectory != null) {
         new CertificateAuthority(directory.path())
-            .issueCertificate(Files.createDirectories(tlsDirectory), List.of(NodeConfiguration.LOOPBACK_ADDRESS, "localhost"));
+            .issueCertificate(
+                Files.createDirectories(tlsDirectory),
+                List.of(NodeConfiguration.LOOPBACK_ADDRESS, "localhost"));
       }
       getConfiguration(nodeId).writeFile(node.getConfigurationFile());
     }
@@ -321,9 +317,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits for one pass over {@code nodeIds} in which every status meets {@code condition}. */
   private void awaitStatus(
-      List<Integer> nodeIds,
-      Predicate<NodeStatus> condition,
-String conditionName)
+      List<Integer> nodeIds, Predicate<NodeStatus> condition, String conditionName)
       throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     while (true) {

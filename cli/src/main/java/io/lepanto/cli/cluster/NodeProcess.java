@@ -1,9 +1,8 @@
 package io.lepanto.cli.cluster;
 
-import io.lepanto.server.StartupChecks;
-
 import io.lepanto.server.NodeConfiguration;
 import io.lepanto.server.NodeMain;
+import io.lepanto.server.StartupChecks;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -47,8 +46,7 @@ final class NodeProcess {
         .ifPresent(
             conflict -> {
               throw new ClusterException(
-                  "node %d cannot start: %s"
-                      .formatted(configuration.nodeId(), conflict));
+                  "node %d cannot start: %s".formatted(configuration.nodeId(), conflict));
             });
     List<String> command = new ArrayList<>();
     if (isDetached && Files.isExecutable(SETSID_PROGRAM)) {
