@@ -29,7 +29,7 @@ final class BinaryScanner extends RecordScanner {
   }
 
   @Override
-  boolean scanRecord() {
+  boolean findRecord() {
     if (lineNumber == 0) {
       skipHeader();
     }
@@ -49,25 +49,27 @@ final class BinaryScanner extends RecordScanner {
       throw createFormatError(
           "row field count is %d, expected %d".formatted(fieldCount, starts.length));
     }
-    scanFields();
-    return true;
-  }
-
-  private void scanFields() {
-    for (int fieldIndex = 0; fieldIndex < starts.length; fieldIndex++) {
+    for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++) {
       int length = scanInt();
       if (length < NULL_LENGTH) {
         throw createFormatError("invalid field size " + length);
       }
-      lengths[fieldIndex] = length;
-      starts[fieldIndex] = scannedBytes;
       scanBytes(Math.max(length, 0));
     }
     // The record's position is final only now, because waiting for data may move it.
-    for (int fieldIndex = 0; fieldIndex < starts.length; fieldIndex++) {
-      starts[fieldIndex] += input.position;
-    }
+    recordStart = input.position + Short.BYTES;
     consumeScannedBytes();
+    recordEnd = input.position;
+    return true;
+  }
+
+  @Override
+  void splitRecord(byte[] bytes, int start, int end) {
+    for (int fieldIndex = 0, offset = start; fieldIndex < starts.length; fieldIndex++) {
+      lengths[fieldIndex] = (int) INT.get(bytes, offset);
+      starts[fieldIndex] = offset + Integer.BYTES;
+      offset = starts[fieldIndex] + Math.max(lengths[fieldIndex], 0);
+    }
   }
 
   private void skipHeader() {

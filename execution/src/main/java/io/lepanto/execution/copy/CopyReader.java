@@ -1,129 +1,127 @@
 package io.lepanto.execution.copy;
 
 import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.error.ErrorField;
-import io.lepanto.common.format.TypeCodec;
-import io.lepanto.common.type.DataType;
-import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.io.Pacer;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.operator.BatchConsumer;
 import io.lepanto.execution.operator.RowSource;
 import io.lepanto.execution.write.FailingRow;
-import java.nio.charset.StandardCharsets;
+import io.lepanto.execution.write.SourceLines;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Parses the data of a COPY FROM into column batches, reading only as fast as its consumer accepts
- * them. The context of an error names the line and, for a bad value, the column.
+ * Parses the data of a COPY FROM into column batches whose last column is the line number, reading
+ * only as fast as its consumers accept them.
+ *
+ * <p>Drivers take turns to find the next block of records, which is a small part of the work, and
+ * parse their blocks in parallel. Each full block starts one more driver, up to the limit. Of
+ * several bad rows, the one in the earliest block is reported.
  */
 public final class CopyReader implements RowSource {
-  /** Ends a batch of wide rows early. */
-  private static final int MAX_BATCH_BYTES = 1 << 20;
-
-  private static final int MAX_QUOTED_VALUE_BYTES = 100;
-
   private final String tableName;
   private final CopyFormat format;
-  private final RecordScanner scanner;
-  private final TypeCodec[] codecs;
-  private final RowBatch batch;
-  private final long[] lineNumbers = new long[RowBatch.TARGET_ROW_COUNT];
+  private final int maxDriverCount;
+  private final Pacer pacer;
 
-  public CopyReader(String tableName, CopyFormat format, CopySource source) {
+  /** Guards the fields below it. It is held while waiting for the client. */
+  private final ReentrantLock inputLock = new ReentrantLock();
+
+  private final RecordScanner scanner;
+  private final Queue<CompletableFuture<Void>> otherDrivers = new ConcurrentLinkedQueue<>();
+  private long blockCount;
+  private boolean isAtEnd;
+
+  private final AtomicReference<@Nullable Failure> firstFailure = new AtomicReference<>();
+
+  private record Failure(long blockIndex, Throwable cause) {}
+
+  public CopyReader(
+      String tableName, CopyFormat format, CopySource source, int maxDriverCount, Pacer pacer) {
     this.tableName = tableName;
     this.format = format;
+    this.maxDriverCount = maxDriverCount;
+    this.pacer = pacer;
     scanner = format.createScanner(source);
-    codecs = format.createCodecs().toArray(TypeCodec[]::new);
-    batch =
-        RowBatch.create(format.columnTypes().stream().map(DataType::getRepresentation).toList());
   }
 
   @Override
   public void produce(Supplier<BatchConsumer> consumers) {
-    BatchConsumer consumer = consumers.get();
-    boolean hasMoreRows = true;
-    while (hasMoreRows) {
-      hasMoreRows = fillBatch();
-      emitBatch(consumer);
+    runDriver(consumers);
+    // A driver adds its successor before it ends, so the queue is empty only when all have ended.
+    for (CompletableFuture<Void> driver; (driver = otherDrivers.poll()) != null; ) {
+      driver.join();
     }
-    consumer.finish();
+    Failure failure = firstFailure.get();
+    if (failure != null) {
+      throw DatabaseException.fromThrowable(failure.cause());
+    }
+  }
+
+  private void runDriver(Supplier<BatchConsumer> consumers) {
+    long blockIndex = Long.MAX_VALUE;
+    try {
+      BatchConsumer consumer = consumers.get();
+      BlockParser parser = new BlockParser(tableName, format);
+      RecordBlock block = new RecordBlock();
+      while ((blockIndex = readBlock(block, consumers)) != Long.MAX_VALUE) {
+        emitBatch(parser.parseBlock(block), block, consumer);
+        pacer.pauseIfDue();
+      }
+      if (firstFailure.get() == null) {
+        consumer.finish();
+      }
+    } catch (RuntimeException | Error cause) {
+      recordFailure(blockIndex, cause);
+    }
+  }
+
+  /** Fills {@code block} and returns its index, or {@code Long.MAX_VALUE} if no block is left. */
+  private long readBlock(RecordBlock block, Supplier<BatchConsumer> consumers) {
+    inputLock.lock();
+    try {
+      if (isAtEnd || firstFailure.get() != null) {
+        return Long.MAX_VALUE;
+      }
+      long blockIndex = blockCount++;
+      try {
+        isAtEnd = !block.readRecords(scanner);
+      } catch (DatabaseException e) {
+        // The records before the malformed one are still parsed, since their errors come first.
+        recordFailure(blockIndex + 1, SourceLines.addContext(e, tableName, scanner.lineNumber));
+        return blockIndex;
+      }
+      if (!isAtEnd && blockCount < maxDriverCount) {
+        otherDrivers.add(
+            CompletableFuture.runAsync(() -> runDriver(consumers), Thread::startVirtualThread));
+      }
+      return blockIndex;
+    } finally {
+      inputLock.unlock();
+    }
   }
 
   /** Constraints are checked on this thread, on batches whose rows match those of the input. */
-  private void emitBatch(BatchConsumer consumer) {
+  private void emitBatch(RowBatch batch, RecordBlock block, BatchConsumer consumer) {
     try {
       consumer.accept(batch);
     } catch (DatabaseException e) {
       throw e.getCause() instanceof FailingRow row
-          ? e.withField(ErrorField.CONTEXT, describeLine(lineNumbers[row.getRowIndex()]))
+          ? SourceLines.addContext(e, tableName, block.lineNumbers[row.getRowIndex()])
           : e;
     }
   }
 
-  /** Replaces the rows of the batch. Returns false if the data has ended. */
-  private boolean fillBatch() {
-    batch.clear();
-    int batchBytes = 0;
-    while (batch.getRowCount() < RowBatch.TARGET_ROW_COUNT && batchBytes < MAX_BATCH_BYTES) {
-      if (!scanRecord()) {
-        return false;
-      }
-      for (int columnIndex = 0; columnIndex < codecs.length; columnIndex++) {
-        appendField(columnIndex);
-        batchBytes += scanner.lengths[columnIndex] + 1;
-      }
-      lineNumbers[batch.getRowCount()] = scanner.lineNumber;
-      batch.setRowCount(batch.getRowCount() + 1);
-    }
-    return true;
-  }
-
-  private boolean scanRecord() {
-    try {
-      return scanner.scanRecord();
-    } catch (DatabaseException e) {
-      throw e.withField(ErrorField.CONTEXT, describeLine(scanner.lineNumber));
-    }
-  }
-
-  private void appendField(int columnIndex) {
-    ColumnVector column = batch.getColumn(columnIndex);
-    byte[] bytes = scanner.input.bytes;
-    int start = scanner.starts[columnIndex];
-    int length = scanner.lengths[columnIndex];
-    if (length == RecordScanner.MISSING_LENGTH) {
-      throw RecordScanner.createFormatError(
-              "missing data for column \"%s\"".formatted(format.columnNames().get(columnIndex)))
-          .withField(ErrorField.CONTEXT, describeLine(scanner.lineNumber));
-    }
-    try {
-      if (length == RecordScanner.NULL_LENGTH) {
-        column.appendNull();
-      } else if (format.options().isBinary()) {
-        codecs[columnIndex].parseBinary(bytes, start, length, column, column.extend(1));
-      } else {
-        codecs[columnIndex].parseText(bytes, start, length, column, column.extend(1));
-      }
-    } catch (DatabaseException e) {
-      throw e.withField(ErrorField.CONTEXT, describeField(columnIndex));
-    }
-  }
-
-  private String describeLine(long lineNumber) {
-    return "COPY %s, line %d".formatted(tableName, lineNumber);
-  }
-
-  private String describeField(int columnIndex) {
-    String location =
-        describeLine(scanner.lineNumber) + ", column " + format.columnNames().get(columnIndex);
-    if (format.options().isBinary()) {
-      return location;
-    }
-    int length = scanner.lengths[columnIndex];
-    int quotedLength = Math.min(length, MAX_QUOTED_VALUE_BYTES);
-    String value =
-        new String(
-            scanner.input.bytes, scanner.starts[columnIndex], quotedLength, StandardCharsets.UTF_8);
-    return "%s: \"%s%s\"".formatted(location, value, quotedLength < length ? "..." : "");
+  private void recordFailure(long blockIndex, Throwable cause) {
+    firstFailure.updateAndGet(
+        earlier ->
+            earlier != null && earlier.blockIndex() <= blockIndex
+                ? earlier
+                : new Failure(blockIndex, cause));
   }
 }

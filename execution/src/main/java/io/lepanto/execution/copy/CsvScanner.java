@@ -29,6 +29,9 @@ final class CsvScanner extends LineScanner {
     while (input.requestBytes(length + 1)) {
       byte[] bytes = input.bytes;
       for (int offset = input.position + length, limit = input.limit; offset < limit; offset++) {
+        if (!isQuoted && (offset = findSpecialByte(bytes, offset, limit, quote)) == limit) {
+          break;
+        }
         byte value = bytes[offset];
         if (isQuoted) {
           // If the escape is the quote itself, a doubled quote closes and reopens the section.
@@ -50,8 +53,7 @@ final class CsvScanner extends LineScanner {
   }
 
   @Override
-  int scanField(int fieldIndex, int start, int end) {
-    byte[] bytes = input.bytes;
+  int scanField(byte[] bytes, int fieldIndex, int start, int end) {
     byte delimiter = options.delimiter();
     boolean isQuoted = false;
     boolean hasQuotes = false;
@@ -70,7 +72,8 @@ final class CsvScanner extends LineScanner {
     }
     boolean mayBeNull = hasQuotes ? forcesNull[fieldIndex] : !forcesNotNull[fieldIndex];
     starts[fieldIndex] = start;
-    lengths[fieldIndex] = mayBeNull && isNullText(start, target) ? NULL_LENGTH : target - start;
+    lengths[fieldIndex] =
+        mayBeNull && isNullText(bytes, start, target) ? NULL_LENGTH : target - start;
     return offset;
   }
 

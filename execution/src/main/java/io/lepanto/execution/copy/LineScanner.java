@@ -1,6 +1,9 @@
 package io.lepanto.execution.copy;
 
 import io.lepanto.common.error.DatabaseException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +13,10 @@ import java.util.List;
  * end alike, in LF, CR LF or CR. The last line needs no terminator.
  */
 abstract sealed class LineScanner extends RecordScanner permits CsvScanner, TextScanner {
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long LOW_BITS = 0x0101010101010101L;
+
   private enum LineEnding {
     UNKNOWN,
     LF,
@@ -22,8 +29,6 @@ abstract sealed class LineScanner extends RecordScanner permits CsvScanner, Text
 
   private final List<String> columnNames;
   private LineEnding lineEnding = LineEnding.UNKNOWN;
-  private int lineStart;
-  private int lineEnd;
 
   LineScanner(InputBuffer input, CopyOptions options, List<String> columnNames) {
     super(input, columnNames.size());
@@ -43,13 +48,13 @@ abstract sealed class LineScanner extends RecordScanner permits CsvScanner, Text
    *
    * @return the offset of the delimiter that follows it, or {@code end}
    */
-  abstract int scanField(int fieldIndex, int start, int end);
+  abstract int scanField(byte[] bytes, int fieldIndex, int start, int end);
 
   /** Returns the error for a line break, named {@code character}, that differs from the first. */
   abstract DatabaseException createLineBreakError(String character);
 
   @Override
-  final boolean scanRecord() {
+  final boolean findRecord() {
     if (lineNumber == 0 && options.header() != CopyOptions.Header.ABSENT) {
       if (!scanLine()) {
         return false;
@@ -58,16 +63,12 @@ abstract sealed class LineScanner extends RecordScanner permits CsvScanner, Text
         checkHeader();
       }
     }
-    if (!scanLine()) {
-      return false;
-    }
-    splitLine();
-    return true;
+    return scanLine();
   }
 
-  final boolean isNullText(int start, int end) {
+  final boolean isNullText(byte[] bytes, int start, int end) {
     return end - start == nullBytes.length
-        && Arrays.equals(input.bytes, start, end, nullBytes, 0, nullBytes.length);
+        && Arrays.equals(bytes, start, end, nullBytes, 0, nullBytes.length);
   }
 
   private boolean scanLine() {
@@ -77,10 +78,10 @@ abstract sealed class LineScanner extends RecordScanner permits CsvScanner, Text
     }
     int length = findLineLength();
     int terminatorLength = input.requestBytes(length + 1) ? scanTerminator(length) : 0;
-    lineStart = input.position;
-    lineEnd = lineStart + length;
-    input.position = lineEnd + terminatorLength;
-    if (length == 2 && input.bytes[lineStart] == '\\' && input.bytes[lineStart + 1] == '.') {
+    recordStart = input.position;
+    recordEnd = recordStart + length;
+    input.position = recordEnd + terminatorLength;
+    if (length == 2 && input.bytes[recordStart] == '\\' && input.bytes[recordStart + 1] == '.') {
       input.skipToEnd();
       return false;
     }
@@ -102,22 +103,23 @@ abstract sealed class LineScanner extends RecordScanner permits CsvScanner, Text
     return actualEnding == LineEnding.CR_LF ? 2 : 1;
   }
 
-  private void splitLine() {
-    int offset = lineStart;
+  @Override
+  final void splitRecord(byte[] bytes, int start, int end) {
+    int offset = start;
     for (int fieldIndex = 0; fieldIndex < starts.length; fieldIndex++) {
-      if (offset > lineEnd) {
+      if (offset > end) {
         Arrays.fill(lengths, fieldIndex, lengths.length, MISSING_LENGTH);
         return;
       }
-      offset = scanField(fieldIndex, offset, lineEnd) + 1;
+      offset = scanField(bytes, fieldIndex, offset, end) + 1;
     }
-    if (starts.length == 0 ? lineStart < lineEnd : offset <= lineEnd) {
+    if (starts.length == 0 ? start < end : offset <= end) {
       throw createFormatError("extra data after last expected column");
     }
   }
 
   private void checkHeader() {
-    splitLine();
+    splitRecord(input.bytes, recordStart, recordEnd);
     for (int fieldIndex = 0; fieldIndex < starts.length; fieldIndex++) {
       String actualName =
           lengths[fieldIndex] < 0
@@ -130,5 +132,34 @@ abstract sealed class LineScanner extends RecordScanner permits CsvScanner, Text
                 .formatted(fieldIndex + 1, actualName, columnNames.get(fieldIndex)));
       }
     }
+  }
+
+  /**
+   * Returns the first offset in {@code [start, end)} of CR, LF or {@code special}, or an offset of
+   * at least {@code end}. It tests eight bytes at a time.
+   */
+  static int findSpecialByte(byte[] bytes, int start, int end, byte special) {
+    int offset = start;
+    for (; offset + Long.BYTES <= end; offset += Long.BYTES) {
+      long word = (long) LONG.get(bytes, offset);
+      long matches =
+          matchByte(word, '\n') | matchByte(word, '\r') | matchByte(word, special & 0xFF);
+      if (matches != 0) {
+        return offset + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
+      }
+    }
+    while (offset < end
+        && bytes[offset] != '\n'
+        && bytes[offset] != '\r'
+        && bytes[offset] != special) {
+      offset++;
+    }
+    return offset;
+  }
+
+  /** The lowest set bit of the result, if any, is in the first byte that equals {@code value}. */
+  private static long matchByte(long word, int value) {
+    long difference = word ^ (LOW_BITS * value);
+    return (difference - LOW_BITS) & ~difference & (LOW_BITS << 7);
   }
 }

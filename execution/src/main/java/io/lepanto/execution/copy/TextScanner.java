@@ -20,13 +20,11 @@ final class TextScanner extends LineScanner {
     while (input.requestBytes(length + 1)) {
       byte[] bytes = input.bytes;
       int offset = input.position + length;
-      for (int limit = input.limit; offset < limit; offset++) {
-        byte value = bytes[offset];
-        if (value == '\n' || value == '\r') {
+      while ((offset = findSpecialByte(bytes, offset, input.limit, (byte) '\\')) < input.limit) {
+        if (bytes[offset] != '\\') {
           return offset - input.position;
-        } else if (value == '\\') {
-          offset++;
         }
+        offset += 2;
       }
       length = offset - input.position;
     }
@@ -34,8 +32,7 @@ final class TextScanner extends LineScanner {
   }
 
   @Override
-  int scanField(int fieldIndex, int start, int end) {
-    byte[] bytes = input.bytes;
+  int scanField(byte[] bytes, int fieldIndex, int start, int end) {
     byte delimiter = options.delimiter();
     boolean hasEscape = false;
     int offset = start;
@@ -47,7 +44,7 @@ final class TextScanner extends LineScanner {
     }
     int fieldEnd = Math.min(offset, end);
     starts[fieldIndex] = start;
-    if (isNullText(start, fieldEnd)) {
+    if (isNullText(bytes, start, fieldEnd)) {
       lengths[fieldIndex] = NULL_LENGTH;
     } else {
       lengths[fieldIndex] = (hasEscape ? removeEscapes(bytes, start, fieldEnd) : fieldEnd) - start;

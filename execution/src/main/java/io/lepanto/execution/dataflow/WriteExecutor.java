@@ -1,5 +1,6 @@
 package io.lepanto.execution.dataflow;
 
+import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.table.Partitioning;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.vector.RowBatch;
@@ -10,6 +11,7 @@ import io.lepanto.execution.operator.BatchConsumer;
 import io.lepanto.execution.operator.RowBuffer;
 import io.lepanto.execution.operator.RowSource;
 import io.lepanto.execution.write.RowValidator;
+import io.lepanto.execution.write.SourceLines;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
@@ -27,11 +29,13 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the rows of Write nodes to the primaries of their fragments, and writes them there. */
 final class WriteExecutor {
   /** The writers that one Write node has opened on this node, by fragment. */
-  private record Target(TableDescriptor table, Map<Integer, BulkWriter> writers) {}
+  private record Target(
+      TableDescriptor table, Map<Integer, BulkWriter> writers, @Nullable SourceLines lines) {}
 
   private final TaskState task;
   private final Redistributor redistributor;
@@ -49,7 +53,12 @@ final class WriteExecutor {
         task.getRequest().returnsRows()
             || !write.table().uniqueIndexes().isEmpty()
             || write.table().isIndex();
-    Target target = new Target(write.table(), new ConcurrentSkipListMap<>());
+    SourceLines lines =
+        write.sourceLine() == null
+            ? null
+            : new SourceLines(
+                task.getContext(), write.sourceLine().tableName(), write.table().schema());
+    Target target = new Target(write.table(), new ConcurrentSkipListMap<>(), lines);
     targets.add(target);
     DistributedRows rows =
         input.distribution() == Fixed.REPLICATED
@@ -76,7 +85,8 @@ final class WriteExecutor {
       List<Column> distributionKey =
           schema.distributionColumns().stream().map(write.newRow()::get).toList();
       DistributedRows newRows = write.table().isIndex() ? dropNullKeys(rows, write.newRow()) : rows;
-      sendRows(target, newRows, write.newRow(), distributionKey, BulkWriter::insertRows);
+      sendRows(
+          target, newRows, write.listInsertedColumns(), distributionKey, BulkWriter::insertRows);
     }
     return isOutputRead ? rows : rows.withSource(RowSource.EMPTY);
   }
@@ -87,8 +97,12 @@ final class WriteExecutor {
       for (BulkWriter writer : target.writers().values()) {
         List<Object> duplicateKey = writer.finishStatement();
         if (duplicateKey != null) {
-          throw RowValidator.createDuplicateKeyError(
-              target.table(), duplicateKey, task.getStatementContext());
+          DatabaseException error =
+              RowValidator.createDuplicateKeyError(
+                  target.table(), duplicateKey, task.getStatementContext());
+          throw target.lines() == null
+              ? error
+              : target.lines().addDuplicateLine(error, duplicateKey);
         }
       }
     }
@@ -133,7 +147,9 @@ final class WriteExecutor {
             rows.distribution());
     Function<RowSource, RowSource> receiver =
         source -> {
-          source.produce(
+          RowSource tableRows =
+              target.lines() == null ? source : source.addOperator(target.lines()::createRecorder);
+          tableRows.produce(
               () ->
                   distributionKey.isEmpty()
                       ? createReplicatedSink(target, operation)
@@ -168,7 +184,8 @@ final class WriteExecutor {
             .map(sliceIndex -> sliceIndex / Partitioning.SLICE_COUNT)
             .toArray();
     SliceRouter router = new SliceRouter(sliceFragments, rows.findIndexes(distributionKey));
-    RowBatch fragmentRows = RowBatch.create(rows.getRepresentations());
+    int columnCount = rows.columns().size() - (target.lines() == null ? 0 : 1);
+    RowBatch fragmentRows = RowBatch.create(rows.getRepresentations().subList(0, columnCount));
     return new BatchSink(
         batch -> {
           router.routeRows(batch);

@@ -50,10 +50,15 @@ final class RowChunkBuilder {
   long finishRows() {
     encoder.encodeTrailer(writer);
     endNonEmptyMessage();
+    flushRows();
+    return rowCount;
+  }
+
+  /** Passes on what has been encoded so far. */
+  void flushRows() {
     if (messageCount > 0) {
       emitChunk();
     }
-    return rowCount;
   }
 
   private void endNonEmptyMessage() {

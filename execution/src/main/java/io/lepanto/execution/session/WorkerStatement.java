@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorReport;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.Pacer;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.backup.BackupService;
 import io.lepanto.execution.catalog.CatalogSnapshot;
@@ -50,6 +51,10 @@ final class WorkerStatement {
   private static final String EXPORTED_SNAPSHOT_KEY = "lepanto.exported_snapshot";
 
   private static final String PROCESS_ID_KEY = "lepanto.backend_pid";
+
+  /** The threads that parse or format one COPY. More would wait for its single connection. */
+  private static final int COPY_THREAD_COUNT =
+      Math.min(8, Runtime.getRuntime().availableProcessors());
 
   /** The session's state at the start of the statement. The worker reads nothing else of it. */
   record Inputs(
@@ -138,7 +143,12 @@ final class WorkerStatement {
     AnalyzedCopy analyzed = compiler.getAnalyzer().analyzeCopy(copy, catalog);
     CopyFormat format = createFormat(copy, analyzed);
     RowSource reader =
-        new CopyReader(requireNonNull(copy.table()).name(), format, sourceFactory.apply(format));
+        new CopyReader(
+            requireNonNull(copy.table()).name(),
+            format,
+            sourceFactory.apply(format),
+            COPY_THREAD_COUNT,
+            new Pacer(services.environment().clock(), services.environment().admission()));
     AnalyzedStatement insert = analyzed.statement();
     return runWrite(insert, insert.relations(), Map.of(AnalyzedCopy.INPUT_NAME, reader));
   }
@@ -149,9 +159,11 @@ final class WorkerStatement {
     CompiledQuery query =
         compiler.optimizeStatement(analyzed.statement(), analyzed.statement().relations());
     sink.accept(describeCopy(copy, format));
-    RowChunkBuilder rows =
-        new RowChunkBuilder(
-            format.createEncoder(), chunk -> sink.accept(new Response.CopyRows(chunk)));
+    ParallelRowFormatter rows =
+        new ParallelRowFormatter(
+            format::createEncoder,
+            chunk -> sink.accept(new Response.CopyRows(chunk)),
+            COPY_THREAD_COUNT);
     runDataflow(query, Map.of(), false, true, rows::addRows);
     long rowCount = rows.finishRows();
     sink.accept(Response.Signal.COPY_DONE);

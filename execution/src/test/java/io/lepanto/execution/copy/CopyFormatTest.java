@@ -7,6 +7,10 @@ import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.AdmissionController;
+import io.lepanto.common.io.Clock;
+import io.lepanto.common.io.Pacer;
+import io.lepanto.common.io.SystemClock;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.vector.RowBatch;
@@ -16,10 +20,11 @@ import io.lepanto.sql.parser.Parser;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -86,6 +91,19 @@ final class CopyFormatTest {
   }
 
   @Test
+  void reportsFirstOfManyBadLines() {
+    int goodCount = 3 * RowBatch.TARGET_ROW_COUNT - 1;
+    byte[] data =
+        ("1,,\n".repeat(goodCount) + "x,,\n".repeat(5000) + "\"").getBytes(StandardCharsets.UTF_8);
+    assertThatThrownBy(() -> readRows(createFormat("CSV"), splitData(data, 100_000, new Random(1))))
+        .isInstanceOfSatisfying(
+            DatabaseException.class,
+            error ->
+                assertThat(error.getReport().fields().get(ErrorField.CONTEXT))
+                    .startsWith("COPY t, line %d,".formatted(goodCount + 1)));
+  }
+
+  @Test
   void rejectsEndlessLine() {
     byte[] chunk = "a".repeat(1 << 20).getBytes(StandardCharsets.UTF_8);
     assertThatThrownBy(() -> readRows(createFormat(""), () -> chunk))
@@ -143,19 +161,25 @@ final class CopyFormatTest {
     };
   }
 
+  /** Returns the rows in the order of their lines. */
   private static List<List<Object>> readRows(CopyFormat format, CopySource source) {
-    List<List<Object>> rows = new ArrayList<>();
+    Map<Long, List<Object>> rowsByLine = new ConcurrentSkipListMap<>();
     BatchConsumer collector =
         new BatchConsumer() {
           @Override
           public void accept(RowBatch batch) {
-            IntStream.range(0, batch.getRowCount()).mapToObj(batch::getRow).forEach(rows::add);
+            for (int rowIndex = 0; rowIndex < batch.getRowCount(); rowIndex++) {
+              List<Object> row = batch.getRow(rowIndex);
+              assertThat(rowsByLine.put((Long) row.removeLast(), row)).isNull();
+            }
           }
 
           @Override
           public void finish() {}
         };
-    new CopyReader("t", format, source).produce(() -> collector);
-    return rows;
+    Clock clock = SystemClock.INSTANCE;
+    new CopyReader("t", format, source, 4, new Pacer(clock, new AdmissionController(clock)))
+        .produce(() -> collector);
+    return List.copyOf(rowsByLine.values());
   }
 }

@@ -111,6 +111,31 @@ final class CommandLineClientsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "repeated_key; 10000; 17,-1; 9000",
+        "repeated_unique; 10000; -1,17; 9000",
+        "existing_key; 10000; 0,-1; 9000",
+        "few_rows; 20; 17,-1; 18"
+      })
+  void psqlShowsLineOfDuplicateKey(
+      String table, int lineCount, String duplicate, int lineNumber, @TempDir Path directory)
+      throws Exception {
+    runPsql("CREATE TABLE %s (id integer PRIMARY KEY, code integer UNIQUE)".formatted(table));
+    runPsql("INSERT INTO %s VALUES (0, 0)".formatted(table));
+    List<String> lines =
+        new ArrayList<>(IntStream.rangeClosed(1, lineCount).mapToObj(id -> id + "," + id).toList());
+    lines.set(lineNumber - 1, duplicate);
+    Path file = Files.write(directory.resolve("rows.csv"), lines);
+    String command = "\\copy %s FROM '%s' CSV".formatted(table, file);
+    try (ClientProcess psql = new ClientProcess(cluster, List.of("psql", "-Xc", command))) {
+      assertThat(psql.awaitOutput())
+          .contains("duplicate key", "CONTEXT:  COPY %s, line %d\n".formatted(table, lineNumber));
+    }
+  }
+
   @Test
   void psqlShowsLineAndColumnOfBadValue(@TempDir Path directory) throws Exception {
     runPsql("CREATE TABLE rejected (id integer PRIMARY KEY, listed_on date)");

@@ -33,6 +33,7 @@ final class AnalysisContext {
   private final Coercer coercer;
   private final Set<Relation> relations = new LinkedHashSet<>();
   private final DependencyTracker dependencies = new DependencyTracker();
+  private final OriginTracker origins = new OriginTracker();
   private int nextId;
   private int nodeCount;
   private int depth;
@@ -60,6 +61,10 @@ final class AnalysisContext {
     return dependencies;
   }
 
+  OriginTracker getOrigins() {
+    return origins;
+  }
+
   int allocateId() {
     countNodes(1);
     return nextId++;
@@ -83,6 +88,7 @@ final class AnalysisContext {
 
   PlanNode.Scan createScan(TableDescriptor table) {
     List<Column> columns = createColumns(table);
+    origins.addRelation(table, columns);
     return new PlanNode.Scan(table, columns, columns, null);
   }
 
@@ -156,6 +162,7 @@ final class AnalysisContext {
         command,
         root,
         result.getNames(),
+        origins.traceOutputs(root),
         coercer.getParameterTypes(),
         getRelations(),
         locksRows,

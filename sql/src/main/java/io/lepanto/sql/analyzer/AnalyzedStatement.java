@@ -19,6 +19,7 @@ public record AnalyzedStatement(
     Command command,
     PlanNode root,
     List<String> columnNames,
+    List<ColumnOrigin> columnOrigins,
     List<DataType> parameterTypes,
     List<Relation> relations,
     boolean locksRows,

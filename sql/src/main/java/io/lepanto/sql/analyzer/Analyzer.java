@@ -121,9 +121,11 @@ public final class Analyzer {
       columns.add(context.createColumn(target.name(), target.type()));
       values.put(index, new ColumnReference(columns.getLast()));
     }
-    PlanNode input = new PlanNode.GatewayInput(AnalyzedCopy.INPUT_NAME, List.copyOf(columns));
+    List<Column> inputColumns = new ArrayList<>(columns);
+    inputColumns.add(context.createColumn("line_number", DataType.BIGINT));
+    PlanNode input = new PlanNode.GatewayInput(AnalyzedCopy.INPUT_NAME, List.copyOf(inputColumns));
     return new AnalyzedCopy(
-        writes.createBulkInsert(input, values),
+        writes.createCopyInsert(input, values),
         columns.stream().map(Column::name).toList(),
         columns.stream().map(Column::type).toList());
   }

@@ -141,6 +141,7 @@ final class FromClauseAnalyzer {
                   .createPlan(context);
         };
     List<Column> columns = plan.getOutputs().subList(0, countVisibleColumns(relation));
+    context.getOrigins().addRelation(relation, columns);
     if (scope.view() == null && !(relation instanceof SystemTable)) {
       context.getDependencies().addRead(relation, columns);
     }

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds what all writes to one table share: defaults, constraints, indexes and RETURNING. */
 final class WritePlanner {
@@ -153,13 +154,31 @@ final class WritePlanner {
 
   /** Inserts the rows of {@code input}, whose leading columns are those of the table. */
   PlanNode.Write createInsert(PlanNode input) {
-    return createWrite(input, List.of(), input.getOutputs().subList(0, table.columns().size()));
+    List<Column> newRow = input.getOutputs().subList(0, table.columns().size());
+    context.getOrigins().addRelation(table, newRow);
+    return createWrite(input, List.of(), newRow);
   }
 
   /** Returns a statement that inserts a row of {@code values} for each row of {@code input}. */
   AnalyzedStatement createBulkInsert(PlanNode input, Map<Integer, Expression> values) {
     PlanNode write = addIndexWrites(createInsert(completeRow(input, values, List.of())), List.of());
     return context.createStatement(Command.INSERT, new QueryResult(write, List.of()));
+  }
+
+  /** Like {@link #createBulkInsert}, for an {@code input} whose last column is a line number. */
+  AnalyzedStatement createCopyInsert(PlanNode input, Map<Integer, Expression> values) {
+    Column line = input.getOutputs().getLast();
+    Output lineOutput =
+        new Output(line.name(), new ColumnReference(line), AnalysisErrors.NO_POSITION);
+    PlanNode rows = completeRow(input, values, List.of(lineOutput));
+    PlanNode.Write write =
+        createWrite(
+            rows,
+            List.of(),
+            rows.getOutputs().subList(0, table.columns().size()),
+            new PlanNode.SourceLine(table.name(), line));
+    return context.createStatement(
+        Command.INSERT, new QueryResult(addIndexWrites(write, List.of()), List.of()));
   }
 
   /** Replaces {@code oldRow} by the values of {@code newValues}, which are over {@code input}. */
@@ -176,6 +195,14 @@ final class WritePlanner {
 
   /** Returns the write to the table itself. An empty row means that there is no such row. */
   PlanNode.Write createWrite(PlanNode input, List<Column> oldRow, List<Column> newRow) {
+    return createWrite(input, oldRow, newRow, null);
+  }
+
+  private PlanNode.Write createWrite(
+      PlanNode input,
+      List<Column> oldRow,
+      List<Column> newRow,
+      PlanNode.@Nullable SourceLine sourceLine) {
     List<PlanNode.Check> checks =
         newRow.isEmpty()
             ? List.of()
@@ -188,7 +215,12 @@ final class WritePlanner {
                             analyzeCheck(Parser.parseExpression(check.conditionSql()), newRow)))
                 .toList();
     return new PlanNode.Write(
-        input, table, selectKey(oldRow, table.schema().keyColumns()), List.copyOf(newRow), checks);
+        input,
+        table,
+        selectKey(oldRow, table.schema().keyColumns()),
+        List.copyOf(newRow),
+        checks,
+        sourceLine);
   }
 
   /** Stacks on {@code write} a write to each unique index whose columns may change. */
@@ -198,7 +230,8 @@ final class WritePlanner {
       List<Column> oldKey = selectKey(oldRow, index.columns());
       List<Column> newKey = selectKey(write.newRow(), index.columns());
       if (!oldKey.equals(newKey)) {
-        plan = new PlanNode.Write(plan, index.table(), oldKey, newKey, List.of());
+        plan =
+            new PlanNode.Write(plan, index.table(), oldKey, newKey, List.of(), write.sourceLine());
       }
     }
     return plan;

@@ -115,7 +115,8 @@ final class ColumnPruner {
               write,
               pruneNode(
                   write.input(),
-                  addColumns(required, Plans.concatenate(write.oldKey(), write.newRow()))));
+                  addColumns(
+                      required, Plans.concatenate(write.oldKey(), write.listInsertedColumns()))));
       case Aggregate aggregate -> pruneAggregate(aggregate, required);
       case Window window -> pruneWindow(window, required);
       case Join join -> Plans.selectColumns(pruneJoin(join, required), columns);

@@ -9,7 +9,6 @@ import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class JoinEnumerator {
   /** Enumeration takes 3 to the power of the leaf count steps. */
   private static final int MAX_EXHAUSTIVE_LEAF_COUNT = 8;
+
+  /** A greedy step compares only this many leaves, the smallest, which bounds planning time. */
+  private static final int MAX_GREEDY_CHOICE_COUNT = 16;
 
   // Costs are relative to that of probing a hash table with one row.
   private static final double UNIQUE_BUILD_COST = 3;
@@ -79,19 +81,28 @@ final class JoinEnumerator {
     return best[best.length - 1];
   }
 
-  /** Starts from the smallest leaf, and repeatedly adds the leaf that costs least. */
+  /** Starts from the smallest leaf, and repeatedly adds the connected leaf that costs least. */
   private Candidate searchGreedily() {
-    Candidate tree =
-        Collections.min(leaves, Comparator.comparingDouble(leaf -> leaf.estimate().rowCount()));
-    while (tree.leaves().cardinality() < leaves.size()) {
+    List<Candidate> remaining = new ArrayList<>(leaves);
+    remaining.sort(Comparator.comparingDouble(leaf -> leaf.estimate().rowCount()));
+    List<BitSet> neighbors = graph.findNeighbors();
+    Candidate tree = remaining.removeFirst();
+    while (!remaining.isEmpty()) {
+      BitSet reachable = new BitSet();
+      tree.leaves().stream().forEach(leaf -> reachable.or(neighbors.get(leaf)));
+      List<Candidate> connected =
+          Plans.selectMatching(remaining, leaf -> leaf.leaves().intersects(reachable));
       Candidate next = null;
-      for (Candidate leaf : leaves) {
-        if (!leaf.leaves().intersects(tree.leaves())) {
-          next = chooseCheaper(chooseCheaper(next, createJoin(leaf, tree)), createJoin(tree, leaf));
-        }
+      for (Candidate leaf :
+          connected.isEmpty()
+              ? List.of(remaining.getFirst())
+              : connected.subList(0, Math.min(connected.size(), MAX_GREEDY_CHOICE_COUNT))) {
+        next = chooseCheaper(chooseCheaper(next, createJoin(leaf, tree)), createJoin(tree, leaf));
       }
+      BitSet joinedLeaves = Objects.requireNonNull(next).leaves();
+      remaining.removeIf(leaf -> leaf.leaves().intersects(joinedLeaves));
       // The cost so far is common to all later choices, and would only drown their differences.
-      tree = new Candidate(Objects.requireNonNull(next).plan(), next.leaves(), next.estimate(), 0);
+      tree = new Candidate(next.plan(), joinedLeaves, next.estimate(), 0);
     }
     return tree;
   }

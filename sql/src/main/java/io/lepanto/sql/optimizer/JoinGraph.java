@@ -30,6 +30,7 @@ final class JoinGraph {
   private final List<PlanNode> leaves = new ArrayList<>();
   private final Map<Column, Integer> leafIndexes = new HashMap<>();
   private final List<List<Column>> classes = new ArrayList<>();
+  private final Map<Column, List<Column>> classesByMember = new HashMap<>();
   private final List<Residual> residuals = new ArrayList<>();
   private final List<Expression> topConjuncts = new ArrayList<>();
 
@@ -82,17 +83,26 @@ final class JoinGraph {
     }
     classes.removeAll(List.of(firstClass, secondClass));
     classes.add(merged);
+    merged.forEach(member -> classesByMember.put(member, merged));
     return true;
   }
 
   /** Returns the columns that equal {@code column} in the result, including itself. */
   List<Column> getClassOf(Column column) {
+    return classesByMember.getOrDefault(column, List.of(column));
+  }
+
+  /** Returns, for each leaf, the leaves with which it shares an equality or another conjunct. */
+  List<BitSet> findNeighbors() {
+    List<BitSet> edges = new ArrayList<>(residuals.stream().map(Residual::leaves).toList());
     for (List<Column> members : classes) {
-      if (members.contains(column)) {
-        return members;
-      }
+      BitSet edge = new BitSet();
+      members.forEach(member -> edge.set(getLeafIndex(member)));
+      edges.add(edge);
     }
-    return List.of(column);
+    List<BitSet> neighbors = leaves.stream().map(_ -> new BitSet()).toList();
+    edges.forEach(edge -> edge.stream().forEach(leaf -> neighbors.get(leaf).or(edge)));
+    return neighbors;
   }
 
   List<PlanNode> getLeaves() {

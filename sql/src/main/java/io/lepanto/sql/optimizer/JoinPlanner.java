@@ -31,7 +31,7 @@ final class JoinPlanner {
   static PlanNode planJoins(PlanningContext context, StatisticsProvider statistics, PlanNode root) {
     JoinPlanner planner = new JoinPlanner(context, new CardinalityEstimator(statistics, root));
     return Plans.rewriteBottomUp(
-        planner.orderJoins(root),
+        Plans.rewriteBottomUp(planner.orderJoins(root), planner::lowerFullJoin),
         node -> node instanceof Join join ? planner.extractKeys(join) : node);
   }
 
@@ -62,13 +62,10 @@ final class JoinPlanner {
     if (flippedType == null) {
       return join;
     }
-    List<Column> rightColumns = join.right().getOutputs();
-    boolean hasKey =
-        Expressions.splitConjuncts(join.condition()).stream()
-            .anyMatch(conjunct -> Equality.matchConjunct(conjunct, rightColumns) != null);
+
     // Without a key, only a join that does not track matches on its build side runs in parallel.
     boolean flips = join.type() == JoinType.RIGHT;
-    if (hasKey) {
+    if (hasKey(join) || join.type() == JoinType.FULL) {
       double ratio =
           estimator.estimatePlan(join.right()).rowCount()
               / estimator.estimatePlan(join.left()).rowCount();
@@ -83,6 +80,18 @@ final class JoinPlanner {
             join.condition(),
             null)
         : join;
+  }
+
+  private static boolean hasKey(Join join) {
+    List<Column> rightColumns = join.right().getOutputs();
+    return Expressions.splitConjuncts(join.condition()).stream()
+        .anyMatch(conjunct -> Equality.matchConjunct(conjunct, rightColumns) != null);
+  }
+
+  private PlanNode lowerFullJoin(PlanNode node) {
+    return node instanceof Join join && join.type() == JoinType.FULL && !hasKey(join)
+        ? FullJoinLowering.lowerJoin(context, join)
+        : node;
   }
 
   private PlanNode extractKeys(Join join) {

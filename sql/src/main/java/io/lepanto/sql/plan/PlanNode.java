@@ -216,6 +216,9 @@ public sealed interface PlanNode {
   /** A CHECK constraint over the new columns of a {@link Write}. False violates it. */
   record Check(String name, Expression condition) {}
 
+  /** The target table of a COPY, and the bigint column with the line of each row of its data. */
+  record SourceLine(String tableName, Column column) {}
+
   /**
    * INSERT, UPDATE or DELETE. For each input row it removes the old row and adds the new one, after
    * checking NOT NULL, {@code checks} and the primary key, and emits the input row for RETURNING.
@@ -227,12 +230,21 @@ public sealed interface PlanNode {
    *
    * @param oldKey the primary key of the row to remove, in key order; empty for INSERT
    * @param newRow one column for each column of the table; empty for DELETE
+   * @param sourceLine for COPY, what the error for a duplicate key names
    */
   record Write(
       PlanNode input,
       TableDescriptor table,
       List<Column> oldKey,
       List<Column> newRow,
-      List<Check> checks)
-      implements Unary {}
+      List<Check> checks,
+      @Nullable SourceLine sourceLine)
+      implements Unary {
+    /** Returns the columns that travel with a new row: its own, and then its line, if any. */
+    public List<Column> listInsertedColumns() {
+      return sourceLine == null
+          ? newRow
+          : Stream.concat(newRow.stream(), Stream.of(sourceLine.column())).toList();
+    }
+  }
 }

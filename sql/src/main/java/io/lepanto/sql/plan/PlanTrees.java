@@ -70,7 +70,13 @@ public final class PlanTrees {
       case Sort sort -> new Sort(input, sort.keys());
       case Limit limit -> new Limit(input, limit.count(), limit.offset());
       case Write write ->
-          new Write(input, write.table(), write.oldKey(), write.newRow(), write.checks());
+          new Write(
+              input,
+              write.table(),
+              write.oldKey(),
+              write.newRow(),
+              write.checks(),
+              write.sourceLine());
     };
   }
 
@@ -137,7 +143,8 @@ public final class PlanTrees {
               write.newRow(),
               mapList(
                   write.checks(),
-                  check -> new Check(check.name(), mapper.apply(check.condition()))));
+                  check -> new Check(check.name(), mapper.apply(check.condition()))),
+              write.sourceLine());
     };
   }
 

@@ -6,12 +6,16 @@ import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.execution.operator.Batches;
+import io.lepanto.execution.operator.Columns;
 import io.lepanto.execution.operator.OperatorContext;
 import io.lepanto.execution.operator.aggregate.AggregationSpecification;
 import io.lepanto.execution.operator.aggregate.FilteredAccumulator;
+import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.WindowCall;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -51,38 +55,74 @@ final class FrameAggregator {
     pendingGroups = new int[pendingNodes.length];
   }
 
-  /** Returns the result of {@code call} for each row of {@code block}. */
-  static ColumnVector aggregateFrames(
-      OperatorContext context, MemoryReservation reservation, WindowBlock block, WindowCall call) {
-    RowBatch rows = block.getRows();
-    AggregationSpecification.Call aggregate =
+  static boolean isAggregate(WindowCall call) {
+    return call.function().kind() == FunctionSignature.Kind.AGGREGATE;
+  }
+
+  /** Returns an accumulator for each aggregate call of {@code node}. */
+  static List<FilteredAccumulator> createAccumulators(PlanNode.Window node) {
+    return node.calls().stream()
+        .filter(FrameAggregator::isAggregate)
+        .map(call -> createAccumulator(node, call))
+        .toList();
+  }
+
+  static FilteredAccumulator createAccumulator(PlanNode.Window node, WindowCall call) {
+    List<Column> columns = node.input().getOutputs();
+    return new FilteredAccumulator(
+        Columns.getRepresentations(columns),
         new AggregationSpecification.Call(
             call.function(),
             call.arguments().stream().map(Column::type).toList(),
-            call.arguments().stream().mapToInt(block::findColumnIndex).toArray(),
+            Columns.findIndexes(columns, call.arguments()),
             call.filter() == null
                 ? AggregationSpecification.NO_FILTER
-                : block.findColumnIndex(call.filter()),
+                : Columns.findIndex(columns, call.filter()),
             false,
-            List.of());
-    FilteredAccumulator accumulator = new FilteredAccumulator(rows.getRepresentations(), aggregate);
-    FrameAggregator aggregator =
-        new FrameAggregator(context, reservation, accumulator, rows.getRowCount());
-    WindowBlock.Frames frames = block.computeFrames(call.frame());
-    aggregator.buildTree(
-        rows,
-        IntStream.range(0, rows.getRowCount())
-            .map(row -> frames.ends()[row] - frames.starts()[row])
-            .max()
-            .orElse(0));
-    return aggregator.computeResults(frames, aggregate.getResultRepresentation());
+            List.of()));
   }
 
-  private void buildTree(RowBatch rows, int maxFrameSize) {
-    int nodeCount = rows.getRowCount();
-    accumulator.growTo(nodeCount);
-    accumulator.addRows(Batches.getIdentity(nodeCount), rows, false);
-    appendLevel(nodeCount);
+  /** Returns the result of {@code call} for each target of {@code block}. */
+  static ColumnVector aggregateFrames(
+      OperatorContext context,
+      MemoryReservation reservation,
+      PlanNode.Window node,
+      WindowBlock block,
+      WindowCall call) {
+    FrameAggregator aggregator =
+        new FrameAggregator(
+            context, reservation, createAccumulator(node, call), block.getRows().getRowCount());
+    WindowBlock.Frames frames = block.computeFrames(call.frame());
+    aggregator.appendLeaves(block, call);
+    aggregator.buildTree(
+        IntStream.range(0, frames.starts().length)
+            .map(target -> frames.ends()[target] - frames.starts()[target])
+            .max()
+            .orElse(0));
+    return aggregator.computeResults(frames, call.output().type().getRepresentation());
+  }
+
+  /** The leaf of a summary row is the state of its whole piece. */
+  private void appendLeaves(WindowBlock block, WindowCall call) {
+    int rowCount = block.getRows().getRowCount();
+    accumulator.growTo(rowCount);
+    accumulator.addRows(Batches.getIdentity(rowCount), block.getRows(), false);
+    appendLevel(rowCount);
+    WindowBlock.Summaries summaries = block.getSummaries();
+    if (summaries != null) {
+      RowBatch states = Objects.requireNonNull(summaries.states().get(call));
+      for (int column = 0; column < states.getColumnCount(); column++) {
+        for (int index = 0; index < states.getRowCount(); index++) {
+          nodes
+              .getColumn(column)
+              .copyValue(summaries.rowIndexes()[index], states.getColumn(column), index);
+        }
+      }
+    }
+  }
+
+  private void buildTree(int maxFrameSize) {
+    int nodeCount = nodes.getRowCount();
     for (int level = 1, span = FAN_OUT; span <= maxFrameSize; level++, span *= FAN_OUT) {
       nodeCount /= FAN_OUT;
       accumulator.growTo(nodeCount);

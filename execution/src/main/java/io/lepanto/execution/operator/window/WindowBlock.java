@@ -13,12 +13,26 @@ import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.WindowCall;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** The sorted rows of one or more whole window partitions, with their peer groups and frames. */
+/**
+ * Sorted rows with their partitions, peer groups and frames. The block computes results for a
+ * consecutive range of its rows, the targets.
+ *
+ * <p>A block holds either whole partitions, or one large partition in which single rows summarize
+ * pieces that are not in memory (see {@link Summaries}). So the index of a row in the block differs
+ * from its position, which counts every row that a summary stands for.
+ */
 final class WindowBlock {
   private final PlanNode.Window node;
   private final List<SortColumn> ordering;
   private final RowBatch rows;
+  private final int targetStart;
+  private final int targetEnd;
+  private final @Nullable Summaries summaries;
 
   /** For each row, its partition. */
   private final int[] partitions;
@@ -32,20 +46,55 @@ final class WindowBlock {
   /** For each peer group its first row, and then the row count. */
   private final int[] peerGroupStarts;
 
+  private final Numbering positions;
+  private final Numbering groupNumbers;
+
   /**
-   * The frame of row i is the rows from {@code starts[i]} up to {@code ends[i]}, which is no less.
+   * The frame of target i, counted from the first target, is the rows from {@code starts[i]} up to
+   * {@code ends[i]}, which is no less.
    */
   record Frames(int[] starts, int[] ends) {}
 
-  WindowBlock(PlanNode.Window node, RowComparator partitionComparator, RowBatch rows) {
+  /**
+   * The rows of a block that each stand for a piece of the partition, and are its first row. A
+   * piece is either a part of one peer group or a sequence of whole ones.
+   *
+   * @param rowIndexes the ascending indexes of these rows; the other arrays are parallel to it
+   * @param states for each aggregate call, its state over each piece
+   * @param missListener receives the index in {@code rowIndexes} of a piece inside which a frame
+   *     ends or a value is read. The results are then meaningless.
+   */
+  record Summaries(
+      int[] rowIndexes,
+      int[] rowCounts,
+      int[] groupCounts,
+      Map<WindowCall, RowBatch> states,
+      IntConsumer missListener) {}
+
+  /** Creates a block of whole partitions, all of whose rows are targets. */
+  WindowBlock(PlanNode.Window node, RowBatch rows) {
+    this(node, rows, 0, rows.getRowCount(), null);
+  }
+
+  WindowBlock(
+      PlanNode.Window node,
+      RowBatch rows,
+      int targetStart,
+      int targetEnd,
+      @Nullable Summaries summaries) {
     this.node = node;
     this.rows = rows;
-    ordering = SortColumn.resolve(node.input().getOutputs(), node.orderBy());
+    this.targetStart = targetStart;
+    this.targetEnd = targetEnd;
+    this.summaries = summaries;
+    ordering = WindowOrder.resolvePeerKeys(node);
     int rowCount = rows.getRowCount();
     partitions = new int[rowCount];
     peerGroups = new int[rowCount];
     partitionStarts = new int[rowCount + 1];
     peerGroupStarts = new int[rowCount + 1];
+    RowComparator partitionComparator =
+        new RowComparator(summaries == null ? WindowOrder.resolvePartitionKeys(node) : List.of());
     RowComparator peerComparator = new RowComparator(ordering);
     for (int row = 1; row < rowCount; row++) {
       boolean startsPartition = partitionComparator.compareRows(rows, row - 1, rows, row) != 0;
@@ -58,18 +107,37 @@ final class WindowBlock {
       partitionStarts[partitions[row] + 1] = row + 1;
       peerGroupStarts[peerGroups[row] + 1] = row + 1;
     }
+    if (summaries == null) {
+      positions = Numbering.IDENTITY;
+      groupNumbers = Numbering.IDENTITY;
+    } else {
+      int[] summaryGroups =
+          Arrays.stream(summaries.rowIndexes()).map(row -> peerGroups[row]).toArray();
+      positions = Numbering.createWeighted(rowCount, summaries.rowIndexes(), summaries.rowCounts());
+      groupNumbers =
+          Numbering.createWeighted(
+              peerGroups[rowCount - 1] + 1, summaryGroups, summaries.groupCounts());
+    }
   }
 
   RowBatch getRows() {
     return rows;
   }
 
-  int findColumnIndex(Column column) {
-    return Columns.findIndex(node.input().getOutputs(), column);
+  int getTargetStart() {
+    return targetStart;
+  }
+
+  int getTargetEnd() {
+    return targetEnd;
+  }
+
+  @Nullable Summaries getSummaries() {
+    return summaries;
   }
 
   ColumnVector getColumn(Column column) {
-    return rows.getColumn(findColumnIndex(column));
+    return rows.getColumn(Columns.findIndex(node.input().getOutputs(), column));
   }
 
   int getPartitionStart(int row) {
@@ -80,13 +148,19 @@ final class WindowBlock {
     return partitionStarts[partitions[row] + 1];
   }
 
-  int getPartitionSize(int row) {
-    return getPartitionEnd(row) - getPartitionStart(row);
+  /** Returns the number of rows that {@code [start, end)} stands for. */
+  long countRows(int start, int end) {
+    return positions.getNumber(end) - positions.getNumber(start);
+  }
+
+  long getPartitionSize(int row) {
+    return countRows(getPartitionStart(row), getPartitionEnd(row));
   }
 
   /** Returns the number of peer groups before that of {@code row} in its partition. */
-  int countPrecedingGroups(int row) {
-    return peerGroups[row] - peerGroups[getPartitionStart(row)];
+  long countPrecedingGroups(int row) {
+    return groupNumbers.getNumber(peerGroups[row])
+        - groupNumbers.getNumber(peerGroups[getPartitionStart(row)]);
   }
 
   int getPeerStart(int row) {
@@ -97,28 +171,39 @@ final class WindowBlock {
     return peerGroupStarts[peerGroups[row] + 1];
   }
 
+  /** Returns the row that is {@code distance} positions after {@code row}, or the block's end. */
+  int moveByRows(int row, long distance) {
+    long position = positions.getNumber(row) + distance;
+    int result = positions.findIndex(position, row + distance);
+    if (positions.getNumber(result) != position) {
+      reportMiss(result);
+    }
+    return result;
+  }
+
   Frames computeFrames(WindowCall.Frame frame) {
     int[] starts = computeBounds(frame.unit(), frame.start(), 0);
     int[] ends = computeBounds(frame.unit(), frame.end(), 1);
-    Arrays.setAll(ends, row -> Math.max(starts[row], ends[row]));
+    Arrays.setAll(ends, target -> Math.max(starts[target], ends[target]));
     return new Frames(starts, ends);
   }
 
   /** The {@code endShift} is 0 for the first row at a bound, and 1 for the first row after it. */
   private int[] computeBounds(WindowCall.FrameUnit unit, WindowCall.Bound bound, int endShift) {
     ColumnVector operand = bound.operand() == null ? null : getColumn(bound.operand());
-    int[] bounds = new int[rows.getRowCount()];
-    for (int row = 0; row < bounds.length; row++) {
+    int[] bounds = new int[targetEnd - targetStart];
+    for (int target = 0; target < bounds.length; target++) {
+      int row = targetStart + target;
       if (bound.kind() == WindowCall.BoundKind.UNBOUNDED_PRECEDING) {
-        bounds[row] = getPartitionStart(row);
+        bounds[target] = getPartitionStart(row);
       } else if (bound.kind() == WindowCall.BoundKind.UNBOUNDED_FOLLOWING) {
-        bounds[row] = getPartitionEnd(row);
+        bounds[target] = getPartitionEnd(row);
       } else if (unit == WindowCall.FrameUnit.RANGE && operand != null) {
-        bounds[row] = searchSortKey(operand, row, endShift);
+        bounds[target] = searchSortKey(operand, row, endShift);
       } else {
         long offset = operand == null ? 0 : readOffset(operand, row, endShift);
         boolean isPreceding = bound.kind() == WindowCall.BoundKind.PRECEDING;
-        bounds[row] = moveInPartition(unit, row, (isPreceding ? -offset : offset) + endShift);
+        bounds[target] = moveInPartition(unit, row, (isPreceding ? -offset : offset) + endShift);
       }
     }
     return bounds;
@@ -126,12 +211,21 @@ final class WindowBlock {
 
   /** Moves by rows for ROWS and otherwise by peer groups, to a first row or the partition's end. */
   private int moveInPartition(WindowCall.FrameUnit unit, int row, long distance) {
+    int start = getPartitionStart(row);
+    int end = getPartitionEnd(row);
     if (unit == WindowCall.FrameUnit.ROWS) {
-      return Math.clamp(row + distance, getPartitionStart(row), getPartitionEnd(row));
+      return moveByRows(row, Math.clamp(distance, -countRows(start, row), countRows(row, end)));
     }
-    int firstGroup = peerGroups[getPartitionStart(row)];
-    int endGroup = peerGroups[getPartitionEnd(row) - 1] + 1;
-    return peerGroupStarts[Math.clamp(peerGroups[row] + distance, firstGroup, endGroup)];
+    long number =
+        Math.clamp(
+            groupNumbers.getNumber(peerGroups[row]) + distance,
+            groupNumbers.getNumber(peerGroups[start]),
+            groupNumbers.getNumber(peerGroups[end - 1] + 1));
+    int group = groupNumbers.findIndex(number, peerGroups[row] + distance);
+    if (groupNumbers.getNumber(group) != number) {
+      reportMiss(peerGroupStarts[group]);
+    }
+    return peerGroupStarts[group];
   }
 
   private static long readOffset(ColumnVector operand, int row, int endShift) {
@@ -143,14 +237,15 @@ final class WindowBlock {
           : new DatabaseException(
               SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, subject + " must not be negative");
     }
-    return Math.min(offset, Integer.MAX_VALUE);
+    return Math.min(offset, Long.MAX_VALUE / 4);
   }
 
   /** The shifted key of a NULL is NULL, so its bounds are those of its peers. */
   private int searchSortKey(ColumnVector shiftedKeys, int row, int endShift) {
     SortColumn key = ordering.getFirst();
     ColumnVector sortKeys = rows.getColumn(key.columnIndex());
-    int low = getPartitionStart(row);
+    int start = getPartitionStart(row);
+    int low = start;
     int high = getPartitionEnd(row);
     while (low < high) {
       int middle = (low + high) >>> 1;
@@ -160,6 +255,18 @@ final class WindowBlock {
         high = middle;
       }
     }
+    if (low > start) {
+      // If the preceding row summarizes several keys, the bound may be among them.
+      int group = peerGroups[low - 1];
+      if (groupNumbers.getNumber(group + 1) - groupNumbers.getNumber(group) > 1) {
+        reportMiss(low - 1);
+      }
+    }
     return low;
+  }
+
+  private void reportMiss(int row) {
+    Summaries present = Objects.requireNonNull(summaries);
+    present.missListener().accept(Arrays.binarySearch(present.rowIndexes(), row));
   }
 }

@@ -25,18 +25,16 @@ public final class WindowFunctions {
   private static final Map<FunctionSignature, Implementation> IMPLEMENTATIONS =
       new LinkedHashMap<>();
 
-  /** Appends the result of a call for each row of a block. */
+  /** Appends the result of a call for each target of a block. */
   @FunctionalInterface
   private interface Implementation {
     void appendResults(WindowBlock block, WindowCall call, ColumnVector results);
   }
 
   static {
-    registerRanking("row_number", BIGINT, block -> row -> row - block.getPartitionStart(row) + 1L);
+    registerRanking("row_number", BIGINT, block -> row -> countPrecedingRows(block, row) + 1);
     registerRanking(
-        "rank",
-        BIGINT,
-        block -> row -> block.getPeerStart(row) - block.getPartitionStart(row) + 1L);
+        "rank", BIGINT, block -> row -> countPrecedingRows(block, block.getPeerStart(row)) + 1L);
     registerRanking("dense_rank", BIGINT, block -> row -> block.countPrecedingGroups(row) + 1L);
     registerRanking(
         "percent_rank",
@@ -44,7 +42,7 @@ public final class WindowFunctions {
         block ->
             row ->
                 encodeRatio(
-                    block.getPeerStart(row) - block.getPartitionStart(row),
+                    countPrecedingRows(block, block.getPeerStart(row)),
                     Math.max(1, block.getPartitionSize(row) - 1)));
     registerRanking(
         "cume_dist",
@@ -52,7 +50,7 @@ public final class WindowFunctions {
         block ->
             row ->
                 encodeRatio(
-                    block.getPeerEnd(row) - block.getPartitionStart(row),
+                    block.countRows(block.getPartitionStart(row), block.getPeerEnd(row)),
                     block.getPartitionSize(row)));
     register("ntile", List.of(INTEGER), INTEGER, WindowFunctions::appendTiles);
     for (List<DataType> types :
@@ -91,7 +89,7 @@ public final class WindowFunctions {
     return List.copyOf(IMPLEMENTATIONS.keySet());
   }
 
-  /** Returns the result of {@code call} for each row of {@code block}. */
+  /** Returns the result of {@code call} for each target of {@code block}. */
   static ColumnVector evaluateCall(WindowBlock block, WindowCall call) {
     ColumnVector results = ColumnVector.create(call.output().type().getRepresentation());
     requireNonNull(IMPLEMENTATIONS.get(call.function()), call.function().name())
@@ -99,14 +97,23 @@ public final class WindowFunctions {
     return results;
   }
 
-  private static long encodeRatio(int numerator, int denominator) {
+  /** Returns whether {@code call} reads values from other rows than the current one. */
+  static boolean readsValues(WindowCall call) {
+    return call.function().resultType().equals(UNKNOWN);
+  }
+
+  private static long countPrecedingRows(WindowBlock block, int row) {
+    return block.countRows(block.getPartitionStart(row), row);
+  }
+
+  private static long encodeRatio(long numerator, long denominator) {
     return Values.encodeDouble((double) numerator / denominator);
   }
 
   /** The first {@code size % tileCount} tiles have one row more than the others. */
   private static void appendTiles(WindowBlock block, WindowCall call, ColumnVector results) {
     LongVector tileCounts = (LongVector) block.getColumn(call.arguments().getFirst());
-    for (int row = 0; row < tileCounts.getSize(); row++) {
+    for (int row = block.getTargetStart(); row < block.getTargetEnd(); row++) {
       int firstRow = block.getPartitionStart(row);
       if (tileCounts.isNull(firstRow)) {
         results.appendNull();
@@ -119,7 +126,7 @@ public final class WindowFunctions {
               SqlState.INVALID_ARGUMENT_FOR_NTILE_FUNCTION);
       long smallSize = block.getPartitionSize(row) / tileCount;
       long largeCount = block.getPartitionSize(row) % tileCount;
-      int position = row - firstRow;
+      long position = countPrecedingRows(block, row);
       boolean isInLargeTile = position < largeCount * (smallSize + 1);
       ((LongVector) results)
           .appendLong(
@@ -136,13 +143,13 @@ public final class WindowFunctions {
     LongVector offsets = getPositions(block, call);
     ColumnVector defaults =
         call.arguments().size() > 2 ? block.getColumn(call.arguments().get(2)) : null;
-    for (int row = 0; row < values.getSize(); row++) {
-      long sourceRow = row + direction * offsets.getValues()[row];
+    for (int row = block.getTargetStart(); row < block.getTargetEnd(); row++) {
+      long distance = direction * offsets.getValues()[row];
       if (offsets.isNull(row)) {
         results.appendNull();
-      } else if (sourceRow >= block.getPartitionStart(row)
-          && sourceRow < block.getPartitionEnd(row)) {
-        results.appendFrom(values, (int) sourceRow);
+      } else if (distance >= -countPrecedingRows(block, row)
+          && distance < block.countRows(row, block.getPartitionEnd(row))) {
+        results.appendFrom(values, block.moveByRows(row, distance));
       } else if (defaults != null) {
         results.appendFrom(defaults, row);
       } else {
@@ -156,16 +163,20 @@ public final class WindowFunctions {
     ColumnVector values = block.getColumn(call.arguments().getFirst());
     LongVector positions = getPositions(block, call);
     WindowBlock.Frames frames = block.computeFrames(call.frame());
-    for (int row = 0; row < values.getSize(); row++) {
-      int start = frames.starts()[row];
-      int end = frames.ends()[row];
+    for (int row = block.getTargetStart(); row < block.getTargetEnd(); row++) {
+      int start = frames.starts()[row - block.getTargetStart()];
+      int end = frames.ends()[row - block.getTargetStart()];
       long position = positions.getValues()[row];
       if (positions.isNull(row)
           || checkPositive(position, "nth_value", SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION)
-              > end - start) {
+              > block.countRows(start, end)) {
         results.appendNull();
       } else {
-        results.appendFrom(values, (int) (countsFromEnd ? end - position : start + position - 1));
+        results.appendFrom(
+            values,
+            countsFromEnd
+                ? block.moveByRows(end, -position)
+                : block.moveByRows(start, position - 1));
       }
     }
   }
@@ -196,7 +207,7 @@ public final class WindowFunctions {
         resultType,
         (block, _, results) -> {
           IntToLongFunction ranking = rankings.apply(block);
-          for (int row = 0; row < block.getRows().getRowCount(); row++) {
+          for (int row = block.getTargetStart(); row < block.getTargetEnd(); row++) {
             ((LongVector) results).appendLong(ranking.applyAsLong(row));
           }
         });

@@ -4,10 +4,7 @@ import static io.lepanto.execution.operator.TestContext.assertSameRows;
 import static io.lepanto.execution.operator.TestContext.collectRows;
 import static io.lepanto.execution.operator.TestContext.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
 import io.lepanto.execution.operator.Columns;
 import io.lepanto.execution.operator.OperatorFunctions;
@@ -165,15 +162,12 @@ class WindowTest {
   }
 
   @Test
-  void refusesPartitionLargerThanMemory() {
+  void spillsPartitionLargerThanMemory() {
     List<List<Object>> rows =
-        LongStream.range(0, 60_000).mapToObj(id -> createRow(0L, id, 1L, 0L, 0L)).toList();
-    assertThatThrownBy(
-            () ->
-                evaluateCall(createCall("sum", DEFAULT_FRAME, DataType.BIGINT, VALUE), rows, 1, 1))
-        .isInstanceOfSatisfying(
-            DatabaseException.class,
-            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.OUT_OF_MEMORY));
+        LongStream.range(0, 200_000).mapToObj(id -> createRow(0L, id, 1L, 0L, 0L)).toList();
+    assertThat(evaluateCall(createCall("sum", DEFAULT_FRAME, DataType.BIGINT, VALUE), rows, 1, 1))
+        .hasSameSizeAs(rows)
+        .allMatch(row -> row.getLast().equals((Long) row.get(1) + 1));
   }
 
   private List<List<Object>> evaluateCall(
