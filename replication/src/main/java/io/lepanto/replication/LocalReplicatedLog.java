@@ -83,6 +83,14 @@ final class LocalReplicatedLog implements ReplicatedLog {
   }
 
   @Override
+  public void announceCommitIndex() {
+    Primary primary = findServingPrimary();
+    if (primary != null) {
+      primary.announceCommitIndex();
+    }
+  }
+
+  @Override
   public void requestCheckpoint() {
     ReplicaStore store = getReplica().getStore();
     if (store.hasState()) {

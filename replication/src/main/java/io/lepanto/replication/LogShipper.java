@@ -156,9 +156,9 @@ final class LogShipper {
     }
   }
 
-  /** Tells the follower the commit index, unless an append has done so. */
-  void sendCommitIndex() {
-    if (isStreaming() && sentCommitIndex < context.store().getCommitIndex()) {
+  /** Tells the follower the commit index, unless it has been sent {@code minimumIndex}. */
+  void sendCommitIndex(long minimumIndex) {
+    if (isStreaming() && sentCommitIndex < minimumIndex) {
       sendAppend(List.of());
     }
   }

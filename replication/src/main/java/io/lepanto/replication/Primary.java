@@ -10,7 +10,6 @@ import io.lepanto.replication.register.FragmentGroup;
 import io.lepanto.storage.wal.LogEntry;
 import io.lepanto.storage.wal.LogPosition;
 import io.lepanto.storage.wal.WriteAheadLog;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -29,9 +28,6 @@ import org.slf4j.LoggerFactory;
 final class Primary {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Primary.class);
-
-  /** How long a commit index waits for an append on which to travel to the backup. */
-  private static final Duration COMMIT_NOTICE_DELAY = Duration.ofMillis(2);
 
   /** What the replica must do after a tick. */
   enum Verdict {
@@ -61,13 +57,11 @@ final class Primary {
   private long confirmationRound;
   private long confirmedRound;
   private boolean isServing;
-  private boolean isClosed;
 
   /** Whether this epoch commits nothing more, because the next one has been proposed. */
   private boolean isFenced;
 
   private boolean isFlushScheduled;
-  private boolean isCommitNoticeScheduled;
 
   /** The commit index two ticks ago. A follower that has applied it has caught up. */
   private long recentCommitIndex;
@@ -133,6 +127,10 @@ final class Primary {
     return pending.addConfirmation(confirmationRound);
   }
 
+  void announceCommitIndex() {
+    forEachShipper(shipper -> shipper.sendCommitIndex(store.getCommitIndex()));
+  }
+
   void handleAcknowledgement(Acknowledgement acknowledgement) {
     forEachShipper(shipper -> shipper.handleAcknowledgement(acknowledgement));
     advanceCommitIndex();
@@ -162,10 +160,6 @@ final class Primary {
       return;
     }
     store.advanceCommitIndex(index);
-    if (!isCommitNoticeScheduled) {
-      isCommitNoticeScheduled = true;
-      context.environment().eventLoop().schedule(COMMIT_NOTICE_DELAY, this::sendCommitNotice);
-    }
   }
 
   void onApplied(long index) {
@@ -187,6 +181,7 @@ final class Primary {
       return Verdict.GIVE_UP;
     }
     Verdict verdict = reviewMembers(isStateDamaged);
+    long overdueCommitIndex = recentCommitIndex;
     recentCommitIndex = lastTickCommitIndex;
     lastTickCommitIndex = commitIndex;
     if (!configuration.isBackupComplete()
@@ -196,15 +191,17 @@ final class Primary {
       forEachShipper(shipper -> shipper.requestReply(confirmationRound));
     }
     forEachShipper(LogShipper::onTick);
+    // A commit index travels with the next append, unless none follows within two ticks.
+    forEachShipper(shipper -> shipper.sendCommitIndex(overdueCommitIndex));
     return verdict;
   }
 
   /** Ends the term. Entries already appended still go to the backup, which may commit them. */
   void close(DatabaseException refusal) {
     backup.sendEntriesThrough(log.getLastPosition().index());
-    backup.sendCommitIndex();
+    backup.sendCommitIndex(store.getCommitIndex());
     closeShippers();
-    isClosed = true;
+
     context.register().withdrawProposal();
     if (isServing) {
       isServing = false;
@@ -245,14 +242,6 @@ final class Primary {
                 isFlushScheduled = false;
                 forEachShipper(LogShipper::sendEntries);
               });
-    }
-  }
-
-  private void sendCommitNotice() {
-    isCommitNoticeScheduled = false;
-    // A group that has not started yet will carry the commit index.
-    if (!isClosed && log.getWrittenIndex() == log.getLastPosition().index()) {
-      forEachShipper(LogShipper::sendCommitIndex);
     }
   }
 

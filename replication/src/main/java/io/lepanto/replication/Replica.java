@@ -309,7 +309,8 @@ final class Replica implements LogRecovery.Listener {
             log.getLastPosition().index(),
             store.hasState() ? store.getAppliedIndex() : 0,
             rebuild == null ? 0 : rebuild.getCopiedBytes(),
-            rebuild == null ? 0 : rebuild.getTotalBytes()));
+            rebuild == null ? 0 : rebuild.getTotalBytes(),
+            log.getBytesAfter(log.getBaseIndex())));
   }
 
   private Role getRole() {

@@ -6,6 +6,7 @@ package io.lepanto.replication;
  * @param isInSync whether this is a home copy that is complete and current in its home role, with
  *     the other home copy as its partner
  * @param copiedBytes the progress of a rebuild, out of {@code totalBytes}; both are otherwise 0
+ * @param logBytes the size of the log's finished files
  */
 public record ReplicaStatus(
     int fragmentId,
@@ -15,7 +16,8 @@ public record ReplicaStatus(
     long lastIndex,
     long appliedIndex,
     long copiedBytes,
-    long totalBytes) {
+    long totalBytes,
+    long logBytes) {
 
   /** What a replica is doing. */
   public enum Role {

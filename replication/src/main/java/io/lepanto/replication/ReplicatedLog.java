@@ -43,6 +43,9 @@ public interface ReplicatedLog {
    */
   CompletableFuture<Void> confirmEpoch();
 
+  /** Lets the other copies apply all that is committed now. They otherwise lag by up to 30 ms. */
+  void announceCommitIndex();
+
   /** Asks for a checkpoint soon. They are otherwise taken as the log grows. */
   void requestCheckpoint();
 

@@ -62,7 +62,7 @@ public final class ReplicationService {
             .map(
                 group ->
                     new ReplicaStatus(
-                        group.fragmentId(), ReplicaStatus.Role.RECOVERING, 0, false, 0, 0, 0, 0))
+                        group.fragmentId(), ReplicaStatus.Role.RECOVERING, 0, false, 0, 0, 0, 0, 0))
             .toList();
   }
 

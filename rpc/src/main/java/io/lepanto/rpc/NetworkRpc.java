@@ -93,15 +93,17 @@ public final class NetworkRpc implements Rpc {
 
   @Override
   public <M> void sendMessage(int destinationNodeId, MessageType<M> type, M message) {
-    byte[] envelope = encodeEnvelope(Kind.MESSAGE, type.name(), 0, type.messageClass(), message);
-    environment.network().sendMessage(destinationNodeId, type.trafficClass(), envelope);
+    sendEnvelope(
+        destinationNodeId,
+        type.trafficClass(),
+        encodeEnvelope(Kind.MESSAGE, type.name(), 0, type.messageClass(), message));
   }
 
   @Override
   public <Q, R> CompletableFuture<R> sendRequest(
       int destinationNodeId, RequestType<Q, R> type, Q request, Duration timeout) {
     long requestId = pendingRequests.createRequestId();
-    byte[] envelope;
+    BinaryWriter envelope;
     try {
       envelope = encodeEnvelope(Kind.REQUEST, type.name(), requestId, type.requestClass(), request);
     } catch (DatabaseException failure) {
@@ -109,7 +111,7 @@ public final class NetworkRpc implements Rpc {
     }
     CompletableFuture<R> response =
         pendingRequests.addRequest(requestId, destinationNodeId, type, timeout);
-    environment.network().sendMessage(destinationNodeId, type.trafficClass(), envelope);
+    sendEnvelope(destinationNodeId, type.trafficClass(), envelope);
     return response;
   }
 
@@ -124,20 +126,31 @@ public final class NetworkRpc implements Rpc {
 
   private <R> void sendResponse(
       int destinationNodeId, RequestType<?, R> type, long requestId, CompletableFuture<R> future) {
-    future
-        .thenApply(
-            response ->
-                encodeEnvelope(
-                    Kind.RESPONSE, type.name(), requestId, type.responseClass(), response))
-        .exceptionally(failure -> encodeFailure(type.name(), requestId, failure))
-        .thenAccept(
-            envelope ->
-                environment
-                    .network()
-                    .sendMessage(destinationNodeId, type.trafficClass(), envelope));
+    future.whenComplete(
+        (response, failure) -> {
+          BinaryWriter envelope;
+          try {
+            envelope =
+                failure == null
+                    ? encodeEnvelope(
+                        Kind.RESPONSE, type.name(), requestId, type.responseClass(), response)
+                    : encodeFailure(type.name(), requestId, failure);
+          } catch (RuntimeException encodingFailure) {
+            envelope = encodeFailure(type.name(), requestId, encodingFailure);
+          }
+          sendEnvelope(destinationNodeId, type.trafficClass(), envelope);
+        });
   }
 
-  private byte[] encodeFailure(String name, long requestId, Throwable failure) {
+  private void sendEnvelope(
+      int destinationNodeId, TrafficClass trafficClass, BinaryWriter envelope) {
+    environment
+        .network()
+        .sendBorrowedMessage(
+            destinationNodeId, trafficClass, envelope.getBuffer(), envelope.getSize());
+  }
+
+  private BinaryWriter encodeFailure(String name, long requestId, Throwable failure) {
     DatabaseException error = DatabaseException.fromThrowable(failure);
     if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
       LOGGER.error("Request handler failed: type={}", name, error);
@@ -145,7 +158,8 @@ public final class NetworkRpc implements Rpc {
     return encodeEnvelope(Kind.FAILURE, name, requestId, ErrorReport.class, error.getReport());
   }
 
-  private <T> byte[] encodeEnvelope(
+  /** The result is valid until the calling thread encodes another envelope. */
+  private <T> BinaryWriter encodeEnvelope(
       Kind kind, String name, long requestId, Class<T> valueClass, T value) {
     BinaryWriter writer =
         environment.eventLoop().isInEventLoop() ? eventLoopWriter : new BinaryWriter();
@@ -160,14 +174,21 @@ public final class NetworkRpc implements Rpc {
           "message between nodes is too large: type=%s, bytes=%d, limitBytes=%d"
               .formatted(name, writer.getSize(), Network.MAX_MESSAGE_BYTES));
     }
-    return writer.toByteArray();
+    return writer;
   }
 
   private final class NetworkListener implements Network.Listener {
     @Override
     public void onMessage(int sourceNodeId, TrafficClass trafficClass, byte[] message) {
+      onBorrowedMessage(sourceNodeId, trafficClass, message, message.length);
+    }
+
+    /** Decoding copies every value, so nothing refers to {@code buffer} afterwards. */
+    @Override
+    public void onBorrowedMessage(
+        int sourceNodeId, TrafficClass trafficClass, byte[] buffer, int length) {
       try {
-        dispatchEnvelope(sourceNodeId, trafficClass, new BinaryReader(message));
+        dispatchEnvelope(sourceNodeId, trafficClass, new BinaryReader(buffer, 0, length));
       } catch (RuntimeException failure) {
         // A defect in one query is that query's problem. One in a protocol leaves unknown state.
         if (trafficClass.isUrgent()) {
@@ -207,9 +228,7 @@ public final class NetworkRpc implements Rpc {
             new DatabaseException(
                 SqlState.CANNOT_CONNECT_NOW,
                 "node %d is starting up: typeId=%d".formatted(environment.nodeId(), typeId));
-        environment
-            .network()
-            .sendMessage(sourceNodeId, trafficClass, encodeFailure("", requestId, error));
+        sendEnvelope(sourceNodeId, trafficClass, encodeFailure("", requestId, error));
       }
     }
   }

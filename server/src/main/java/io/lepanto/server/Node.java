@@ -122,7 +122,8 @@ public final class Node implements AutoCloseable {
             getListenAddress(configuration.httpPort()),
             tls,
             this::getStatus,
-            NodeMetrics.createRegistry(sessionManager, coordinator, disk, network, replication)));
+            NodeMetrics.createRegistry(
+                sessionManager, coordinator, disk, network, replication, transactions)));
     resources.push(this::stopSessions);
     resources.push(
         new PgWireServer(

@@ -8,18 +8,24 @@ import io.lepanto.execution.session.SessionMetrics;
 import io.lepanto.replication.ReplicaStatus;
 import io.lepanto.replication.ReplicationService;
 import io.lepanto.rpc.netty.NettyNetwork;
+import io.lepanto.storage.StoreMetrics;
+import io.lepanto.transaction.TransactionService;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 import java.util.function.ToDoubleFunction;
 
 /** Declares what {@code /metrics} exports. Values are read only when it is requested. */
 final class NodeMetrics {
   private static final String PREFIX = "lepanto_";
+  private static final long STORE_TIMEOUT_SECONDS = 1;
 
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final ReplicationService replication;
@@ -33,7 +39,8 @@ final class NodeMetrics {
       QueryCoordinator coordinator,
       LocalDisk disk,
       NettyNetwork network,
-      ReplicationService replication) {
+      ReplicationService replication,
+      TransactionService transactions) {
     NodeMetrics metrics = new NodeMetrics(replication);
     for (SessionMetrics.Event event : SessionMetrics.Event.values()) {
       metrics.addCounter(
@@ -62,6 +69,20 @@ final class NodeMetrics {
     metrics.addReplicaGauge("epoch", "Epoch of the configuration", ReplicaStatus::epoch);
     metrics.addReplicaGauge("last_index", "Last log entry", ReplicaStatus::lastIndex);
     metrics.addReplicaGauge("applied_index", "Last applied entry", ReplicaStatus::appliedIndex);
+    metrics.addReplicaGauge(
+        "log_bytes", "Size of the log's finished files", ReplicaStatus::logBytes);
+    metrics.addStoreGauge(transactions, "segments", "Column segments", StoreMetrics::segmentCount);
+    metrics.addStoreGauge(
+        transactions, "file_bytes", "Size of the data files", StoreMetrics::fileBytes);
+    metrics.addStoreGauge(
+        transactions,
+        "unflushed_bytes",
+        "Heap bytes that await a checkpoint",
+        StoreMetrics::unflushedBytes);
+    metrics.addGauge(
+        "heap_retained_bytes",
+        "Heap in use outside the allocation area",
+        NodeMetrics::getRetainedHeapBytes);
     return metrics.registry;
   }
 
@@ -101,6 +122,34 @@ final class NodeMetrics {
               }
             })
         .register(registry);
+  }
+
+  private void addStoreGauge(
+      TransactionService transactions,
+      String name,
+      String help,
+      ToDoubleFunction<StoreMetrics> value) {
+    GaugeWithCallback.builder()
+        .name(PREFIX + "store_" + name)
+        .help(help)
+        .labelNames("fragment")
+        .callback(
+            callback ->
+                transactions
+                    .getStoreMetrics()
+                    .completeOnTimeout(Map.of(), STORE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .join()
+                    .forEach(
+                        (fragmentId, store) ->
+                            callback.call(value.applyAsDouble(store), fragmentId.toString())))
+        .register(registry);
+  }
+
+  private static double getRetainedHeapBytes() {
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getType() == MemoryType.HEAP && !pool.getName().contains("Eden"))
+        .mapToLong(pool -> pool.getUsage().getUsed())
+        .sum();
   }
 
   private static double getCpuSeconds() {

@@ -74,6 +74,8 @@ public final class NodeCommandLine {
                 "-XX:ErgoHeapSizeLimit=30g")
             : List.of("-Xms" + heapMegabytes + "m", "-Xmx" + heapMegabytes + "m"));
     options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15"));
+    // A heap that has shrunk is touched again when it grows, inside a pause.
+    options.add("-XX:MaxHeapFreeRatio=100");
     options.addAll(List.of("-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch"));
     return options;
   }

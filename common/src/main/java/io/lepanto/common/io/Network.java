@@ -1,5 +1,7 @@
 package io.lepanto.common.io;
 
+import java.util.Arrays;
+
 /**
  * Carries byte messages between the nodes of a cluster, a node itself included. Thread-safe.
  *
@@ -16,6 +18,12 @@ public interface Network {
     /** Receives a message. The listener owns {@code message}. */
     void onMessage(int sourceNodeId, TrafficClass trafficClass, byte[] message);
 
+    /** Receives the message {@code buffer[0, length)}, which is valid only during this call. */
+    default void onBorrowedMessage(
+        int sourceNodeId, TrafficClass trafficClass, byte[] buffer, int length) {
+      onMessage(sourceNodeId, trafficClass, Arrays.copyOf(buffer, length));
+    }
+
     /** Reports that messages to or from {@code peerNodeId} may have been lost. */
     void onConnectionLost(int peerNodeId, TrafficClass trafficClass);
   }
@@ -28,4 +36,10 @@ public interface Network {
    * connection's queue exceeds its limit, the connection fails.
    */
   void sendMessage(int destinationNodeId, TrafficClass trafficClass, byte[] message);
+
+  /** Like {@link #sendMessage} for {@code buffer[0, length)}, which the caller may then reuse. */
+  default void sendBorrowedMessage(
+      int destinationNodeId, TrafficClass trafficClass, byte[] buffer, int length) {
+    sendMessage(destinationNodeId, trafficClass, Arrays.copyOf(buffer, length));
+  }
 }

@@ -1,10 +1,10 @@
 package io.lepanto.rpc.netty;
 
+import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.io.Network;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.DecoderException;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /** The framing of messages: length (4 bytes), CRC32C of the message (4 bytes), message. */
 final class Frames {
@@ -12,14 +12,17 @@ final class Frames {
 
   private Frames() {}
 
-  static void writeFrame(ByteBuf output, byte[] message) {
-    output.writeInt(message.length).writeInt(computeChecksum(message)).writeBytes(message);
+  static void writeFrame(ByteBuf output, byte[] message, int length) {
+    output
+        .writeInt(length)
+        .writeInt(computeChecksum(message, length))
+        .writeBytes(message, 0, length);
   }
 
-  /** Consumes one frame and returns its message, or returns null if the frame is incomplete. */
-  static byte @Nullable [] readFrame(ByteBuf input) {
+  /** Consumes one frame into {@code message}, or returns false if the frame is incomplete. */
+  static boolean readFrame(ByteBuf input, BinaryWriter message) {
     if (input.readableBytes() < HEADER_BYTES) {
-      return null;
+      return false;
     }
     int length = input.getInt(input.readerIndex());
     if (length < 0 || length > Network.MAX_MESSAGE_BYTES) {
@@ -27,17 +30,19 @@ final class Frames {
           "invalid frame: length=%d, limitBytes=%d".formatted(length, Network.MAX_MESSAGE_BYTES));
     }
     if (input.readableBytes() < HEADER_BYTES + length) {
-      return null;
+      return false;
     }
     int expectedChecksum = input.skipBytes(Integer.BYTES).readInt();
-    byte[] message = readBytes(input, length);
-    int actualChecksum = computeChecksum(message);
+    message.clear();
+    message.reserveBytes(length);
+    input.readBytes(message.getBuffer(), 0, length);
+    int actualChecksum = computeChecksum(message.getBuffer(), length);
     if (actualChecksum != expectedChecksum) {
       throw new DecoderException(
           "corrupt frame: expectedChecksum=%08x, actualChecksum=%08x"
               .formatted(expectedChecksum, actualChecksum));
     }
-    return message;
+    return true;
   }
 
   static byte[] readBytes(ByteBuf input, int length) {
@@ -46,9 +51,9 @@ final class Frames {
     return bytes;
   }
 
-  private static int computeChecksum(byte[] message) {
+  private static int computeChecksum(byte[] message, int length) {
     CRC32C checksum = new CRC32C();
-    checksum.update(message);
+    checksum.update(message, 0, length);
     return (int) checksum.getValue();
   }
 }

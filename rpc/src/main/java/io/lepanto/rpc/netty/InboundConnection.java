@@ -1,5 +1,6 @@
 package io.lepanto.rpc.netty;
 
+import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.rpc.netty.Handshake.Origin;
 import io.lepanto.rpc.netty.Handshake.Side;
 import io.lepanto.rpc.security.LoginGate;
@@ -9,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,15 @@ import org.jspecify.annotations.Nullable;
  * handshake, and stops reading while the node's receive limit is exceeded.
  */
 final class InboundConnection extends ConnectionHandler {
+  /** Reusing one buffer for each thread keeps it in the processor's cache. */
+  private static final FastThreadLocal<BinaryWriter> MESSAGE_BUFFER =
+      new FastThreadLocal<>() {
+        @Override
+        protected BinaryWriter initialValue() {
+          return new BinaryWriter();
+        }
+      };
+
   private final NettyNetwork network;
   private final byte[] nonce;
   private byte[] hello = new byte[0];
@@ -52,9 +63,9 @@ final class InboundConnection extends ConnectionHandler {
     } else if (!isAuthenticated()) {
       readProof(channel, input, origin);
     } else {
-      byte[] message = Frames.readFrame(input);
-      if (message != null) {
-        network.deliverMessage(origin.nodeId(), origin.trafficClass(), message);
+      BinaryWriter message = MESSAGE_BUFFER.get();
+      if (Frames.readFrame(input, message)) {
+        network.deliverBorrowedMessage(origin.nodeId(), origin.trafficClass(), message);
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.lepanto.rpc.netty;
 
+import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.io.Network;
 import io.lepanto.common.io.RateLimiter;
 import io.lepanto.common.io.SystemClock;
@@ -7,11 +8,13 @@ import io.lepanto.common.io.TrafficClass;
 import io.lepanto.rpc.security.LoginGate;
 import io.lepanto.rpc.security.TlsContexts;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,6 +30,13 @@ import org.jspecify.annotations.Nullable;
 public final class NettyNetwork implements Network {
   private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 1024;
   private static final int CLASS_COUNT = TrafficClass.values().length;
+
+  /**
+   * Large enough that one system call reads a group of commits, even after a run of small messages.
+   */
+  private static final int MIN_READ_BYTES = 64 << 10;
+
+  private static final int MAX_READ_BYTES = 256 << 10;
 
   private final NettyRuntime runtime;
   private final int nodeId;
@@ -75,6 +85,9 @@ public final class NettyNetwork implements Network {
         .group(runtime.getTransportGroup(0))
         .channel(runtime.getServerChannelClass())
         .option(ChannelOption.SO_REUSEADDR, true)
+        .childOption(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES))
         .handler(new LoginGate(MAX_UNAUTHENTICATED_CONNECTIONS, Handshake.TIMEOUT))
         .childHandler(
             new ChannelInitializer<Channel>() {
@@ -97,12 +110,17 @@ public final class NettyNetwork implements Network {
           getGroup(nodeId, trafficClass), () -> deliverMessage(nodeId, trafficClass, message));
       return;
     }
-    int slot = getSlot(destinationNodeId, trafficClass);
-    if (outboundConnections.get(slot) == null) {
-      outboundConnections.compareAndSet(
-          slot, null, new OutboundConnection(this, destinationNodeId, trafficClass));
+    getOutboundConnection(destinationNodeId, trafficClass).addMessage(message);
+  }
+
+  @Override
+  public void sendBorrowedMessage(
+      int destinationNodeId, TrafficClass trafficClass, byte[] buffer, int length) {
+    if (destinationNodeId == nodeId
+        || !getOutboundConnection(destinationNodeId, trafficClass)
+            .tryWriteMessage(buffer, length)) {
+      sendMessage(destinationNodeId, trafficClass, Arrays.copyOf(buffer, length));
     }
-    Objects.requireNonNull(outboundConnections.get(slot)).addMessage(message);
   }
 
   /** Replaces the addresses of other nodes, and closes the connections of those that have moved. */
@@ -183,10 +201,20 @@ public final class NettyNetwork implements Network {
     }
   }
 
-  void deliverMessage(int sourceNodeId, TrafficClass trafficClass, byte[] message) {
+  private void deliverMessage(int sourceNodeId, TrafficClass trafficClass, byte[] message) {
     Listener target = listener;
     if (target != null) {
       runtime.runTask(() -> target.onMessage(sourceNodeId, trafficClass, message));
+    }
+  }
+
+  void deliverBorrowedMessage(int sourceNodeId, TrafficClass trafficClass, BinaryWriter message) {
+    Listener target = listener;
+    if (target != null) {
+      runtime.runTask(
+          () ->
+              target.onBorrowedMessage(
+                  sourceNodeId, trafficClass, message.getBuffer(), message.getSize()));
     }
   }
 
@@ -195,6 +223,15 @@ public final class NettyNetwork implements Network {
     if (target != null) {
       runtime.runTask(() -> target.onConnectionLost(peerNodeId, trafficClass));
     }
+  }
+
+  private OutboundConnection getOutboundConnection(int peerNodeId, TrafficClass trafficClass) {
+    int slot = getSlot(peerNodeId, trafficClass);
+    if (outboundConnections.get(slot) == null) {
+      outboundConnections.compareAndSet(
+          slot, null, new OutboundConnection(this, peerNodeId, trafficClass));
+    }
+    return Objects.requireNonNull(outboundConnections.get(slot));
   }
 
   /** Heartbeats are never delayed, or a saturated link would look like a dead node. */

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class OutboundConnection {
   private static final long MAX_QUEUED_BYTES = 2L * Network.MAX_MESSAGE_BYTES;
   private static final int BATCH_BYTES = 64 << 10;
+  private static final int MIN_OPEN_BATCH_BYTES = 16 << 10;
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(2 * BATCH_BYTES, 4 * BATCH_BYTES);
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
@@ -51,6 +52,9 @@ final class OutboundConnection {
   private @Nullable Channel channel;
   private boolean isReady;
   private boolean isDelayed;
+
+  /** Frames that precede all queued messages, and have not been passed to the channel. */
+  private @Nullable ByteBuf openBatch;
 
   OutboundConnection(NettyNetwork network, int peerNodeId, TrafficClass trafficClass) {
     this.network = network;
@@ -74,6 +78,30 @@ final class OutboundConnection {
         .submitTask(group, () -> Optional.ofNullable(channel).ifPresent(Channel::close));
   }
 
+  /**
+   * Frames {@code buffer[0, length)} without a copy on the heap. Returns false if the message must
+   * be queued instead: on another thread, or behind messages that wait.
+   */
+  boolean tryWriteMessage(byte[] buffer, int length) {
+    if (!group.next().inEventLoop()) {
+      return false;
+    }
+    Channel target = channel;
+    if (target == null || !isReady || isDelayed || !target.isWritable() || !messages.isEmpty()) {
+      return false;
+    }
+    int frameBytes = Frames.HEADER_BYTES + length;
+    ByteBuf batch = openBatch;
+    if (batch == null || batch.writableBytes() < frameBytes) {
+      writeOpenBatch(target);
+      batch = target.alloc().ioBuffer(Math.max(MIN_OPEN_BATCH_BYTES, frameBytes));
+      openBatch = batch;
+    }
+    Frames.writeFrame(batch, buffer, length);
+    scheduleFlush();
+    return true;
+  }
+
   private void scheduleFlush() {
     if (!isFlushScheduled.get() && isFlushScheduled.compareAndSet(false, true)) {
       network.getRuntime().submitTask(group, this::flushMessages);
@@ -90,6 +118,7 @@ final class OutboundConnection {
         connect();
       }
     } else if (isReady) {
+      writeOpenBatch(target);
       while (!isDelayed && target.isWritable() && !messages.isEmpty()) {
         writeBatch(target);
       }
@@ -101,8 +130,21 @@ final class OutboundConnection {
     long expectedBytes = Math.min(queuedBytes.get(), BATCH_BYTES) + 8 * Frames.HEADER_BYTES;
     ByteBuf batch = target.alloc().ioBuffer((int) expectedBytes);
     while (batch.readableBytes() < BATCH_BYTES && !messages.isEmpty()) {
-      Frames.writeFrame(batch, removeMessage());
+      byte[] message = removeMessage();
+      Frames.writeFrame(batch, message, message.length);
     }
+    writeFrames(target, batch);
+  }
+
+  private void writeOpenBatch(Channel target) {
+    ByteBuf batch = openBatch;
+    openBatch = null;
+    if (batch != null) {
+      writeFrames(target, batch);
+    }
+  }
+
+  private void writeFrames(Channel target, ByteBuf batch) {
     long waitNanos = network.reserveSentBytes(batch.readableBytes(), trafficClass);
     target.write(batch, target.voidPromise());
     if (waitNanos > 0) {
@@ -166,6 +208,10 @@ final class OutboundConnection {
   private void handleClose() {
     channel = null;
     isReady = false;
+    if (openBatch != null) {
+      openBatch.release();
+      openBatch = null;
+    }
     while (!messages.isEmpty()) {
       removeMessage();
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.io.Network;
 import io.lepanto.common.io.RateLimiter;
 import io.lepanto.common.io.TrafficClass;
@@ -148,8 +149,9 @@ class NettyNetworkTest {
   @Test
   void rejectsFrameWithWrongChecksum() {
     ByteBuf buffer = Unpooled.buffer();
-    Frames.writeFrame(buffer, new byte[] {1, 2, 3});
+    Frames.writeFrame(buffer, new byte[] {1, 2, 3}, 3);
     buffer.setByte(Frames.HEADER_BYTES, 9);
-    assertThatThrownBy(() -> Frames.readFrame(buffer)).hasMessageContaining("corrupt frame");
+    assertThatThrownBy(() -> Frames.readFrame(buffer, new BinaryWriter()))
+        .hasMessageContaining("corrupt frame");
   }
 }

@@ -50,7 +50,14 @@ final class BarrierService {
 
   /** Makes the fragment's state at {@code timestamp} final. */
   CompletableFuture<BarrierPosition> establishBarrier(long timestamp) {
-    return advanceClock(timestamp).thenCompose(_ -> pushPrepared(timestamp));
+    return advanceClock(timestamp)
+        .thenCompose(_ -> pushPrepared(timestamp))
+        .thenApply(
+            position -> {
+              // The backup serves the snapshot only once it has applied the log that far.
+              term.log().announceCommitIndex();
+              return position;
+            });
   }
 
   /** Answers a {@link Push} for a transaction that this fragment decides. */

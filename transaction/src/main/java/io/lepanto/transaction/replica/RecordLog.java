@@ -57,6 +57,11 @@ final class RecordLog {
     return log.appendEntry(entry);
   }
 
+  /** See {@link ReplicatedLog#announceCommitIndex}. */
+  void announceCommitIndex() {
+    log.announceCommitIndex();
+  }
+
   /** See {@link ReplicatedLog#confirmEpoch}. */
   CompletableFuture<Void> confirmEpoch() {
     return isOpen ? log.confirmEpoch() : CompletableFuture.failedFuture(createNotPrimaryError());
