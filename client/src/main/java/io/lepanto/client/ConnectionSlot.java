@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConnectionSlot {
   private static final Duration MAX_CONNECT_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration ACQUIRE_POLL_INTERVAL = Duration.ofMillis(1);
 
   private final ClusterEndpoints endpoints;
   private final Duration attemptTimeout;
@@ -66,15 +69,35 @@ final class ConnectionSlot {
   Connection getOrOpenConnection() throws SQLException {
     Connection current = connection;
     if (current == null) {
-      Duration connectTimeout =
-          attemptTimeout.compareTo(MAX_CONNECT_TIMEOUT) < 0 ? attemptTimeout : MAX_CONNECT_TIMEOUT;
-      current = endpoints.openConnection(nodeIndex, connectTimeout, attemptTimeout);
-      connection = current;
-      if (isClosed) {
-        Connections.abortConnection(current);
-      }
+      current = openConnection(nodeIndex);
+      adoptConnection(current);
     }
     return current;
+  }
+
+  /**
+   * Logs in to another node, and then waits until the slot is idle to replace its connection. If
+   * either fails, the slot stays as it is. The caller must not have acquired the slot.
+   */
+  void switchToNode(int newNodeIndex) {
+    Connection newConnection;
+    try {
+      newConnection = openConnection(newNodeIndex);
+    } catch (SQLException _) {
+      return;
+    }
+    long deadlineNanos = System.nanoTime() + attemptTimeout.toNanos();
+    while (!tryAcquire()) {
+      if (isClosed || System.nanoTime() - deadlineNanos > 0) {
+        Connections.abortConnection(newConnection);
+        return;
+      }
+      LockSupport.parkNanos(ACQUIRE_POLL_INTERVAL.toNanos());
+    }
+    Connections.abortConnection(connection);
+    nodeIndex = newNodeIndex;
+    adoptConnection(newConnection);
+    releaseSlot();
   }
 
   /** Discards the connection. The next one avoids this node and {@code occupiedIndex}. */
@@ -97,5 +120,18 @@ final class ConnectionSlot {
       }
     }
     Connections.abortConnection(current);
+  }
+
+  private Connection openConnection(int targetIndex) throws SQLException {
+    Duration connectTimeout =
+        attemptTimeout.compareTo(MAX_CONNECT_TIMEOUT) < 0 ? attemptTimeout : MAX_CONNECT_TIMEOUT;
+    return endpoints.openConnection(targetIndex, connectTimeout, attemptTimeout);
+  }
+
+  private void adoptConnection(Connection newConnection) {
+    connection = newConnection;
+    if (isClosed) {
+      Connections.abortConnection(newConnection);
+    }
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,8 +31,10 @@ public final class TerminalClient implements AutoCloseable {
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long BUSY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  /** How long both nodes may refuse a transaction before another is tried. Doubles each time. */
-  private static final long FIRST_MOVE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** Keeps logins out of the failover that closed the connection. */
+  private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(500);
+
+  private static final int MAX_PENDING_LOGINS = 4;
 
   /** Spreads the logins of all terminals that lost the same node. */
   private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(3);
@@ -40,6 +43,7 @@ public final class TerminalClient implements AutoCloseable {
   private final RetryPolicy policy;
   private final List<ConnectionSlot> slots = new ArrayList<>(2);
   private final AtomicBoolean isReconnecting = new AtomicBoolean();
+  private final Semaphore loginPermits = new Semaphore(MAX_PENDING_LOGINS);
 
   /** A moving average of the time to an answer. */
   private long smoothedLatencyNanos;
@@ -207,7 +211,9 @@ public final class TerminalClient implements AutoCloseable {
   private void reconnectSlots() {
     do {
       try {
-        Thread.sleep(ThreadLocalRandom.current().nextLong(MAX_RECONNECT_DELAY.toMillis()));
+        Thread.sleep(
+            ThreadLocalRandom.current()
+                .nextLong(MIN_RECONNECT_DELAY.toMillis(), MAX_RECONNECT_DELAY.toMillis()));
       } catch (InterruptedException _) {
         return;
       }
@@ -219,6 +225,20 @@ public final class TerminalClient implements AutoCloseable {
       isReconnecting.set(false);
     } while (slots.stream().anyMatch(TerminalClient::needsConnection)
         && isReconnecting.compareAndSet(false, true));
+  }
+
+  /** Replaces the standby's connection in the background, but only if the login succeeds. */
+  private void moveStandby(int nodeIndex) {
+    if (loginPermits.tryAcquire()) {
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              slots.getLast().switchToNode(nodeIndex);
+            } finally {
+              loginPermits.release();
+            }
+          });
+    }
   }
 
   private static boolean needsConnection(ConnectionSlot slot) {
@@ -248,7 +268,8 @@ public final class TerminalClient implements AutoCloseable {
     private boolean hasUnknownOutcome;
     private @Nullable SQLException lastError;
     private final long startNanos = System.nanoTime();
-    private long moveDelayNanos = FIRST_MOVE_DELAY_NANOS;
+    private int refusalCount;
+    private @Nullable NodeFinder nodeFinder;
 
     HedgedCall(ConnectionTask<Boolean> task, long deadlineNanos) {
       this.task = task;
@@ -291,8 +312,8 @@ public final class TerminalClient implements AutoCloseable {
         if (response.errorClass() != ErrorClass.CONFLICT) {
           firstSlotIndex++;
         }
-        if (response.errorClass() == ErrorClass.UNAVAILABLE) {
-          moveSlotIfDue();
+        if (response.errorClass() == ErrorClass.UNAVAILABLE && lastError != null) {
+          handleRefusal(lastError);
         }
         nextAttemptNanos = System.nanoTime() + chooseBackoffNanos();
       }
@@ -300,16 +321,16 @@ public final class TerminalClient implements AutoCloseable {
     }
 
     /** Both nodes may be cut off from a fragment that other nodes can reach. */
-    private void moveSlotIfDue() {
-      if (slots.size() == 1 || System.nanoTime() - startNanos < moveDelayNanos) {
+    private void handleRefusal(SQLException refusal) {
+      if (slots.size() == 1 || ++refusalCount < slots.size()) {
         return;
       }
-      ConnectionSlot slot = acquireSlot(firstSlotIndex);
-      if (slot != null) {
-        moveDelayNanos *= 2;
-        replaceConnection(slot);
-        slot.releaseSlot();
+      if (nodeFinder == null) {
+        nodeFinder = new NodeFinder(endpoints.getNodeCount());
       }
+      nodeFinder
+          .chooseNodes(refusal, System.nanoTime() - startNanos)
+          .forEach(TerminalClient.this::moveStandby);
     }
 
     private boolean startAttempt() {

@@ -144,6 +144,18 @@ class TerminalClientTest extends ProxiedServerTest {
   }
 
   @Test
+  void triesHomeNodesOfRefusedFragmentFirst() {
+    NodeFinder finder = new NodeFinder(8);
+    SQLException refusal =
+        new SQLException("fragment 7 is unavailable: node 7 is down, node 0 is down", "57P03");
+
+    assertThat(finder.chooseNodes(refusal, 0)).containsExactly(7, 0);
+    assertThat(finder.chooseNodes(refusal, Duration.ofMillis(900).toNanos())).isEmpty();
+    assertThat(finder.chooseNodes(refusal, Duration.ofSeconds(1).toNanos())).hasSize(1);
+    assertThat(finder.chooseNodes(refusal, Duration.ofMillis(1_900).toNanos())).isEmpty();
+  }
+
+  @Test
   void reportsUnknownWhenEveryNodeIsSilent() throws Exception {
     try (TerminalClient client = TerminalClient.openClient(endpoints, 0, SHORT_DEADLINE)) {
       firstNode.pauseTraffic();

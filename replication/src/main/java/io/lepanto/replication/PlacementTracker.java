@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * from the methods of {@link PlacementMap}, it runs on the event loop.
  */
 final class PlacementTracker implements PlacementMap {
-  private static final int TICKS_PER_REPETITION = 3;
+  private static final int TICKS_PER_REPETITION = 20;
 
   record Announcement(List<FragmentConfiguration> configurations) {}
 

@@ -31,15 +31,16 @@ import org.slf4j.LoggerFactory;
  * <p>A node that has only long transactions asks for a longer timeout, because a failover would
  * abort them and save no client any time.
  *
- * <p>Partners hear from a node at every tick, nearby nodes less often, and distant nodes at a fixed
- * total rate. Distant nodes learn of a silence from the silent node's neighbours.
+ * <p>Partners hear from a node at every second tick, nearby nodes less often, and distant nodes at
+ * a fixed total rate. Distant nodes learn of a silence from the silent node's neighbours.
  */
 public final class FailureDetector {
-  /** The period of heartbeats between partners, and of {@link Host#onTick}. */
+  /** The period of verdicts, and of {@link Host#onTick}. */
   public static final Duration TICK_INTERVAL = Duration.ofMillis(10);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FailureDetector.class);
   private static final long TICK_NANOS = TICK_INTERVAL.toNanos();
+  private static final long PARTNER_INTERVAL_NANOS = 2 * TICK_NANOS;
   private static final long NEARBY_INTERVAL_NANOS = 10 * TICK_NANOS;
   private static final Duration WATCHDOG_INTERVAL = TICK_INTERVAL.multipliedBy(2);
   private static final long MAX_EVENT_LOOP_DELAY_NANOS = Duration.ofMillis(500).toNanos();
@@ -286,7 +287,7 @@ public final class FailureDetector {
       return peers.size() * TICK_NANOS;
     }
     return getDistance(peer) == 1 || host.isPartner(peer.nodeId)
-        ? TICK_NANOS
+        ? PARTNER_INTERVAL_NANOS
         : NEARBY_INTERVAL_NANOS;
   }
 

@@ -176,6 +176,16 @@ public final class NettyNetwork implements Network {
         : runtime.getTransportGroup(peerNodeId);
   }
 
+  /** Closes the peer's other outbound connections, which may be stuck when control traffic is. */
+  void closeDataConnections(int peerNodeId) {
+    for (TrafficClass trafficClass : TrafficClass.values()) {
+      OutboundConnection connection = outboundConnections.get(getSlot(peerNodeId, trafficClass));
+      if (connection != null && trafficClass != TrafficClass.CONTROL) {
+        connection.closeChannel();
+      }
+    }
+  }
+
   /** Returns the nanoseconds to wait before sending more. */
   long reserveSentBytes(int byteCount, TrafficClass trafficClass) {
     return reserveBytes(sendLimiter, byteCount, trafficClass);

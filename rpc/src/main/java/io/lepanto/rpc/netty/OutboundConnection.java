@@ -38,6 +38,14 @@ final class OutboundConnection {
       new WriteBufferWaterMark(2 * BATCH_BYTES, 4 * BATCH_BYTES);
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
   private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS = 10_000;
+
+  /**
+   * TCP doubles its retransmission delay throughout a partition, and would stay silent for about as
+   * long again after it. Heartbeats never fill a window, so their connection can give up early.
+   */
+  private static final int CONTROL_DATA_TIMEOUT_MILLIS = 1_000;
+
+  private static final int CONTROL_CONNECT_TIMEOUT_MILLIS = 500;
   private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final NettyNetwork network;
@@ -172,6 +180,7 @@ final class OutboundConnection {
 
   private void connect() {
     InetSocketAddress address = network.getAddress(peerNodeId);
+    boolean isControl = trafficClass == TrafficClass.CONTROL;
     Bootstrap bootstrap =
         new Bootstrap()
             .group(group)
@@ -180,7 +189,9 @@ final class OutboundConnection {
             .option(ChannelOption.SO_KEEPALIVE, true)
             // Keeps an ephemeral port from blocking a local node that later listens on it.
             .option(ChannelOption.SO_REUSEADDR, true)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .option(
+                ChannelOption.CONNECT_TIMEOUT_MILLIS,
+                isControl ? CONTROL_CONNECT_TIMEOUT_MILLIS : CONNECT_TIMEOUT_MILLIS)
             .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
             .resolver(BackgroundResolver.GROUP)
             .handler(
@@ -197,7 +208,9 @@ final class OutboundConnection {
                   }
                 });
     if (Epoll.isAvailable()) {
-      bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS);
+      bootstrap.option(
+          EpollChannelOption.TCP_USER_TIMEOUT,
+          isControl ? CONTROL_DATA_TIMEOUT_MILLIS : UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS);
     }
     Channel newChannel =
         bootstrap.connect(address).addListener(ChannelFutureListener.CLOSE_ON_FAILURE).channel();
@@ -206,6 +219,9 @@ final class OutboundConnection {
   }
 
   private void handleClose() {
+    if (trafficClass == TrafficClass.CONTROL) {
+      network.closeDataConnections(peerNodeId);
+    }
     channel = null;
     isReady = false;
     if (openBatch != null) {

@@ -36,7 +36,7 @@ final class Supervisor {
   private static final Duration RESOLVE_RETRY_DELAY = Duration.ofMillis(200);
   private static final int PROBE_TICKS = 100;
   private static final int CONTENDED_PROBE_TICKS = 2;
-  private static final int CONTENDED_SILENCE_TICKS = 6;
+  private static final int CONTENDED_SILENCE_TICKS = 5;
 
   private final Term term;
   private final Scheduler scheduler;
@@ -81,6 +81,14 @@ final class Supervisor {
         }
       }
     }
+    for (Participant participant : participants.getParticipants()) {
+      // Probing before anyone waits lets a hedged attempt evict its stalled twin at once.
+      if (participant.phase == Phase.PREPARED
+          && tick - participant.contactTick > CONTENDED_PROBE_TICKS
+          && isGatewayQuiet(participant)) {
+        scheduler.execute(() -> probeGateway(participant));
+      }
+    }
     for (Participant blocker : participants.listBlockers()) {
       checkGateway(blocker);
       checkWaits(blocker);
@@ -118,14 +126,22 @@ final class Supervisor {
 
   /** A gateway that keeps sending requests is not silent, however late its answers are. */
   private void checkGateway(Participant blocker) {
-    long contactTick = contactTicksByIncarnation.getOrDefault(blocker.id.incarnation(), 0L);
     if (blocker.probeTick < 0) {
-      if (tick - contactTick > CONTENDED_PROBE_TICKS) {
+      if (isGatewayQuiet(blocker)) {
         probeGateway(blocker);
       }
-    } else if (tick - Math.max(contactTick, blocker.probeTick) > CONTENDED_SILENCE_TICKS) {
+    } else if (tick - Math.max(getContactTick(blocker), blocker.probeTick)
+        > CONTENDED_SILENCE_TICKS) {
       evictParticipant(blocker, "a silent gateway");
     }
+  }
+
+  private boolean isGatewayQuiet(Participant participant) {
+    return tick - getContactTick(participant) > CONTENDED_PROBE_TICKS;
+  }
+
+  private long getContactTick(Participant participant) {
+    return contactTicksByIncarnation.getOrDefault(participant.id.incarnation(), 0L);
   }
 
   private void probeGateway(Participant participant) {
