@@ -139,7 +139,7 @@ final class Terminal {
     return result;
   }
 
-  private static Result classifyRejection(Purchase purchase, @Nullable SQLException error) {
+  static Result classifyRejection(Purchase purchase, @Nullable SQLException error) {
     if (error == null) {
       return Result.FAILED;
     }

@@ -38,3 +38,8 @@ SELECT player_id, balance_cents FROM accounts WHERE balance_cents <> :usual_bala
 
 -- name: read_claims
 SELECT purchase_id, line_number, claimed_at FROM prizes WHERE claimed_at IS NOT NULL;
+
+-- name: live_totals
+SELECT count(*), (SELECT count(*) FROM tickets WHERE purchase_id >= :first_id),
+       coalesce(sum(amount_cents), 0)
+FROM purchases WHERE purchase_id >= :first_id;
