@@ -56,6 +56,10 @@ final class CallBatch {
     }
   }
 
+  int getFirstFragmentId() {
+    return calls.getFirst().getFragmentId();
+  }
+
   int getFragmentCount() {
     return calls.size();
   }

@@ -2,6 +2,7 @@ package io.lepanto.execution.keyed;
 
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.io.Clock;
 import io.lepanto.transaction.Cancellation;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionManager;
@@ -17,19 +18,26 @@ import java.util.function.IntSupplier;
 public final class KeyedExecutor {
   private final TransactionManager transactions;
   private final IntSupplier defaultFragment;
+  private final LoadShedder shedder;
 
   /** Reused, so that encoding a call allocates only its result. */
   private final BinaryWriter scratch = new BinaryWriter();
 
   /** Reads replicated tables from {@code defaultFragment}, unless a batch needs another anyway. */
-  public KeyedExecutor(TransactionManager transactions, IntSupplier defaultFragment) {
+  public KeyedExecutor(
+      TransactionManager transactions,
+      IntSupplier defaultFragment,
+      Clock clock,
+      int fragmentCount) {
     this.transactions = transactions;
+    shedder = new LoadShedder(clock, fragmentCount);
     this.defaultFragment = defaultFragment;
   }
 
   /**
    * Runs {@code invocations} as one transaction, with one call for each fragment. If the outcome is
-   * declined, nothing was applied, and the caller runs the batch in an open transaction instead.
+   * declined, nothing was applied, and the caller runs the batch in an open transaction instead. An
+   * overloaded fragment is not called, and the outcome is 57P03.
    */
   public CompletableFuture<KeyedOutcome> executeAndCommit(
       List<Invocation> invocations, Cancellation cancellation) {
@@ -61,7 +69,14 @@ public final class KeyedExecutor {
         isReadOnly
             ? calls -> transactions.readLatest(calls.getFirst()).thenApply(List::of)
             : calls -> transactions.executeAndCommit(calls, cancellation);
-    return batch.runCalls(sender);
+    int fragmentId = batch.getFirstFragmentId();
+    LoadShedder.Permit permit =
+        shedder.tryAcquire(fragmentId, totalCost * RoutedStatement.BYTES_PER_COST);
+    if (permit == null) {
+      return CompletableFuture.completedFuture(
+          KeyedOutcome.createFailure(shedder.createRefusal(fragmentId)));
+    }
+    return batch.runCalls(sender).whenComplete((_, _) -> shedder.releasePermit(permit));
   }
 
   /**

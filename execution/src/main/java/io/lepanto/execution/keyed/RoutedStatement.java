@@ -23,7 +23,7 @@ record RoutedStatement(Invocation invocation, Share[] shares, long cost) {
   /** The largest total cost of the statements in one call, which bounds its time and size. */
   static final int MAX_COST = 2 * Program.MAX_ROW_COUNT;
 
-  private static final int BYTES_PER_COST = 1024;
+  static final int BYTES_PER_COST = 1024;
 
   /** Returns null if the parameters need dataflow. Errors of the gateway's expressions pass. */
   static @Nullable RoutedStatement route(Invocation invocation) {

@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
  */
 final class ReplayLog {
   private static final long MAX_PAYLOAD_BYTES = 64 << 20;
+  private static final long LARGE_PAYLOAD_BYTES = 64 << 10;
   private static final int MAX_STEP_COUNT = 10_000;
 
   /** No attempt begins later than this after the first one failed. */
@@ -52,6 +53,11 @@ final class ReplayLog {
     steps.clear();
     payloadBytes = 0;
     retryCount = 0;
+  }
+
+  /** Returns whether the steps take enough memory that an idle session must not keep them. */
+  boolean isLarge() {
+    return !steps.isEmpty() && payloadBytes > LARGE_PAYLOAD_BYTES;
   }
 
   boolean canRetry(long currentNanos) {

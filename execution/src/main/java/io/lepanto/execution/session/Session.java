@@ -62,7 +62,7 @@ public final class Session {
     keyedPipeline = new KeyedPipeline(state);
     binder = new StatementBinder(state);
     runner = new PortalRunner(state, keyedPipeline);
-    statementTimer = new SessionTimer(state.getEventLoop(), this::handleStatementTimeout);
+    statementTimer = new SessionTimer(services.environment(), this::handleStatementTimeout);
   }
 
   /** Queues {@code request}, and serves it at once unless the session is waiting. */
@@ -101,8 +101,8 @@ public final class Session {
     if (!isClosed) {
       isClosed = true;
       state.stopWork();
-      state.stopClientTimer();
-      statementTimer.stopTimer();
+      state.closeTimers();
+      statementTimer.close();
       onClose.run();
     }
   }
@@ -166,6 +166,7 @@ public final class Session {
     if (transaction == null) {
       transaction = new KeyedTransaction(state);
       keyedTransaction = transaction;
+      state.startClientTimer();
     }
     boolean isRegular = transaction.addRequest(request);
     if (isRegular && !isSync(request)) {
@@ -174,6 +175,7 @@ public final class Session {
     if (isRegular) {
       keyedTransaction = null;
       isBetweenTransactions = false;
+      state.stopClientTimer();
       runKeyedTransaction(transaction);
     } else {
       continueAsSteps();
@@ -183,6 +185,7 @@ public final class Session {
   private void continueAsSteps() {
     if (keyedTransaction != null) {
       keyedTransaction.returnRequests();
+      state.stopClientTimer();
     }
     keyedTransaction = null;
     isBetweenTransactions = false;
@@ -247,7 +250,10 @@ public final class Session {
   }
 
   private void handleIdle() {
-    if (state.getTransaction().isOpen() && state.getTransaction().getState() != State.FAILED) {
+    boolean holdsBuffers =
+        keyedTransaction != null || !keyedPipeline.isEmpty() || state.replayLog.isLarge();
+    if (holdsBuffers
+        || (state.getTransaction().isOpen() && state.getTransaction().getState() != State.FAILED)) {
       state.startClientTimer();
     }
   }

@@ -67,7 +67,8 @@ public final class SessionManager {
             new CatalogWriter(transactions, copies, environment.nodeCount()),
             new StatementCompiler(
                 environment, catalogCache, statistics, metrics, limits.planCacheBytes()),
-            new KeyedExecutor(transactions, copies::selectFragment),
+            new KeyedExecutor(
+                transactions, copies::selectFragment, environment.clock(), environment.nodeCount()),
             coordinator,
             backup,
             metrics);

@@ -50,7 +50,7 @@ final class SessionState {
     requests = new RequestQueue(connection);
     responses = new ResponseQueue(connection, statements);
     replayLog = new ReplayLog(responses);
-    clientTimer = new SessionTimer(services.environment().eventLoop(), onClientTimeout);
+    clientTimer = new SessionTimer(services.environment(), onClientTimeout);
     transaction = new SessionTransaction(services.transactions(), startupSettings);
   }
 
@@ -73,6 +73,10 @@ final class SessionState {
   /** Limits how long the session waits for its client while it holds locks or buffers. */
   void startClientTimer() {
     clientTimer.startTimer(getSettings().getIdleTimeout());
+  }
+
+  void closeTimers() {
+    clientTimer.close();
   }
 
   void stopClientTimer() {

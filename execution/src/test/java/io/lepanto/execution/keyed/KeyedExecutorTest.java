@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.ErrorReport;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.SystemClock;
 import io.lepanto.common.table.Partitioning;
 import io.lepanto.common.type.Hashing;
 import io.lepanto.execution.catalog.RelationVersion;
@@ -33,7 +34,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KeyedExecutorTest {
   private final TestPlanner planner = new TestPlanner();
   private final InMemoryCluster cluster = new InMemoryCluster();
-  private final KeyedExecutor executor = new KeyedExecutor(cluster, () -> 0);
+  private final KeyedExecutor executor =
+      new KeyedExecutor(cluster, () -> 0, SystemClock.INSTANCE, InMemoryCluster.FRAGMENT_COUNT);
 
   private final TableDescriptor shops =
       createTable("CREATE TABLE shops (id integer PRIMARY KEY, state text) DISTRIBUTED REPLICATED");

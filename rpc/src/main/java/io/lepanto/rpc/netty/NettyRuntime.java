@@ -28,6 +28,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -42,12 +43,17 @@ public final class NettyRuntime implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyRuntime.class);
   private static final int PROCESSORS_PER_TRANSPORT_THREAD = 4;
   private static final int MAX_TRANSPORT_THREADS = 4;
+
+  private static final int CLIENT_THREAD_COUNT = Integer.getInteger("lepanto.clientThreads", 0);
+
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
 
   private final Consumer<Throwable> fatalErrorHandler;
   private final EventLoopGroup mainGroup;
   private final EventLoopGroup watchdogGroup;
   private final List<EventLoopGroup> transportGroups;
+  private final List<EventLoopGroup> clientGroups;
+  private final AtomicInteger clientCount = new AtomicInteger();
   private final ExecutorService logThreads;
   private final ExecutorService backgroundThreads;
   private final EventLoop eventLoop = new MainEventLoop();
@@ -65,6 +71,10 @@ public final class NettyRuntime implements AutoCloseable {
     transportGroups =
         IntStream.range(0, transportThreadCount)
             .mapToObj(_ -> createGroup(new DefaultThreadFactory(prefix + "transport", true)))
+            .toList();
+    clientGroups =
+        IntStream.range(0, CLIENT_THREAD_COUNT)
+            .mapToObj(_ -> createGroup(createForegroundFactory(prefix + "client")))
             .toList();
     logThreads = Executors.newCachedThreadPool(createForegroundFactory(prefix + "log"));
     backgroundThreads =
@@ -102,6 +112,13 @@ public final class NettyRuntime implements AutoCloseable {
     return mainGroup;
   }
 
+  /** Returns the one-thread group for the socket of a new client, which may be the event loop. */
+  public EventLoopGroup chooseClientGroup() {
+    return clientGroups.isEmpty()
+        ? mainGroup
+        : clientGroups.get(Math.floorMod(clientCount.getAndIncrement(), clientGroups.size()));
+  }
+
   /** Returns the class of listening channels that this runtime's groups accept. */
   public Class<? extends ServerSocketChannel> getServerChannelClass() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
@@ -126,6 +143,7 @@ public final class NettyRuntime implements AutoCloseable {
   public void close() {
     isClosed = true;
     shutDownGroup(mainGroup);
+    clientGroups.forEach(NettyRuntime::shutDownGroup);
     shutDownGroup(watchdogGroup);
     transportGroups.forEach(NettyRuntime::shutDownGroup);
     logThreads.close();

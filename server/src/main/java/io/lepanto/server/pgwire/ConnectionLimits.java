@@ -1,15 +1,26 @@
 package io.lepanto.server.pgwire;
 
-/** Counts what all connections of a node hold before a session does. Confined to the event loop. */
+/** Bounds the messages that the connections of a node have partly received. Thread-safe. */
 final class ConnectionLimits {
+  private final long messageSeconds;
   private long availableBufferBytes;
 
-  /** {@code bufferBytes} bounds the large messages that are partly received at one time. */
-  ConnectionLimits(long bufferBytes) {
+  /**
+   * Creates the limits of one node.
+   *
+   * @param bufferBytes the total size of the large messages that are partly received at one time
+   * @param messageSeconds how long the rest of a message may take, at least
+   */
+  ConnectionLimits(long bufferBytes, long messageSeconds) {
+    this.messageSeconds = messageSeconds;
     availableBufferBytes = bufferBytes;
   }
 
-  boolean tryReserveBuffer(int byteCount) {
+  long getMessageSeconds() {
+    return messageSeconds;
+  }
+
+  synchronized boolean tryReserveBuffer(int byteCount) {
     if (byteCount > availableBufferBytes) {
       return false;
     }
@@ -17,7 +28,7 @@ final class ConnectionLimits {
     return true;
   }
 
-  void releaseBuffer(int byteCount) {
+  synchronized void releaseBuffer(int byteCount) {
     availableBufferBytes += byteCount;
   }
 }

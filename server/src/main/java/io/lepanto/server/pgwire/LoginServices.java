@@ -4,6 +4,7 @@ import io.lepanto.execution.session.SessionManager;
 import io.lepanto.rpc.security.TlsContexts;
 import io.lepanto.server.security.Authenticator;
 import io.netty.channel.EventLoopGroup;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,10 +12,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tls null if the node listens on loopback without TLS
  * @param sessionLoop the one-thread group on which sessions run
+ * @param socketLoops chooses the one-thread group that reads and writes a session's socket
  */
 record LoginServices(
     @Nullable TlsContexts tls,
     Authenticator authenticator,
     EventLoopGroup sessionLoop,
+    Supplier<EventLoopGroup> socketLoops,
     SessionManager sessionManager,
     ConnectionLimits limits) {}

@@ -6,12 +6,14 @@ import io.lepanto.rpc.security.LoginGate;
 import io.lepanto.rpc.security.TlsContexts;
 import io.lepanto.server.security.Authenticator;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -23,9 +25,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Accepts clients of the PostgreSQL protocol, version 3.0. Their channels share the node's event
- * loop with transactions and replication, so a keyed statement never changes threads. Accepts, TLS
- * handshakes and authentication run on a thread of their own, so a burst of them delays no commit.
+ * Accepts clients of the PostgreSQL protocol, version 3.0. Their sessions share the node's event
+ * loop with transactions and replication, and so do their sockets on a node with few cores.
+ * Accepts, TLS handshakes and authentication run on a thread of their own, so a burst of them
+ * delays no commit.
  */
 public final class PgWireServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PgWireServer.class);
@@ -36,6 +39,11 @@ public final class PgWireServer implements AutoCloseable {
   private static final WriteBufferWaterMark UNSENT_BYTES =
       new WriteBufferWaterMark(64 << 10, 256 << 10);
 
+  /** One read takes a whole short transaction. A connection holds no buffer between reads. */
+  private static final RecvByteBufAllocator RECEIVE_BUFFERS =
+      new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 64 << 10);
+
+  private static final long MESSAGE_SECONDS = 60;
   private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 4096;
   private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(60);
 
@@ -53,9 +61,16 @@ public final class PgWireServer implements AutoCloseable {
       long bufferBytes)
       throws IOException {
     ConnectionLimits limits =
-        new ConnectionLimits(Math.max(bufferBytes, SessionHandler.MAX_MESSAGE_BYTES));
+        new ConnectionLimits(
+            Math.max(bufferBytes, SessionHandler.MAX_MESSAGE_BYTES), MESSAGE_SECONDS);
     LoginServices services =
-        new LoginServices(tls, authenticator, runtime.getEventLoopGroup(), sessionManager, limits);
+        new LoginServices(
+            tls,
+            authenticator,
+            runtime.getEventLoopGroup(),
+            runtime::chooseClientGroup,
+            sessionManager,
+            limits);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(loginGroup)
@@ -65,6 +80,7 @@ public final class PgWireServer implements AutoCloseable {
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, RECEIVE_BUFFERS)
             .handler(new LoginGate(MAX_UNAUTHENTICATED_CONNECTIONS, LOGIN_TIMEOUT))
             .childHandler(
                 new ChannelInitializer<Channel>() {

@@ -4,82 +4,83 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.execution.session.ClientConnection;
-import io.lepanto.execution.session.Response;
-import io.lepanto.execution.session.Session;
-import io.lepanto.execution.session.SessionManager;
+import io.lepanto.execution.session.Request;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.util.concurrent.Future;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Connects an authenticated channel to its {@link Session}. A message with invalid content is an
- * ordinary error. An invalid type or length is fatal, since the next message cannot be found.
+ * Decodes the messages of an authenticated channel, on the channel's thread, and passes them to its
+ * {@link SessionLink}. A message with invalid content is an ordinary error. An invalid type or
+ * length is fatal, since the next message cannot be found.
  */
-final class SessionHandler extends ByteToMessageDecoder implements ClientConnection {
+final class SessionHandler extends ByteToMessageDecoder {
   static final int MAX_MESSAGE_BYTES = 32 << 20;
 
   /** A message up to this size needs no share of the node's buffer budget. */
   private static final int SMALL_MESSAGE_BYTES = 128 << 10;
 
-  private static final long LARGE_MESSAGE_SECONDS = 60;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
   private final Channel channel;
+  private final SessionLink link;
   private final ConnectionLimits limits;
-  private final Session session;
   private int reservedBytes;
+  private long messageCount;
   private @Nullable Future<?> stallCheck;
 
-  /** Opens the session, or throws {@link DatabaseException} if the node refuses it. */
-  SessionHandler(
-      Channel channel,
-      SessionManager sessionManager,
-      Map<String, String> startupParameters,
-      ConnectionLimits limits) {
+  SessionHandler(Channel channel, SessionLink link, ConnectionLimits limits) {
     this.channel = channel;
+    this.link = link;
     this.limits = limits;
-    session = sessionManager.openSession(startupParameters, this);
   }
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+    List<Request> requests = new ArrayList<>();
+    int startIndex = input.readerIndex();
+    DatabaseException violation = null;
     try {
-      while (channel.isActive() && input.readableBytes() >= HEADER_BYTES) {
-        if (!decodeMessage(input)) {
-          break;
-        }
+      while (channel.isActive() && hasRequest(input)) {
+        byte type = input.readByte();
+        ByteBuf payload = input.readSlice(input.readInt() - Integer.BYTES);
+        requests.add(new MessageReader(payload).readRequest(type));
       }
     } catch (DatabaseException e) {
-      MessageWriter.sendFatalError(channel, e);
+      violation = e;
     }
-    if (!channel.isActive()) {
+    if (!requests.isEmpty()) {
+      messageCount += requests.size();
+      link.submitRequests(requests, input.readerIndex() - startIndex);
+    }
+    if (!input.isReadable()) {
+      return;
+    }
+    if (violation != null || input.getByte(input.readerIndex()) == 'X' || !channel.isActive()) {
       input.skipBytes(input.readableBytes());
+      link.endConnection(violation);
+    } else if (stallCheck == null) {
+      scheduleStallCheck();
     }
   }
 
-  /** Passes the next message to the session, or returns false if it is incomplete. */
-  private boolean decodeMessage(ByteBuf input) {
-    byte type = input.getByte(input.readerIndex());
-    int length = input.getInt(input.readerIndex() + 1);
-    if (type == 'X') {
-      channel.close();
-      input.skipBytes(input.readableBytes());
+  /** Returns whether the next message is complete, and is not Terminate. */
+  private boolean hasRequest(ByteBuf input) {
+    if (input.readableBytes() < HEADER_BYTES || input.getByte(input.readerIndex()) == 'X') {
       return false;
     }
-    checkHeader(type, length);
+    int length = input.getInt(input.readerIndex() + 1);
+    checkHeader(input.getByte(input.readerIndex()), length);
     if (input.readableBytes() < 1 + length) {
       reserveBuffer(length);
       return false;
     }
     releaseBuffer();
-    ByteBuf payload = input.skipBytes(HEADER_BYTES).readSlice(length - Integer.BYTES);
-    session.submitRequest(new MessageReader(payload).readRequest(type));
     return true;
   }
 
@@ -108,32 +109,39 @@ final class SessionHandler extends ByteToMessageDecoder implements ClientConnect
               .formatted(length));
     }
     reservedBytes = length;
-    stallCheck =
-        channel
-            .eventLoop()
-            .scheduleWithFixedDelay(
-                this::checkLargeMessage, LARGE_MESSAGE_SECONDS, LARGE_MESSAGE_SECONDS, SECONDS);
-  }
-
-  /** Keeps a stalled client from holding the node's buffers, unless the session paused reading. */
-  private void checkLargeMessage() {
-    if (channel.config().isAutoRead()) {
-      MessageWriter.sendFatalError(
-          channel,
-          new DatabaseException(
-              SqlState.CONNECTION_FAILURE,
-              "message of %d bytes did not arrive within %d seconds"
-                  .formatted(reservedBytes, LARGE_MESSAGE_SECONDS)));
-    }
   }
 
   private void releaseBuffer() {
-    if (stallCheck != null) {
-      stallCheck.cancel(false);
-      stallCheck = null;
+    if (reservedBytes > 0) {
       limits.releaseBuffer(reservedBytes);
       reservedBytes = 0;
     }
+  }
+
+  /** The check outlives the partial message, since most of them are completed by the next read. */
+  private void scheduleStallCheck() {
+    long expectedCount = messageCount;
+    stallCheck =
+        channel
+            .eventLoop()
+            .schedule(() -> checkStall(expectedCount), limits.getMessageSeconds(), SECONDS);
+  }
+
+  /** Keeps a stalled client from holding the node's buffers, unless the session paused reading. */
+  private void checkStall(long previousMessageCount) {
+    stallCheck = null;
+    if (actualReadableBytes() == 0) {
+      return;
+    }
+    if (messageCount != previousMessageCount || !channel.config().isAutoRead()) {
+      scheduleStallCheck();
+      return;
+    }
+    link.endConnection(
+        new DatabaseException(
+            SqlState.CONNECTION_FAILURE,
+            "a message that began with %d bytes did not end within %d seconds"
+                .formatted(actualReadableBytes(), limits.getMessageSeconds())));
   }
 
   @Override
@@ -145,41 +153,21 @@ final class SessionHandler extends ByteToMessageDecoder implements ClientConnect
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (channel.isWritable()) {
-      session.onWritable();
+      link.reportWritable();
     }
   }
 
   @Override
   protected void handlerRemoved0(ChannelHandlerContext context) {
+    if (stallCheck != null) {
+      stallCheck.cancel(false);
+    }
     releaseBuffer();
-    session.close();
+    link.closeSession();
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     PgWireServer.closeAfterFailure(context, cause);
-  }
-
-  @Override
-  public void sendResponses(List<Response> responses) {
-    ByteBuf buffer = channel.alloc().ioBuffer();
-    MessageWriter writer = new MessageWriter(buffer);
-    responses.forEach(writer::writeResponse);
-    channel.writeAndFlush(buffer, channel.voidPromise());
-  }
-
-  @Override
-  public boolean isWritable() {
-    return channel.isWritable();
-  }
-
-  @Override
-  public void setReadEnabled(boolean isEnabled) {
-    channel.config().setAutoRead(isEnabled);
-  }
-
-  @Override
-  public void close() {
-    channel.close();
   }
 }

@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -223,14 +224,11 @@ final class StartupHandler extends ByteToMessageDecoder {
             runStep(context, () -> startSession(context, serverFinal));
           }
         };
+    EventLoopGroup socketLoop = services.socketLoops().get();
     channel
         .deregister()
         .addListener(
-            _ ->
-                services
-                    .sessionLoop()
-                    .execute(
-                        () -> services.sessionLoop().register(channel).addListener(startSession)));
+            _ -> socketLoop.execute(() -> socketLoop.register(channel).addListener(startSession)));
   }
 
   private void startSession(ChannelHandlerContext context, String serverFinal) {
@@ -240,9 +238,9 @@ final class StartupHandler extends ByteToMessageDecoder {
           writer.writeAuthentication(AUTHENTICATION_SASL_FINAL, serverFinal);
           writer.writeAuthentication(AUTHENTICATION_OK, "");
         });
-    SessionHandler handler =
-        new SessionHandler(
-            context.channel(), services.sessionManager(), parameters, services.limits());
+    SessionLink link = new SessionLink(context.channel(), services.sessionLoop().next());
+    link.openSession(connection -> services.sessionManager().openSession(parameters, connection));
+    SessionHandler handler = new SessionHandler(context.channel(), link, services.limits());
     context.pipeline().addLast(handler).remove(this);
   }
 

@@ -88,7 +88,7 @@ final class PooledSales {
       }
       return sales;
     } catch (ExecutionException error) {
-      throw new SQLException("a connection failed: " + error.getCause().getMessage(), error);
+      throw new SQLException("a connection failed: " + error.getCause(), error);
     } finally {
       for (Connection connection : connections) {
         connection.close();
