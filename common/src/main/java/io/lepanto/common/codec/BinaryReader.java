@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.simd.Packing;
 import io.lepanto.common.type.ByteString;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -122,24 +123,7 @@ public final class BinaryReader {
   public void readLongs(long[] values, int count) {
     long minimum = readVarLong();
     int width = readByte();
-    if (width == 0) {
-      Arrays.fill(values, 0, count, minimum);
-      return;
-    }
     int offset = skipBytes(count * width);
-    long mask = -1L >>> (Long.SIZE - 8 * width);
-    // An eight-byte load of the last values could pass the end of the array.
-    int wideCount = Math.clamp((buffer.length - offset - Long.BYTES) / width, 0, count);
-    for (int index = 0; index < wideCount; index++) {
-      values[index] =
-          minimum + ((long) BinaryWriter.LONG.get(buffer, offset + index * width) & mask);
-    }
-    for (int index = wideCount; index < count; index++) {
-      long delta = 0;
-      for (int byteIndex = width - 1; byteIndex >= 0; byteIndex--) {
-        delta = (delta << 8) | (buffer[offset + index * width + byteIndex] & 0xff);
-      }
-      values[index] = minimum + delta;
-    }
+    Packing.unpackBits(buffer, offset, width * Byte.SIZE, minimum, count, values, 0);
   }
 }

@@ -2,6 +2,8 @@ package io.lepanto.common.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lepanto.common.simd.ArrayKernels;
+import io.lepanto.common.simd.Packing;
 import io.lepanto.common.type.ByteString;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -167,22 +169,15 @@ public final class BinaryWriter {
    * the largest needs. This costs little CPU, which suits exchanges and spills.
    */
   public void writeLongs(long[] values, int count) {
-    long minimum = Long.MAX_VALUE;
-    long maximum = Long.MIN_VALUE;
-    for (int index = 0; index < count; index++) {
-      minimum = Math.min(minimum, values[index]);
-      maximum = Math.max(maximum, values[index]);
-    }
-    int width = (Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum) + 7) / 8;
+    long minimum = ArrayKernels.findMinimum(values, count);
+    long range = ArrayKernels.findMaximum(values, count) - minimum;
+    int width = (Long.SIZE - Long.numberOfLeadingZeros(range) + 7) / 8;
     writeVarLong(minimum);
     writeByte(width);
     if (width > 0) {
-      // Each store writes eight bytes, and the next one overwrites the excess.
-      int offset = reserveBytes(count * width + Long.BYTES);
-      for (int index = 0; index < count; index++) {
-        LONG.set(buffer, offset + index * width, values[index] - minimum);
-      }
-      size -= Long.BYTES;
+      int offset = reserveBytes(count * width + Packing.SLACK_BYTES);
+      Packing.packBytes(values, count, minimum, width, buffer, offset);
+      size -= Packing.SLACK_BYTES;
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.lepanto.common.vector;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
@@ -11,17 +13,26 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Values of {@link Representation#BYTES}. Value i is {@code data[starts[i], starts[i] +
  * lengths[i])}; the range under a NULL is unspecified and may lie outside {@code data}. Ranges may
  * overlap, so dictionaries and join results need no copy of the bytes.
+ *
+ * <p>A <em>pooled</em> vector has all its values, and a valid range under each NULL, in a {@link
+ * StringPool}, so equal values have equal starts. Copies stay pooled until another value joins
+ * them.
  */
 public final class BytesVector extends ColumnVector {
   private static final int MAX_DATA_BYTES = Integer.MAX_VALUE - 16;
 
   /** A value of up to this many bytes is copied or compared as two longs, if the arrays allow. */
   private static final int SHORT_BYTES = 2 * Long.BYTES;
+
+  /** What a pooled value counts as: more than it takes, since it may have to leave its pool. */
+  private static final int POOLED_VALUE_BYTES = 16;
 
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -35,6 +46,14 @@ public final class BytesVector extends ColumnVector {
   private byte[] data = ownedData;
 
   private boolean isShared;
+
+  /** If not null, the owner of {@code data}, which has the first {@code pooledCount} values. */
+  private @Nullable StringPool pool;
+
+  private int pooledCount;
+
+  /** Whether {@code lengths} has yet to be derived from the starts of a pooled vector. */
+  private volatile boolean areLengthsStale;
 
   @Override
   public Representation getRepresentation() {
@@ -50,7 +69,100 @@ public final class BytesVector extends ColumnVector {
   }
 
   public int[] getLengths() {
+    if (areLengthsStale) {
+      deriveLengths();
+    }
     return lengths;
+  }
+
+  /** Returns the pool that has every value, or null if this vector is not pooled. */
+  public @Nullable StringPool getPool() {
+    return pooledCount == size ? pool : null;
+  }
+
+  /** Declares that the starts, which the caller has set since the reset, are of {@code newPool}. */
+  public void adoptPool(StringPool newPool) {
+    pool = newPool;
+    pooledCount = size;
+    data = newPool.getData();
+    isShared = false;
+    areLengthsStale = true;
+  }
+
+  /** Moves the values to the current pool, unless more than {@code limit} of them are distinct. */
+  public void tryPoolValues(int limit) {
+    if (getPool() != null) {
+      return;
+    }
+    int[] valueLengths = getLengths();
+    int[] slotRows = new int[Integer.highestOneBit(Math.min(size, limit) + 1) * 4];
+    int[] firstRows = new int[size];
+    int distinctCount = 0;
+    for (int index = 0; index < size; index++) {
+      if (!nulls[index]) {
+        int slot = (int) Hashing.hashBytes(data, starts[index], valueLengths[index]);
+        while (slotRows[slot &= slotRows.length - 1] != 0
+            && !areValuesEqual(index, this, slotRows[slot] - 1)) {
+          slot++;
+        }
+        if (slotRows[slot] == 0) {
+          slotRows[slot] = index + 1;
+          if (++distinctCount > limit) {
+            return;
+          }
+        }
+        firstRows[index] = slotRows[slot] - 1;
+      }
+    }
+    poolValues(firstRows);
+  }
+
+  /** Given the first row that has each row's value; it overwrites those with the new starts. */
+  private void poolValues(int[] firstRows) {
+    StringPool newPool = StringPool.getCurrent();
+    int emptyStart = newPool.addString(data, 0, 0);
+    for (int index = 0; index < size; index++) {
+      if (nulls[index]) {
+        firstRows[index] = emptyStart;
+      } else if (firstRows[index] == index) {
+        firstRows[index] = newPool.addString(data, starts[index], lengths[index]);
+      } else {
+        firstRows[index] = firstRows[firstRows[index]];
+      }
+      if (firstRows[index] == StringPool.REJECTED) {
+        return;
+      }
+    }
+    System.arraycopy(firstRows, 0, starts, 0, size);
+    adoptPool(newPool);
+  }
+
+  /** Concurrent readers may all run this, and store the same values. */
+  private void deriveLengths() {
+    StringPool currentPool = requireNonNull(pool);
+    for (int index = 0; index < pooledCount; index++) {
+      lengths[index] = currentPool.getLength(starts[index]);
+    }
+    areLengthsStale = false;
+  }
+
+  /** Copies the pooled values, so that others can join them. */
+  private void leavePool() {
+    if (pool != null) {
+      getLengths();
+      byte[] pooledData = data;
+      pool = null;
+      data = ownedData;
+      copyBytes(pooledData, 0, pooledCount);
+    }
+  }
+
+  /** Returns the pool in which values of {@code source} can stay if they go to {@code offset}. */
+  private @Nullable StringPool findCommonPool(int offset, BytesVector source) {
+    StringPool sourcePool = source.getPool();
+    return offset == 0 || (offset == pooledCount && Objects.equals(pool, sourcePool))
+        ? sourcePool
+        : null;
   }
 
   /**
@@ -59,6 +171,10 @@ public final class BytesVector extends ColumnVector {
    */
   public void resetShared(int newSize, byte[] sharedData) {
     reset(newSize);
+    shareData(sharedData);
+  }
+
+  void shareData(byte[] sharedData) {
     data = sharedData;
     isShared = true;
   }
@@ -68,6 +184,7 @@ public final class BytesVector extends ColumnVector {
    * and returns its start. It may replace the array that {@link #getData} returns.
    */
   public int allocateValue(int index, int length) {
+    leavePool();
     starts[index] = allocateBytes(length);
     lengths[index] = length;
     return starts[index];
@@ -99,11 +216,20 @@ public final class BytesVector extends ColumnVector {
   @Override
   public void gather(ColumnVector source, int[] indexes, int count) {
     BytesVector strings = (BytesVector) source;
+    if (strings.getPool() != null) {
+      super.gather(source, indexes, count);
+      return;
+    }
     resetShared(count, strings.data);
     copySelectedNulls(0, source, indexes, 0, count);
+    gatherInts(strings.starts, indexes, 0, count, starts, 0);
+    gatherInts(strings.getLengths(), indexes, 0, count, lengths, 0);
+  }
+
+  private static void gatherInts(
+      int[] source, int[] indexes, int start, int count, int[] target, int offset) {
     for (int index = 0; index < count; index++) {
-      starts[index] = strings.starts[indexes[index]];
-      lengths[index] = strings.lengths[indexes[index]];
+      target[offset + index] = source[indexes[start + index]];
     }
   }
 
@@ -115,18 +241,18 @@ public final class BytesVector extends ColumnVector {
     return Arrays.compareUnsigned(
         data,
         start,
-        start + lengths[index],
+        start + getLengths()[index],
         that.data,
         otherStart,
-        otherStart + that.lengths[otherIndex]);
+        otherStart + that.getLengths()[otherIndex]);
   }
 
   /** Returns whether two values, neither of which is NULL, are equal. */
   public boolean areValuesEqual(int index, BytesVector other, int otherIndex) {
-    int length = lengths[index];
+    int length = getLengths()[index];
     int start = starts[index];
     int otherStart = other.starts[otherIndex];
-    if (length != other.lengths[otherIndex]) {
+    if (length != other.getLengths()[otherIndex]) {
       return false;
     } else if (length > SHORT_BYTES
         || start > data.length - SHORT_BYTES
@@ -145,11 +271,25 @@ public final class BytesVector extends ColumnVector {
 
   @Override
   public void absorbInto(long[] hashes) {
-    for (int index = 0; index < size; index++) {
-      long word =
-          nulls[index] ? Hashing.NULL_WORD : Hashing.hashBytes(data, starts[index], lengths[index]);
-      hashes[index] = Hashing.absorbWord(hashes[index], word);
+    StringPool currentPool = getPool();
+    if (currentPool != null && !mayHaveNulls) {
+      for (int index = 0; index < size; index++) {
+        hashes[index] += currentPool.getHash(starts[index]);
+      }
+    } else if (currentPool != null) {
+      for (int index = 0; index < size; index++) {
+        hashes[index] += nulls[index] ? Hashing.NULL_WORD : currentPool.getHash(starts[index]);
+      }
+    } else {
+      int[] valueLengths = getLengths();
+      for (int index = 0; index < size; index++) {
+        hashes[index] +=
+            nulls[index]
+                ? Hashing.NULL_WORD
+                : Hashing.hashBytes(data, starts[index], valueLengths[index]);
+      }
     }
+    mixHashes(hashes);
   }
 
   @Override
@@ -159,9 +299,13 @@ public final class BytesVector extends ColumnVector {
 
   @Override
   public long getSizeInBytes() {
+    if (getPool() != null) {
+      return (long) POOLED_VALUE_BYTES * size;
+    }
+    int[] valueLengths = getLengths();
     long totalBytes = (long) Integer.BYTES * size;
     for (int index = 0; index < size; index++) {
-      totalBytes += nulls[index] ? 0 : lengths[index];
+      totalBytes += nulls[index] ? 0 : valueLengths[index];
     }
     return totalBytes;
   }
@@ -184,6 +328,11 @@ public final class BytesVector extends ColumnVector {
     data = ownedData;
     isShared = false;
     ownedSize = 0;
+    pooledCount = 0;
+    if (pool != null) {
+      pool = null;
+      areLengthsStale = false;
+    }
   }
 
   @Override
@@ -194,7 +343,7 @@ public final class BytesVector extends ColumnVector {
 
   @Override
   Object getNonNullValue(int index) {
-    return ByteString.copyOf(data, starts[index], lengths[index]);
+    return ByteString.copyOf(data, starts[index], getLengths()[index]);
   }
 
   @Override
@@ -206,25 +355,35 @@ public final class BytesVector extends ColumnVector {
   @Override
   void copyNonNullValue(int index, ColumnVector source, int sourceIndex) {
     BytesVector strings = (BytesVector) source;
-    setBytes(index, strings.data, strings.starts[sourceIndex], strings.lengths[sourceIndex]);
+    setBytes(index, strings.data, strings.starts[sourceIndex], strings.getLengths()[sourceIndex]);
   }
 
   @Override
   void copyRange(int offset, ColumnVector source, int start, int count) {
     BytesVector strings = (BytesVector) source;
+    StringPool commonPool = findCommonPool(offset, strings);
     System.arraycopy(strings.starts, start, starts, offset, count);
-    System.arraycopy(strings.lengths, start, lengths, offset, count);
-    copyBytes(strings.data, offset, offset + count);
+    if (commonPool != null) {
+      adoptPool(commonPool);
+    } else if (count > 0) {
+      leavePool();
+      System.arraycopy(strings.getLengths(), start, lengths, offset, count);
+      copyBytes(strings.data, offset, offset + count);
+    }
   }
 
   @Override
   void copySelected(int offset, ColumnVector source, int[] indexes, int start, int count) {
     BytesVector strings = (BytesVector) source;
-    for (int index = 0; index < count; index++) {
-      starts[offset + index] = strings.starts[indexes[start + index]];
-      lengths[offset + index] = strings.lengths[indexes[start + index]];
+    StringPool commonPool = findCommonPool(offset, strings);
+    gatherInts(strings.starts, indexes, start, count, starts, offset);
+    if (commonPool != null) {
+      adoptPool(commonPool);
+    } else if (count > 0) {
+      leavePool();
+      gatherInts(strings.getLengths(), indexes, start, count, lengths, offset);
+      copyBytes(strings.data, offset, offset + count);
     }
-    copyBytes(strings.data, offset, offset + count);
   }
 
   /** Copies the values in {@code [from, to)}, whose ranges still refer to {@code source}. */
@@ -259,22 +418,12 @@ public final class BytesVector extends ColumnVector {
   }
 
   @Override
-  void writeValues(BinaryWriter writer) {
-    for (int index = 0; index < size; index++) {
-      if (!nulls[index]) {
-        writer.writeVarInt(lengths[index]);
-        writer.writeRawBytes(data, starts[index], lengths[index]);
-      }
-    }
+  void writeValues(BinaryWriter writer, @Nullable StringPool localPool) {
+    BytesVectorCodec.writeValues(this, writer, localPool);
   }
 
   @Override
-  void readValues(BinaryReader reader) {
-    data = reader.getBuffer();
-    isShared = true;
-    for (int index = 0; index < size; index++) {
-      lengths[index] = nulls[index] ? 0 : reader.readVarInt();
-      starts[index] = reader.skipBytes(lengths[index]);
-    }
+  void readValues(BinaryReader reader, @Nullable StringPool localPool) {
+    BytesVectorCodec.readValues(this, reader, localPool);
   }
 }

@@ -2,6 +2,8 @@ package io.lepanto.common.vector;
 
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.simd.Packing;
+import io.lepanto.common.type.Hashing;
 import io.lepanto.common.type.Representation;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -185,39 +187,46 @@ public abstract sealed class ColumnVector permits LongVector, DecimalVector, Byt
 
   /** Writes the values, but not their count. */
   public final void write(BinaryWriter writer) {
+    write(writer, null);
+  }
+
+  final void write(BinaryWriter writer, @Nullable StringPool localPool) {
     writer.writeBoolean(mayHaveNulls);
     if (mayHaveNulls) {
-      for (int start = 0; start < size; start += Byte.SIZE) {
-        int bits = 0;
-        for (int index = start; index < Math.min(size, start + Byte.SIZE); index++) {
-          bits |= (nulls[index] ? 1 : 0) << (index - start);
-        }
-        writer.writeByte(bits);
-      }
+      int offset = writer.reserveBytes(Math.ceilDiv(size, Byte.SIZE));
+      Packing.packFlags(nulls, size, writer.getBuffer(), offset);
     }
-    writeValues(writer);
+    writeValues(writer, localPool);
   }
 
   /** Replaces the content with {@code count} values. It may share the reader's buffer. */
   public final void read(BinaryReader reader, int count) {
+    read(reader, count, null);
+  }
+
+  final void read(BinaryReader reader, int count, @Nullable StringPool localPool) {
     reset(count);
     if (reader.readBoolean()) {
       int offset = reader.skipBytes(Math.ceilDiv(count, Byte.SIZE));
-      byte[] bitmap = reader.getBuffer();
-      mayHaveNulls = true;
-      for (int index = 0; index < count; index++) {
-        nulls[index] = (bitmap[offset + (index >>> 3)] >> (index & 7) & 1) != 0;
-      }
+      Packing.unpackFlags(reader.getBuffer(), offset, count, getWritableNulls(), 0);
     }
-    readValues(reader);
+    readValues(reader, localPool);
+  }
+
+  /** A word is absorbed by adding it and then mixing. By itself, the mixing vectorizes. */
+  final void mixHashes(long[] hashes) {
+    for (int index = 0, count = size; index < count; index++) {
+      hashes[index] = Hashing.absorbWord(hashes[index], 0);
+    }
   }
 
   final void copySelectedNulls(
       int offset, ColumnVector source, int[] indexes, int start, int count) {
     if (source.mayHaveNulls) {
+      boolean[] sourceNulls = source.nulls;
       boolean[] targetNulls = nulls;
       for (int index = 0; index < count; index++) {
-        targetNulls[offset + index] = source.nulls[indexes[start + index]];
+        targetNulls[offset + index] = sourceNulls[indexes[start + index]];
       }
       detectNulls(offset, count);
     }
@@ -257,7 +266,7 @@ public abstract sealed class ColumnVector permits LongVector, DecimalVector, Byt
 
   abstract void repeatFirstValue();
 
-  abstract void writeValues(BinaryWriter writer);
+  abstract void writeValues(BinaryWriter writer, @Nullable StringPool localPool);
 
-  abstract void readValues(BinaryReader reader);
+  abstract void readValues(BinaryReader reader, @Nullable StringPool localPool);
 }

@@ -178,9 +178,8 @@ public final class DecimalVector extends ColumnVector {
   void copySelected(int offset, ColumnVector source, int[] indexes, int start, int count) {
     DecimalVector decimals = (DecimalVector) source;
     if (adoptScaleOf(decimals)) {
-      for (int index = 0; index < count; index++) {
-        unscaledValues[offset + index] = decimals.unscaledValues[indexes[start + index]];
-      }
+      LongVector.gatherLongs(
+          decimals.unscaledValues, indexes, start, count, unscaledValues, offset);
     } else {
       super.copySelected(offset, source, indexes, start, count);
     }
@@ -196,7 +195,7 @@ public final class DecimalVector extends ColumnVector {
   }
 
   @Override
-  void writeValues(BinaryWriter writer) {
+  void writeValues(BinaryWriter writer, @Nullable StringPool localPool) {
     writer.writeBoolean(isCompact());
     if (isCompact()) {
       writer.writeVarInt(scale);
@@ -211,7 +210,7 @@ public final class DecimalVector extends ColumnVector {
   }
 
   @Override
-  void readValues(BinaryReader reader) {
+  void readValues(BinaryReader reader, @Nullable StringPool localPool) {
     if (reader.readBoolean()) {
       scale = reader.readVarInt();
       reader.readLongs(unscaledValues, size);

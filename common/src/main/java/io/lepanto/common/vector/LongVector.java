@@ -2,13 +2,18 @@ package io.lepanto.common.vector;
 
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.simd.ArrayKernels;
 import io.lepanto.common.type.Hashing;
 import io.lepanto.common.type.Representation;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Values of {@link Representation#LONG}. */
 public final class LongVector extends ColumnVector {
   private long[] values = new long[0];
+
+  /** The number of leading values that {@link #fillConstant} has made equal. */
+  private int constantCount;
 
   @Override
   public Representation getRepresentation() {
@@ -25,6 +30,33 @@ public final class LongVector extends ColumnVector {
     values[index] = value;
   }
 
+  /**
+   * Replaces the content with {@code count} copies of {@code value}, at no cost if it has them.
+   * Until the next reset, nothing may write to {@link #getValues}.
+   */
+  public void fillConstant(long value, int count) {
+    int filledCount = constantCount > 0 && values[0] == value ? constantCount : 0;
+    reset(count);
+    if (filledCount < count) {
+      Arrays.fill(values, filledCount, count, value);
+    }
+    constantCount = count;
+  }
+
+  /** Returns true only if there is a value, none is NULL and all are equal. It reads none. */
+  public boolean isConstant() {
+    return size > 0 && size == constantCount && !mayHaveNulls;
+  }
+
+  @Override
+  public void gather(ColumnVector source, int[] indexes, int count) {
+    if (source instanceof LongVector longs && longs.isConstant()) {
+      fillConstant(longs.values[0], count);
+    } else {
+      super.gather(source, indexes, count);
+    }
+  }
+
   @Override
   public int compareValues(int index, ColumnVector other, int otherIndex) {
     return Long.compare(values[index], ((LongVector) other).values[otherIndex]);
@@ -33,17 +65,12 @@ public final class LongVector extends ColumnVector {
   @Override
   public void absorbInto(long[] hashes) {
     if (mayHaveNulls) {
-      for (int index = 0; index < size; index++) {
-        long nullMask = -(long) (nulls[index] ? 1 : 0);
-        hashes[index] += values[index] ^ ((values[index] ^ Hashing.NULL_WORD) & nullMask);
-      }
-      // A word is absorbed by adding and then mixing, and only the mixing loop vectorizes.
-      for (int index = 0; index < size; index++) {
-        hashes[index] = Hashing.absorbWord(hashes[index], 0);
-      }
+      ArrayKernels.addReplacingFlagged(values, nulls, size, Hashing.NULL_WORD, hashes);
+      mixHashes(hashes);
     } else {
-      for (int index = 0; index < size; index++) {
-        hashes[index] = Hashing.absorbWord(hashes[index], values[index]);
+      long[] words = values;
+      for (int index = 0, count = size; index < count; index++) {
+        hashes[index] = Hashing.absorbWord(hashes[index], words[index]);
       }
     }
   }
@@ -59,7 +86,9 @@ public final class LongVector extends ColumnVector {
   }
 
   @Override
-  void discardValues() {}
+  void discardValues() {
+    constantCount = 0;
+  }
 
   @Override
   void growValues(int capacity) {
@@ -73,11 +102,13 @@ public final class LongVector extends ColumnVector {
 
   @Override
   void setNonNullValue(int index, Object value) {
+    constantCount = 0;
     values[index] = (Long) value;
   }
 
   @Override
   void copyNonNullValue(int index, ColumnVector source, int sourceIndex) {
+    constantCount = 0;
     values[index] = ((LongVector) source).values[sourceIndex];
   }
 
@@ -88,9 +119,13 @@ public final class LongVector extends ColumnVector {
 
   @Override
   void copySelected(int offset, ColumnVector source, int[] indexes, int start, int count) {
-    long[] sourceValues = ((LongVector) source).values;
+    gatherLongs(((LongVector) source).values, indexes, start, count, values, offset);
+  }
+
+  static void gatherLongs(
+      long[] source, int[] indexes, int start, int count, long[] target, int offset) {
     for (int index = 0; index < count; index++) {
-      values[offset + index] = sourceValues[indexes[start + index]];
+      target[offset + index] = source[indexes[start + index]];
     }
   }
 
@@ -100,12 +135,12 @@ public final class LongVector extends ColumnVector {
   }
 
   @Override
-  void writeValues(BinaryWriter writer) {
+  void writeValues(BinaryWriter writer, @Nullable StringPool localPool) {
     writer.writeLongs(values, size);
   }
 
   @Override
-  void readValues(BinaryReader reader) {
+  void readValues(BinaryReader reader, @Nullable StringPool localPool) {
     reader.readLongs(values, size);
   }
 }

@@ -1,5 +1,7 @@
 package io.lepanto.common.vector;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.type.Hashing;
@@ -7,6 +9,7 @@ import io.lepanto.common.type.Representation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,16 +17,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The producer of a batch owns and reuses it. A consumer must not modify it, and must copy
  * whatever it keeps after returning.
+ *
+ * <p>A producer may defer the columns. Such a batch belongs to one thread, and a consumer that
+ * gathers a few of its rows spares the producer the work for the others.
  */
 public final class RowBatch {
   /** The row count that producers aim for, so that a few columns fit the L2 cache. */
   public static final int TARGET_ROW_COUNT = 4096;
 
-  private final ColumnVector[] columns;
+  /** An element is null while its column is deferred. */
+  private final @Nullable ColumnVector[] columns;
+
   private int rowCount;
+  private @Nullable ColumnLoader loader;
 
   /** Wraps {@code columns} without copying the array or the vectors. */
-  public RowBatch(ColumnVector[] columns, int rowCount) {
+  public RowBatch(@Nullable ColumnVector[] columns, int rowCount) {
     this.columns = columns;
     this.rowCount = rowCount;
   }
@@ -49,7 +58,29 @@ public final class RowBatch {
   }
 
   public ColumnVector getColumn(int columnIndex) {
-    return columns[columnIndex];
+    ColumnVector column = columns[columnIndex];
+    return column != null ? column : loadColumn(columnIndex);
+  }
+
+  /** Replaces the content with {@code newRowCount} rows, whose columns are loaded on demand. */
+  public void deferColumns(ColumnLoader newLoader, int newRowCount) {
+    Arrays.fill(columns, null);
+    loader = newLoader;
+    rowCount = newRowCount;
+  }
+
+  /** Gathers rows of a column into {@code target}, and loads no others if that is cheaper. */
+  public void gatherColumn(int columnIndex, int[] indexes, int count, ColumnVector target) {
+    if (columns[columnIndex] != null
+        || !requireNonNull(loader).tryGatherColumn(columnIndex, indexes, count, target)) {
+      target.gather(getColumn(columnIndex), indexes, count);
+    }
+  }
+
+  private ColumnVector loadColumn(int columnIndex) {
+    ColumnVector column = requireNonNull(loader).loadColumn(columnIndex);
+    columns[columnIndex] = column;
+    return column;
   }
 
   public void setColumn(int columnIndex, ColumnVector column) {
@@ -57,28 +88,32 @@ public final class RowBatch {
   }
 
   public List<Representation> getRepresentations() {
-    return Arrays.stream(columns).map(ColumnVector::getRepresentation).toList();
+    return IntStream.range(0, columns.length)
+        .mapToObj(index -> getColumn(index).getRepresentation())
+        .toList();
   }
 
   /** Returns a batch that shares the vectors at {@code columnIndexes}. */
   public RowBatch selectColumns(int[] columnIndexes) {
     ColumnVector[] selected = new ColumnVector[columnIndexes.length];
-    Arrays.setAll(selected, index -> columns[columnIndexes[index]]);
+    for (int index = 0; index < selected.length; index++) {
+      selected[index] = getColumn(columnIndexes[index]);
+    }
     return new RowBatch(selected, rowCount);
   }
 
   /** Returns the scalars of one row. */
   public List<@Nullable Object> getRow(int rowIndex) {
     List<@Nullable Object> values = new ArrayList<>(columns.length);
-    for (ColumnVector column : columns) {
-      values.add(column.getValue(rowIndex));
+    for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+      values.add(getColumn(columnIndex).getValue(rowIndex));
     }
     return values;
   }
 
   public void clear() {
-    for (ColumnVector column : columns) {
-      column.clear();
+    for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+      getColumn(columnIndex).clear();
     }
     rowCount = 0;
   }
@@ -86,7 +121,7 @@ public final class RowBatch {
   /** Appends one row of scalars. */
   public void appendValues(List<? extends @Nullable Object> values) {
     for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
-      columns[columnIndex].appendValue(values.get(columnIndex));
+      getColumn(columnIndex).appendValue(values.get(columnIndex));
     }
     rowCount++;
   }
@@ -94,7 +129,7 @@ public final class RowBatch {
   /** Appends copies of the rows {@code source[start, start + count)}. */
   public void appendRange(RowBatch source, int start, int count) {
     for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
-      columns[columnIndex].appendRange(source.columns[columnIndex], start, count);
+      getColumn(columnIndex).appendRange(source.getColumn(columnIndex), start, count);
     }
     rowCount += count;
   }
@@ -102,7 +137,7 @@ public final class RowBatch {
   /** Appends copies of the rows of {@code source} at {@code indexes[start, start + count)}. */
   public void appendSelected(RowBatch source, int[] indexes, int start, int count) {
     for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
-      columns[columnIndex].appendSelected(source.columns[columnIndex], indexes, start, count);
+      getColumn(columnIndex).appendSelected(source.getColumn(columnIndex), indexes, start, count);
     }
     rowCount += count;
   }
@@ -110,7 +145,7 @@ public final class RowBatch {
   /** Applies {@link ColumnVector#gather} to every column. */
   public void gather(RowBatch source, int[] indexes, int count) {
     for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
-      columns[columnIndex].gather(source.columns[columnIndex], indexes, count);
+      source.gatherColumn(columnIndex, indexes, count, getColumn(columnIndex));
     }
     rowCount = count;
   }
@@ -126,15 +161,15 @@ public final class RowBatch {
   public void computeHashes(int[] keyColumns, long[] hashes) {
     Arrays.fill(hashes, 0, rowCount, Hashing.SEED);
     for (int keyColumn : keyColumns) {
-      columns[keyColumn].absorbInto(hashes);
+      getColumn(keyColumn).absorbInto(hashes);
     }
   }
 
   /** See {@link ColumnVector#getRetainedBytes}. */
   public long getRetainedBytes() {
     long totalBytes = 0;
-    for (ColumnVector column : columns) {
-      totalBytes += column.getRetainedBytes();
+    for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+      totalBytes += getColumn(columnIndex).getRetainedBytes();
     }
     return totalBytes;
   }
@@ -142,25 +177,35 @@ public final class RowBatch {
   /** See {@link ColumnVector#getSizeInBytes}. */
   public long getSizeInBytes() {
     long totalBytes = 0;
-    for (ColumnVector column : columns) {
-      totalBytes += column.getSizeInBytes();
+    for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+      totalBytes += getColumn(columnIndex).getSizeInBytes();
     }
     return totalBytes;
   }
 
   /** Writes the rows, but not their representations. */
   public void write(BinaryWriter writer) {
+    write(writer, null);
+  }
+
+  /** Writes the rows for a reader in this process, which will have the same {@code localPool}. */
+  public void write(BinaryWriter writer, @Nullable StringPool localPool) {
     writer.writeVarInt(rowCount);
-    for (ColumnVector column : columns) {
-      column.write(writer);
+    for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+      getColumn(columnIndex).write(writer, localPool);
     }
   }
 
   /** Replaces the rows with the output of {@link #write}. It may share the reader's buffer. */
   public void read(BinaryReader reader) {
+    read(reader, null);
+  }
+
+  /** Reads what was written with {@code localPool}. */
+  public void read(BinaryReader reader, @Nullable StringPool localPool) {
     rowCount = reader.readVarInt();
-    for (ColumnVector column : columns) {
-      column.read(reader, rowCount);
+    for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+      getColumn(columnIndex).read(reader, rowCount, localPool);
     }
   }
 }

@@ -1,7 +1,8 @@
 package io.lepanto.execution.dataflow;
 
-import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.common.vector.RowView;
 import io.lepanto.execution.dataflow.NodeStatistics.Counter;
 import io.lepanto.execution.expression.RowFilter;
 import io.lepanto.execution.function.StatementContext;
@@ -18,14 +19,14 @@ import io.lepanto.sql.plan.PlanNode.Scan;
 import io.lepanto.storage.Morsel;
 import io.lepanto.storage.ScanCursor;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
  * One thread's part of a scan. It applies the conjuncts and the runtime filters one at a time, and
- * decodes each column only for the rows that are left when it is first needed.
+ * passes on batches whose columns are decoded only for the rows that some operator reads.
  */
 final class ScanDriver {
   private static final int PROMOTION_RATIO = 4;
@@ -40,22 +41,15 @@ final class ScanDriver {
       StatementContext statement,
       NodeStatistics statistics) {}
 
-  /** A reusable batch of the table columns at {@code columnIndexes}. */
-  private record ColumnGroup(int[] columnIndexes, RowBatch batch) {
-    ColumnGroup(int[] columnIndexes) {
-      this(columnIndexes, new RowBatch(new ColumnVector[columnIndexes.length], 0));
-    }
-  }
-
   /** A conjunct or a runtime filter, with the rows that it has tested and passed. */
   private static final class FilterStep {
-    private final ColumnGroup input;
+    private final RowView input;
     private final RowPredicate predicate;
     private final boolean isRuntimeFilter;
     private long testedCount;
     private long passedCount;
 
-    FilterStep(ColumnGroup input, RowPredicate predicate, boolean isRuntimeFilter) {
+    FilterStep(RowView input, RowPredicate predicate, boolean isRuntimeFilter) {
       this.input = input;
       this.predicate = predicate;
       this.isRuntimeFilter = isRuntimeFilter;
@@ -70,19 +64,11 @@ final class ScanDriver {
   private final BatchConsumer consumer;
   private final NodeStatistics statistics;
   private final List<FilterStep> steps = new ArrayList<>();
-  private final ColumnGroup output;
-  private final RowBatch wholeColumns;
-  private final RowBatch selectedColumns;
-  private final boolean[] isWholeColumnDecoded;
-
-  /** For each column, the row count of the selection that {@code selectedColumns} holds. */
-  private final int[] decodedSelectionCounts;
-
+  private final List<Representation> representations;
+  private final RowView output;
+  private final IdentityHashMap<ScanCursor, CursorColumns> cursorColumns = new IdentityHashMap<>();
   private final int[] selection = new int[RowBatch.TARGET_ROW_COUNT];
   private final int[] survivors = new int[RowBatch.TARGET_ROW_COUNT];
-  private int batchRowCount;
-
-  /** It only shrinks within a batch, so it identifies the selection. */
   private int selectedCount;
 
   ScanDriver(Specification specification, OperatorContext context, BatchConsumer consumer) {
@@ -90,12 +76,13 @@ final class ScanDriver {
     this.consumer = consumer;
     statistics = specification.statistics();
     Scan scan = specification.scan();
+    representations = Columns.getRepresentations(scan.tableColumns());
     for (Expression conjunct : Expressions.splitConjuncts(scan.filter())) {
       List<Column> usedColumns = Expressions.listColumns(List.of(conjunct));
       RowFilter filter = RowFilter.compile(conjunct, usedColumns);
       steps.add(
           new FilterStep(
-              new ColumnGroup(Columns.findIndexes(scan.tableColumns(), usedColumns)),
+              new RowView(representations, Columns.findIndexes(scan.tableColumns(), usedColumns)),
               (batch, rows) -> filter.selectRows(batch, specification.statement(), rows),
               false));
     }
@@ -103,30 +90,26 @@ final class ScanDriver {
       int[] keyIndexes = IntStream.range(0, keyFilter.keyColumns().length).toArray();
       steps.add(
           new FilterStep(
-              new ColumnGroup(keyFilter.keyColumns()),
+              new RowView(representations, keyFilter.keyColumns()),
               keyFilter.filter().createProbe(keyIndexes)::selectRows,
               true));
     }
-    output = new ColumnGroup(Columns.findIndexes(scan.tableColumns(), scan.columns()));
-    wholeColumns = RowBatch.create(Columns.getRepresentations(scan.tableColumns()));
-    selectedColumns = RowBatch.create(wholeColumns.getRepresentations());
-    isWholeColumnDecoded = new boolean[wholeColumns.getColumnCount()];
-    decodedSelectionCounts = new int[wholeColumns.getColumnCount()];
+    output = new RowView(representations, Columns.findIndexes(scan.tableColumns(), scan.columns()));
   }
 
   void scanMorsel(ScanCursor cursor, Morsel morsel) {
     long scannedCount = 0;
     long runtimeFilteredCount = 0;
     cursor.openMorsel(morsel);
-    while ((batchRowCount = cursor.nextBatch()) > 0) {
+    CursorColumns columns =
+        cursorColumns.computeIfAbsent(cursor, _ -> new CursorColumns(cursor, representations));
+    for (RowBatch batch; (batch = columns.nextBatch()) != null; ) {
       context.checkpoint();
-      selectedCount = batchRowCount;
-      Arrays.fill(isWholeColumnDecoded, false);
-      Arrays.fill(decodedSelectionCounts, 0);
-      scannedCount += batchRowCount;
-      runtimeFilteredCount += applySteps(cursor);
+      selectedCount = batch.getRowCount();
+      scannedCount += selectedCount;
+      runtimeFilteredCount += applySteps(batch);
       if (selectedCount > 0) {
-        consumer.accept(readColumns(cursor, output));
+        consumer.accept(viewSelection(batch, output));
       }
     }
     promoteSelectiveFilters();
@@ -135,12 +118,12 @@ final class ScanDriver {
   }
 
   /** Narrows the selection, and returns the number of rows that runtime filters removed. */
-  private int applySteps(ScanCursor cursor) {
+  private int applySteps(RowBatch batch) {
     int runtimeFilteredCount = 0;
     for (int stepIndex = 0; stepIndex < steps.size() && selectedCount > 0; stepIndex++) {
       FilterStep step = steps.get(stepIndex);
-      RowBatch input = readColumns(cursor, step.input);
-      if (selectedCount == batchRowCount) {
+      RowBatch input = viewSelection(batch, step.input);
+      if (selectedCount == batch.getRowCount()) {
         selectedCount = step.predicate.selectRows(input, selection);
       } else {
         selectedCount = step.predicate.selectRows(input, survivors);
@@ -167,32 +150,8 @@ final class ScanDriver {
     }
   }
 
-  private RowBatch readColumns(ScanCursor cursor, ColumnGroup group) {
-    for (int position = 0; position < group.columnIndexes().length; position++) {
-      group.batch().setColumn(position, readColumn(cursor, group.columnIndexes()[position]));
-    }
-    group.batch().setRowCount(selectedCount);
-    return group.batch();
-  }
-
-  private ColumnVector readColumn(ScanCursor cursor, int columnIndex) {
-    ColumnVector whole = wholeColumns.getColumn(columnIndex);
-    if (selectedCount == batchRowCount) {
-      if (!isWholeColumnDecoded[columnIndex]) {
-        cursor.readColumn(columnIndex, whole);
-        isWholeColumnDecoded[columnIndex] = true;
-      }
-      return whole;
-    }
-    ColumnVector selected = selectedColumns.getColumn(columnIndex);
-    if (decodedSelectionCounts[columnIndex] != selectedCount) {
-      if (isWholeColumnDecoded[columnIndex]) {
-        selected.gather(whole, selection, selectedCount);
-      } else {
-        cursor.readSelected(columnIndex, selection, selectedCount, selected);
-      }
-      decodedSelectionCounts[columnIndex] = selectedCount;
-    }
-    return selected;
+  private RowBatch viewSelection(RowBatch batch, RowView view) {
+    return view.selectRows(
+        batch, selectedCount == batch.getRowCount() ? null : selection, selectedCount);
   }
 }

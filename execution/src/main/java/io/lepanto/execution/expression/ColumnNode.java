@@ -15,11 +15,14 @@ final class ColumnNode extends Node {
 
   @Override
   ColumnVector evaluate(Frame frame, int[] rows, int count) {
-    ColumnVector column = frame.batch().getColumn(columnIndex);
-    if (count == column.getSize()) {
-      return column;
+    if (count == frame.batch().getRowCount()) {
+      return frame.batch().getColumn(columnIndex);
     }
-    selectedValues.gather(column, rows, count);
+    frame.batch().gatherColumn(columnIndex, rows, count, selectedValues);
     return selectedValues;
+  }
+
+  int getColumnIndex() {
+    return columnIndex;
   }
 }

@@ -1,5 +1,6 @@
 package io.lepanto.execution.expression;
 
+import io.lepanto.common.simd.Selections;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
@@ -101,8 +102,8 @@ final class ComparisonNode extends Node {
     for (int index = 0; index < result.getSize(); index++) {
       int bitIndex =
           1
-              + isAtMost(rightValues[index], leftValues[index])
-              - isAtMost(leftValues[index], rightValues[index]);
+              + Selections.isAtMost(rightValues[index], leftValues[index])
+              - Selections.isAtMost(leftValues[index], rightValues[index]);
       output[index] = (orderMask >> bitIndex) & 1;
     }
   }

@@ -45,4 +45,9 @@ public final class ExpressionEvaluator {
     int rowCount = batch.getRowCount();
     return rowCount == 0 ? emptyResult : root.evaluate(frame, frame.getAllRows(), rowCount);
   }
+
+  /** Returns the index of the column that the expression only passes on, or -1. */
+  int getPassedColumn() {
+    return root instanceof ColumnNode column ? column.getColumnIndex() : -1;
+  }
 }

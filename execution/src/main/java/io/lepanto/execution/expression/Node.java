@@ -1,5 +1,6 @@
 package io.lepanto.execution.expression;
 
+import io.lepanto.common.simd.Selections;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
 
@@ -10,12 +11,6 @@ import io.lepanto.common.vector.LongVector;
  * not empty. It computes nothing for other rows, so they cannot cause an error.
  */
 abstract class Node {
-  /** The rows at the start of a batch that decide which loop tests a range. */
-  private static final int SAMPLE_ROW_COUNT = 128;
-
-  /** Up to this many matches in the sample, a branch for each row is predicted well. */
-  private static final int MAX_SPARSE_MATCH_COUNT = 2;
-
   /**
    * Returns a read-only vector of {@code count} values, one for each of the rows in turn. It is
    * valid until the next call, and may be a vector of the batch.
@@ -41,60 +36,13 @@ abstract class Node {
   /** Like the other overload, with the longs of {@code vector} given as {@code values}. */
   static int selectRange(
       ColumnVector vector, long[] values, long low, long high, int[] rows, int[] output) {
-    // One signed comparison of biased values tests both bounds.
-    long bias = Long.MIN_VALUE - low;
-    long limit = high + bias;
     int count = vector.getSize();
-    int outputCount = 0;
-    if (vector.mayHaveNulls()) {
-      boolean[] nulls = vector.getNulls();
-      for (int index = 0; index < count; index++) {
-        output[outputCount] = rows[index];
-        outputCount += isAtMost(values[index] + bias, limit) & (nulls[index] ? 0 : 1);
-      }
-      return outputCount;
+    if (vector instanceof LongVector longs && longs.isConstant()) {
+      int selectedCount = Long.compareUnsigned(values[0] - low, high - low) <= 0 ? count : 0;
+      System.arraycopy(rows, 0, output, 0, selectedCount);
+      return selectedCount;
     }
-    int sampleCount = Math.min(count, SAMPLE_ROW_COUNT);
-    int sampleMatchCount = 0;
-    for (int index = 0; index < sampleCount; index++) {
-      sampleMatchCount += isAtMost(values[index] + bias, limit);
-    }
-    if (sampleMatchCount == sampleCount && areAllAtMost(values, count, bias, limit)) {
-      System.arraycopy(rows, 0, output, 0, count);
-      return count;
-    } else if (sampleMatchCount <= MAX_SPARSE_MATCH_COUNT) {
-      for (int index = 0; index < count; index++) {
-        if (values[index] + bias <= limit) {
-          output[outputCount++] = rows[index];
-        }
-      }
-    } else {
-      for (int index = 0; index < count; index++) {
-        output[outputCount] = rows[index];
-        outputCount += isAtMost(values[index] + bias, limit);
-      }
-    }
-    return outputCount;
-  }
-
-  /** Unlike a selection, this vectorizes. Sorted data makes it true for most batches or none. */
-  private static boolean areAllAtMost(long[] values, int count, long bias, long limit) {
-    long combinedSigns = 0;
-    for (int index = 0; index < count; index++) {
-      combinedSigns |= computeExcessSign(values[index] + bias, limit);
-    }
-    return combinedSigns >= 0;
-  }
-
-  /** Returns a value that is negative exactly if {@code left > right}. */
-  private static long computeExcessSign(long left, long right) {
-    long difference = right - left;
-    return difference ^ ((right ^ left) & (difference ^ right));
-  }
-
-  /** Returns 1 if {@code left <= right} and otherwise 0, by arithmetic that cannot be a branch. */
-  static int isAtMost(long left, long right) {
-    return (int) (~computeExcessSign(left, right) >>> 63);
+    return Selections.selectRange(values, vector.getNulls(), count, low, high, rows, output);
   }
 
   /** Sets the NULL flag of {@code result} wherever {@code source} has it. */

@@ -1,5 +1,6 @@
 package io.lepanto.execution.expression;
 
+import io.lepanto.common.simd.Selections;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
 
@@ -35,12 +36,6 @@ final class NullTestNode extends Node {
       System.arraycopy(rows, 0, output, 0, count * nonNullResult);
       return count * nonNullResult;
     }
-    boolean[] nulls = values.getNulls();
-    int outputCount = 0;
-    for (int index = 0; index < count; index++) {
-      output[outputCount] = rows[index];
-      outputCount += (nulls[index] ? 1 : 0) ^ nonNullResult;
-    }
-    return outputCount;
+    return Selections.selectFlags(values.getNulls(), count, nonNullResult == 0, rows, output);
   }
 }

@@ -1,5 +1,6 @@
 package io.lepanto.execution.expression;
 
+import io.lepanto.common.vector.ColumnLoader;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.function.StatementContext;
@@ -8,13 +9,15 @@ import io.lepanto.sql.plan.Expression;
 import java.util.List;
 
 /** Evaluates a list of expressions on batches, as {@link ExpressionEvaluator} does for one. */
-public final class Projection {
+public final class Projection implements ColumnLoader {
   private final List<ExpressionEvaluator> evaluators;
   private final RowBatch output;
+  private RowBatch input;
 
   private Projection(List<ExpressionEvaluator> evaluators) {
     this.evaluators = evaluators;
     output = new RowBatch(new ColumnVector[evaluators.size()], 0);
+    input = output;
   }
 
   /** Compiles {@code expressions} for batches whose columns are {@code layout}. */
@@ -27,10 +30,24 @@ public final class Projection {
 
   /** Returns a read-only batch that is valid until the next call or until {@code batch} changes. */
   public RowBatch project(RowBatch batch, StatementContext context) {
+    input = batch;
+    output.deferColumns(this, batch.getRowCount());
     for (int index = 0; index < evaluators.size(); index++) {
-      output.setColumn(index, evaluators.get(index).evaluate(batch, context));
+      if (evaluators.get(index).getPassedColumn() < 0) {
+        output.setColumn(index, evaluators.get(index).evaluate(batch, context));
+      }
     }
-    output.setRowCount(batch.getRowCount());
     return output;
+  }
+
+  @Override
+  public ColumnVector loadColumn(int columnIndex) {
+    return input.getColumn(evaluators.get(columnIndex).getPassedColumn());
+  }
+
+  @Override
+  public boolean tryGatherColumn(int columnIndex, int[] indexes, int count, ColumnVector target) {
+    input.gatherColumn(evaluators.get(columnIndex).getPassedColumn(), indexes, count, target);
+    return true;
   }
 }

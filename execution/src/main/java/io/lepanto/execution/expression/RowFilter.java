@@ -1,6 +1,7 @@
 package io.lepanto.execution.expression;
 
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.common.vector.RowView;
 import io.lepanto.execution.function.StatementContext;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
@@ -15,9 +16,11 @@ public final class RowFilter {
   private final Node root;
   private final int[] usedColumns;
   private int[] ownSelection = new int[0];
-  private @Nullable RowBatch output;
+  private final List<Column> layout;
+  private @Nullable RowView output;
 
-  private RowFilter(Node root, int[] usedColumns) {
+  private RowFilter(Node root, int[] usedColumns, List<Column> layout) {
+    this.layout = layout;
     this.root = root;
     this.usedColumns = usedColumns;
   }
@@ -25,7 +28,7 @@ public final class RowFilter {
   /** Compiles {@code condition} for batches whose columns are {@code layout}. */
   public static RowFilter compile(Expression condition, List<Column> layout) {
     ExpressionCompiler compiler = new ExpressionCompiler(layout);
-    return new RowFilter(compiler.compile(condition), compiler.getUsedColumns());
+    return new RowFilter(compiler.compile(condition), compiler.getUsedColumns(), layout);
   }
 
   /** Returns the indexes of the only columns that selecting rows reads. */
@@ -56,9 +59,9 @@ public final class RowFilter {
       return batch;
     }
     if (output == null) {
-      output = RowBatch.create(batch.getRepresentations());
+      output =
+          new RowView(layout.stream().map(column -> column.type().getRepresentation()).toList());
     }
-    output.gather(batch, ownSelection, count);
-    return output;
+    return output.selectRows(batch, ownSelection, count);
   }
 }

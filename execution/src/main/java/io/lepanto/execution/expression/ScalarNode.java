@@ -2,6 +2,7 @@ package io.lepanto.execution.expression;
 
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.LongVector;
 import io.lepanto.execution.function.StatementContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +63,11 @@ final class ScalarNode extends Node {
   ColumnVector evaluate(Frame frame, int[] rows, int count) {
     Object scalar = getValue(frame.context());
     if (repeatedValue.getSize() != count) {
-      repeatedValue.fill(scalar, count);
+      if (scalar instanceof Long number) {
+        ((LongVector) repeatedValue).fillConstant(number, count);
+      } else {
+        repeatedValue.fill(scalar, count);
+      }
     }
     return repeatedValue;
   }

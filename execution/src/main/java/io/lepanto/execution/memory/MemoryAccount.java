@@ -1,5 +1,8 @@
 package io.lepanto.execution.memory;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
 /**
  * The memory of one query on one node. Closing the account returns every reservation to the pool,
  * so an operator that fails needs no cleanup. Thread-safe.
@@ -7,6 +10,7 @@ package io.lepanto.execution.memory;
 public final class MemoryAccount implements AutoCloseable {
   private final MemoryPool pool;
   private final long limitBytes;
+  private final Set<MemoryFile> files = ConcurrentHashMap.newKeySet();
   private long reservedBytes;
   private long peakBytes;
   private boolean isClosed;
@@ -39,9 +43,26 @@ public final class MemoryAccount implements AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
-    addReservedBytes(-reservedBytes);
-    isClosed = true;
+  public void close() {
+    files.forEach(MemoryFile::close);
+    synchronized (this) {
+      addReservedBytes(-reservedBytes);
+      isClosed = true;
+    }
+  }
+
+  PagePool getPagePool() {
+    return pool.getPagePool();
+  }
+
+  MemoryFile createFile(MemoryReservation reservation) {
+    MemoryFile file = new MemoryFile(this, reservation);
+    files.add(file);
+    return file;
+  }
+
+  void removeFile(MemoryFile file) {
+    files.remove(file);
   }
 
   synchronized void addReservedBytes(long deltaBytes) {

@@ -56,6 +56,11 @@ public final class MemoryReservation implements AutoCloseable {
     forceReserve(-byteCount);
   }
 
+  /** Returns an empty file whose pages count toward this reservation until it is closed. */
+  public MemoryFile createFile() {
+    return account.createFile(this);
+  }
+
   /** Releases everything. The reservation remains usable. */
   @Override
   public synchronized void close() {

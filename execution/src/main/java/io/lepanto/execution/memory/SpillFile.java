@@ -1,19 +1,16 @@
 package io.lepanto.execution.memory;
 
-import io.lepanto.common.codec.BinaryReader;
-import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.DiskFile;
 import io.lepanto.common.io.IoPriority;
-import io.lepanto.common.vector.RowBatch;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 
 /**
- * A temporary file of row batches. It never outlives its process, so lengths and checksums stay in
- * memory and the file needs no header or sync. Thread-safe.
+ * A temporary file of encoded row batches. It never outlives its process, so lengths and checksums
+ * stay in memory and the file needs no header or sync. Thread-safe.
  */
 public final class SpillFile implements AutoCloseable {
   private final SpillSpace space;
@@ -30,28 +27,24 @@ public final class SpillFile implements AutoCloseable {
     this.file = file;
   }
 
-  public Block appendBatch(RowBatch batch) {
-    BinaryWriter writer = new BinaryWriter();
-    batch.write(writer);
-    int length = writer.getSize();
+  /** Appends {@code bytes[0, length)}. */
+  public Block appendBlock(byte[] bytes, int length) {
     long position = sizeBytes.getAndAdd(length);
-    file.write(position, ByteBuffer.wrap(writer.getBuffer(), 0, length), IoPriority.QUERY);
+    file.write(position, ByteBuffer.wrap(bytes, 0, length), IoPriority.QUERY);
     space.addSpilledBytes(length);
-    return new Block(position, length, computeChecksum(writer.getBuffer(), length));
+    return new Block(position, length, computeChecksum(bytes, length));
   }
 
-  /** Replaces the rows of {@code target} with those of {@code block}, or fails with XX001. */
-  public void readBatch(Block block, RowBatch target) {
-    byte[] bytes = new byte[block.length()];
-    file.read(block.position(), ByteBuffer.wrap(bytes), IoPriority.QUERY);
-    int checksum = computeChecksum(bytes, bytes.length);
+  /** Reads {@code block} to the start of {@code bytes}, or fails with XX001. */
+  public void readBlock(Block block, byte[] bytes) {
+    file.read(block.position(), ByteBuffer.wrap(bytes, 0, block.length()), IoPriority.QUERY);
+    int checksum = computeChecksum(bytes, block.length());
     if (checksum != block.checksum()) {
       throw new DatabaseException(
           SqlState.DATA_CORRUPTED,
           "spill file is corrupt: path=%s, position=%d, expectedChecksum=%08x, actualChecksum=%08x"
               .formatted(path, block.position(), block.checksum(), checksum));
     }
-    target.read(new BinaryReader(bytes));
   }
 
   /** Deletes the file. */

@@ -1,5 +1,6 @@
 package io.lepanto.execution.operator;
 
+import io.lepanto.common.simd.Selections;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
@@ -37,15 +38,6 @@ public final class Batches {
         batch.getRowCount());
   }
 
-  /** Returns whether any of {@code values[0, count)} is negative. It vectorizes. */
-  public static boolean hasNegative(int[] values, int count) {
-    int combinedBits = 0;
-    for (int index = 0; index < count; index++) {
-      combinedBits |= values[index];
-    }
-    return combinedBits < 0;
-  }
-
   /** Returns an empty batch that holds {@code capacity} rows without growing. */
   public static RowBatch allocateBatch(List<Representation> representations, int capacity) {
     RowBatch batch = RowBatch.create(representations);
@@ -54,30 +46,6 @@ public final class Batches {
     }
     batch.clear();
     return batch;
-  }
-
-  /**
-   * Stores the indexes of the non-negative {@code values[0, count)}, possibly in place; returns
-   * their number.
-   */
-  public static int selectNonNegative(int[] values, int count, int[] selection) {
-    int selectedCount = 0;
-    for (int index = 0; index < count; index++) {
-      int value = values[index];
-      selection[selectedCount] = index;
-      selectedCount += ~value >>> 31;
-    }
-    return selectedCount;
-  }
-
-  /** Stores the indexes of the negative {@code values[0, count)}; returns their number. */
-  public static int selectNegative(int[] values, int count, int[] selection) {
-    int selectedCount = 0;
-    for (int index = 0; index < count; index++) {
-      selection[selectedCount] = index;
-      selectedCount += values[index] >>> 31;
-    }
-    return selectedCount;
   }
 
   /** Compacts {@code selection[0, count)} to the rows that are not NULL; returns the new count. */
@@ -93,6 +61,12 @@ public final class Batches {
       selectedCount += nulls[row] ? 0 : 1;
     }
     return selectedCount;
+  }
+
+  /** Stores the indexes of the values of {@code column} that are not NULL; returns their count. */
+  public static int selectNonNull(ColumnVector column, int[] selection) {
+    int count = column.getSize();
+    return Selections.selectFlags(column.getNulls(), count, false, getIdentity(count), selection);
   }
 
   /** Sets {@code target[i] = source[selection[i]]}; in place if the selection is ascending. */

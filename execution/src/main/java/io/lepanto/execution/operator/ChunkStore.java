@@ -1,8 +1,11 @@
 package io.lepanto.execution.operator;
 
-import io.lepanto.common.vector.RowBatch;
+import io.lepanto.common.vector.StringPool;
+import io.lepanto.execution.memory.MemoryFile;
 import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.execution.memory.SpillFile;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The memory reservation and spill file that related {@link RowBuffer}s share. Thread-safe. */
@@ -10,19 +13,41 @@ public final class ChunkStore implements AutoCloseable {
   private final OperatorContext context;
   private final MemoryReservation reservation;
   private final boolean prefersMemory;
+  private final StringPool stringPool = StringPool.getCurrent();
+  private final Set<MemoryFile> memoryFiles = ConcurrentHashMap.newKeySet();
   private volatile @Nullable SpillFile file;
 
-  /** An immutable batch of rows. */
-  sealed interface Chunk {
-    int rowCount();
+  /** The encoded form of one batch. */
+  sealed interface Block {
+    int getLength();
 
-    long sizeInBytes();
+    /** Copies the bytes to the start of {@code target}. */
+    void readBytes(byte[] target);
   }
 
-  private record Resident(RowBatch batch, int rowCount, long sizeInBytes) implements Chunk {}
+  record Resident(MemoryFile file, long position, int length) implements Block {
+    @Override
+    public int getLength() {
+      return length;
+    }
 
-  private record Spilled(SpillFile file, SpillFile.Block block, int rowCount, long sizeInBytes)
-      implements Chunk {}
+    @Override
+    public void readBytes(byte[] target) {
+      file.readBytes(position, target, length);
+    }
+  }
+
+  private record Spilled(SpillFile file, SpillFile.Block block) implements Block {
+    @Override
+    public int getLength() {
+      return block.length();
+    }
+
+    @Override
+    public void readBytes(byte[] target) {
+      file.readBlock(block, target);
+    }
+  }
 
   private ChunkStore(OperatorContext context, boolean prefersMemory) {
     this.context = context;
@@ -30,12 +55,12 @@ public final class ChunkStore implements AutoCloseable {
     this.prefersMemory = prefersMemory;
   }
 
-  /** Returns a store that spills only the chunks for which it gets no memory. */
+  /** Returns a store that spills only the blocks for which it gets no memory. */
   public static ChunkStore createInMemory(OperatorContext context) {
     return new ChunkStore(context, true);
   }
 
-  /** Returns a store that spills every chunk, for an operator that needs the memory otherwise. */
+  /** Returns a store that spills every block, for an operator that needs the memory otherwise. */
   public static ChunkStore createOnDisk(OperatorContext context) {
     return new ChunkStore(context, false);
   }
@@ -48,39 +73,34 @@ public final class ChunkStore implements AutoCloseable {
     return context;
   }
 
-  /** Takes ownership of {@code batch}. */
-  Chunk addChunk(RowBatch batch) {
-    if (prefersMemory && reservation.tryReserve(batch.getRetainedBytes())) {
-      return new Resident(batch, batch.getRowCount(), batch.getSizeInBytes());
-    }
+  boolean prefersMemory() {
+    return prefersMemory;
+  }
+
+  /** Returns the pool whose strings the blocks refer to by code. */
+  StringPool getStringPool() {
+    return stringPool;
+  }
+
+  MemoryFile createMemoryFile() {
+    MemoryFile memoryFile = reservation.createFile();
+    memoryFiles.add(memoryFile);
+    return memoryFile;
+  }
+
+  void closeMemoryFile(MemoryFile memoryFile) {
+    memoryFiles.remove(memoryFile);
+    memoryFile.close();
+  }
+
+  Block spillBlock(byte[] bytes, int length) {
     SpillFile spillFile = openFile();
-    return new Spilled(
-        spillFile, spillFile.appendBatch(batch), batch.getRowCount(), batch.getSizeInBytes());
-  }
-
-  /**
-   * Returns the rows of {@code chunk} for reading; a spilled chunk is read into {@code scratch}.
-   */
-  static RowBatch readChunk(Chunk chunk, RowBatch scratch) {
-    return switch (chunk) {
-      case Resident resident -> resident.batch();
-      case Spilled spilled -> {
-        spilled.file().readBatch(spilled.block(), scratch);
-        yield scratch;
-      }
-    };
-  }
-
-  /** Releases the memory of a chunk that nothing refers to any more. */
-  void releaseChunk(Chunk chunk) {
-    if (chunk instanceof Resident resident) {
-      reservation.release(resident.batch().getRetainedBytes());
-    }
+    return new Spilled(spillFile, spillFile.appendBlock(bytes, length));
   }
 
   @Override
   public synchronized void close() {
-    reservation.close();
+    memoryFiles.forEach(this::closeMemoryFile);
     if (file != null) {
       file.close();
     }

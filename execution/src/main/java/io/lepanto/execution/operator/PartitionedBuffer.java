@@ -1,5 +1,6 @@
 package io.lepanto.execution.operator;
 
+import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
 import java.util.Arrays;
@@ -16,18 +17,27 @@ public final class PartitionedBuffer implements AutoCloseable {
   private static final int PARTITION_BITS = 6;
   public static final int PARTITION_COUNT = 1 << PARTITION_BITS;
 
-  private static final int MAX_CHUNK_ROW_COUNT = 1024;
-  private static final int MIN_CHUNK_BYTES = 2 << 10;
-  private static final int MAX_CHUNK_BYTES = 128 << 10;
+  /**
+   * A writer partitions this many bytes of rows at once, at most, so that they fit the L2 cache.
+   */
+  private static final int MAX_STAGED_BYTES = 512 << 10;
 
-  /** The incomplete chunks, one for each driver and partition, get this fraction of the limit. */
+  private static final int MIN_STAGED_BYTES = 128 << 10;
+
+  /** The staged rows of all drivers get this fraction of the limit. */
   private static final int MEMORY_DIVISOR = 16;
 
+  /**
+   * The most rows of one block. It is no power of two, so that the lists fall into different cache
+   * sets.
+   */
+  private static final int LIST_CAPACITY = 16 * 41;
+
   private final ChunkStore store;
+  private final List<Representation> representations;
   private final int[] keyColumns;
   private final int hashShift;
-  private final int chunkBytes;
-  private final int chunkRowCount;
+  private final int stagedByteLimit;
   private final RowBuffer[] partitions = new RowBuffer[PARTITION_COUNT];
 
   /** Takes ownership of {@code store}. The first {@code level} is 0. */
@@ -39,10 +49,8 @@ public final class PartitionedBuffer implements AutoCloseable {
     OperatorContext context = store.getContext();
     long driverBytes =
         context.getMemoryAccount().getLimitBytes() / MEMORY_DIVISOR / context.getDriverCount();
-    chunkBytes = Math.clamp(driverBytes / PARTITION_COUNT, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
-    chunkRowCount =
-        Math.clamp(
-            chunkBytes / Long.BYTES / Math.max(1, representations.size()), 1, MAX_CHUNK_ROW_COUNT);
+    stagedByteLimit = Math.clamp(driverBytes, MIN_STAGED_BYTES, MAX_STAGED_BYTES);
+    this.representations = representations;
     Arrays.setAll(partitions, _ -> new RowBuffer(store, representations));
   }
 
@@ -63,51 +71,73 @@ public final class PartitionedBuffer implements AutoCloseable {
     store.close();
   }
 
+  /** Collects rows, with a list of them for each partition, and writes each list as one block. */
   private final class Writer implements BatchConsumer {
-    private final RowBuffer.Writer[] writers = new RowBuffer.Writer[PARTITION_COUNT];
-    private final int[] offsets = new int[PARTITION_COUNT];
+    private final RowBatch stagedRows = RowBatch.create(representations);
+    private final RowBatch blockRows = RowBatch.create(representations);
+    private final BinaryWriter encoder = new BinaryWriter();
+    private final int[] listSizes = new int[PARTITION_COUNT];
+    private int[] lists = new int[0];
     private long[] hashes = new long[0];
-    private int[] sortedRows = new int[0];
-
-    Writer() {
-      Arrays.setAll(writers, index -> partitions[index].createWriter(chunkRowCount, chunkBytes));
-    }
+    private long stagedBytes;
 
     @Override
     public void accept(RowBatch batch) {
       int rowCount = batch.getRowCount();
+      if (rowCount == 0) {
+        return;
+      }
+      lists = Batches.ensureLength(lists, PARTITION_COUNT * LIST_CAPACITY);
       hashes = Batches.ensureLength(hashes, rowCount);
-      sortedRows = Batches.ensureLength(sortedRows, rowCount);
       batch.computeHashes(keyColumns, hashes);
-      sortByPartition(rowCount);
-      int start = 0;
-      for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-        writers[partition].appendSelected(batch, sortedRows, start, offsets[partition]);
-        start = offsets[partition];
+      int firstRow = stagedRows.getRowCount();
+      stagedRows.appendRange(batch, 0, rowCount);
+      for (int row = 0; (row = listRows(row, rowCount, firstRow)) < rowCount; ) {
+        writeList(getPartitionIndex(hashes[row]));
       }
-    }
-
-    /** A counting sort, which leaves the end of each partition in {@code offsets}. */
-    private void sortByPartition(int rowCount) {
-      Arrays.fill(offsets, 0);
-      for (int row = 0; row < rowCount; row++) {
-        offsets[(int) (hashes[row] >>> hashShift) & (PARTITION_COUNT - 1)]++;
-      }
-      int start = 0;
-      for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-        int partitionRowCount = offsets[partition];
-        offsets[partition] = start;
-        start += partitionRowCount;
-      }
-      for (int row = 0; row < rowCount; row++) {
-        sortedRows[offsets[(int) (hashes[row] >>> hashShift) & (PARTITION_COUNT - 1)]++] = row;
+      long batchBytes = Math.max(batch.getSizeInBytes(), 2L * Long.BYTES * rowCount);
+      stagedBytes += batchBytes;
+      if (stagedBytes + batchBytes > stagedByteLimit) {
+        finish();
       }
     }
 
     @Override
     public void finish() {
-      for (RowBuffer.Writer writer : writers) {
-        writer.finish();
+      for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+        writeList(partition);
+      }
+      stagedRows.clear();
+      stagedBytes = 0;
+    }
+
+    /**
+     * Lists rows of a batch from {@code start}; returns the first whose list is full, or the end.
+     */
+    private int listRows(int start, int end, int firstRow) {
+      for (int row = start; row < end; row++) {
+        int partition = getPartitionIndex(hashes[row]);
+        int size = listSizes[partition];
+        if (size == LIST_CAPACITY) {
+          return row;
+        }
+        lists[partition * LIST_CAPACITY + size] = firstRow + row;
+        listSizes[partition] = size + 1;
+      }
+      return end;
+    }
+
+    private int getPartitionIndex(long hash) {
+      return (int) (hash >>> hashShift) & (PARTITION_COUNT - 1);
+    }
+
+    private void writeList(int partition) {
+      if (listSizes[partition] > 0) {
+        blockRows.clear();
+        blockRows.appendSelected(
+            stagedRows, lists, partition * LIST_CAPACITY, listSizes[partition]);
+        partitions[partition].appendBlock(blockRows, encoder, stagedByteLimit / 2);
+        listSizes[partition] = 0;
       }
     }
   }

@@ -1,24 +1,23 @@
 package io.lepanto.execution.operator;
 
+import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
-import io.lepanto.execution.operator.ChunkStore.Chunk;
+import io.lepanto.execution.memory.MemoryFile;
+import io.lepanto.execution.operator.ChunkStore.Block;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Materialized rows, as a list of chunks that are in memory or spilled. Any number of writers may
- * append concurrently. After they have finished, the rows can be replayed any number of times, also
- * concurrently.
+ * Materialized rows, as a list of chunks. A chunk is one or more blocks of packed rows, each in
+ * memory or spilled. Any number of writers may append concurrently. After they have finished, the
+ * rows can be replayed any number of times, also concurrently.
  */
 public final class RowBuffer implements RowSource, AutoCloseable {
   /** A chunk ends at this many bytes for each row of its capacity, which bounds wide chunks. */
   private static final int CHUNK_BYTES_PER_ROW = 128;
-
-  /** A first chunk has room for this many appends like the first, so small inputs stay small. */
-  private static final int FIRST_CHUNK_GROWTH = 32;
 
   private final ChunkStore store;
   private final boolean ownsStore;
@@ -26,6 +25,15 @@ public final class RowBuffer implements RowSource, AutoCloseable {
   private final List<Chunk> chunks = new ArrayList<>();
   private long rowCount;
   private long sizeInBytes;
+  private long storedBytes;
+  private @Nullable MemoryFile memoryFile;
+
+  /** Consecutive blocks that are read as one batch. Only the last chunk changes. */
+  private static final class Chunk {
+    private final List<Block> blocks = new ArrayList<>(1);
+    private int rowCount;
+    private long sizeInBytes;
+  }
 
   public RowBuffer(OperatorContext context, List<Representation> representations) {
     this(ChunkStore.createInMemory(context), true, representations);
@@ -57,12 +65,7 @@ public final class RowBuffer implements RowSource, AutoCloseable {
 
   /** Returns a writer whose chunks have at most {@code chunkRowCount} rows. */
   public Writer createWriter(int chunkRowCount) {
-    return createWriter(chunkRowCount, (long) CHUNK_BYTES_PER_ROW * chunkRowCount);
-  }
-
-  /** Returns a writer whose chunks also end with the append that passes {@code chunkBytes}. */
-  Writer createWriter(int chunkRowCount, long chunkBytes) {
-    return new Writer(chunkRowCount, chunkBytes);
+    return new Writer(chunkRowCount);
   }
 
   public List<Representation> getRepresentations() {
@@ -78,21 +81,26 @@ public final class RowBuffer implements RowSource, AutoCloseable {
     return sizeInBytes;
   }
 
+  /** Returns the bytes of all rows in packed form, spilled or not. */
+  public synchronized long getStoredBytes() {
+    return storedBytes;
+  }
+
   public synchronized int getChunkCount() {
     return chunks.size();
   }
 
   public int getChunkRowCount(int chunkIndex) {
-    return getChunk(chunkIndex).rowCount();
+    return getChunk(chunkIndex).rowCount;
   }
 
   public long getChunkSizeInBytes(int chunkIndex) {
-    return getChunk(chunkIndex).sizeInBytes();
+    return getChunk(chunkIndex).sizeInBytes;
   }
 
-  /** Returns a non-empty chunk for reading. If it is spilled, it is read into {@code scratch}. */
-  public RowBatch readChunk(int chunkIndex, RowBatch scratch) {
-    return ChunkStore.readChunk(getChunk(chunkIndex), scratch);
+  /** Returns a non-empty chunk for reading, which is valid until {@code reader} is used again. */
+  public RowBatch readChunk(int chunkIndex, ChunkReader reader) {
+    return reader.readBlocks(getChunk(chunkIndex).blocks, store.getStringPool());
   }
 
   @Override
@@ -101,18 +109,18 @@ public final class RowBuffer implements RowSource, AutoCloseable {
             store.getContext(),
             getChunkCount(),
             consumer -> {
-              RowBatch scratch = RowBatch.create(representations);
-              return chunkIndex -> consumer.accept(readChunk(chunkIndex, scratch));
+              ChunkReader reader = new ChunkReader(representations);
+              return chunkIndex -> consumer.accept(readChunk(chunkIndex, reader));
             })
         .produce(consumers);
   }
 
   /** Replays on the calling thread, in the order of each writer, and finishes {@code consumer}. */
   public void replayInOrder(BatchConsumer consumer) {
-    RowBatch scratch = RowBatch.create(representations);
+    ChunkReader reader = new ChunkReader(representations);
     for (int index = 0; index < getChunkCount() && !consumer.isSatisfied(); index++) {
       store.getContext().checkpoint();
-      consumer.accept(readChunk(index, scratch));
+      consumer.accept(readChunk(index, reader));
     }
     consumer.finish();
   }
@@ -120,8 +128,14 @@ public final class RowBuffer implements RowSource, AutoCloseable {
   /** Moves the visible rows to a new buffer in the same store, while writers may continue. */
   public synchronized RowBuffer takeRows() {
     RowBuffer taken = new RowBuffer(store, representations);
-    chunks.forEach(taken::addChunk);
+    taken.chunks.addAll(chunks);
+    taken.rowCount = rowCount;
+    taken.sizeInBytes = sizeInBytes;
+    taken.storedBytes = storedBytes;
+    taken.memoryFile = memoryFile;
     chunks.clear();
+    memoryFile = null;
+    storedBytes = 0;
     rowCount = 0;
     sizeInBytes = 0;
     return taken;
@@ -132,9 +146,10 @@ public final class RowBuffer implements RowSource, AutoCloseable {
   public synchronized void close() {
     if (ownsStore) {
       store.close();
-    } else {
-      chunks.forEach(store::releaseChunk);
+    } else if (memoryFile != null) {
+      store.closeMemoryFile(memoryFile);
     }
+    memoryFile = null;
     chunks.clear();
   }
 
@@ -142,29 +157,71 @@ public final class RowBuffer implements RowSource, AutoCloseable {
     return chunks.get(chunkIndex);
   }
 
-  private synchronized void addChunk(Chunk chunk) {
-    chunks.add(chunk);
-    rowCount += chunk.rowCount();
-    sizeInBytes += chunk.sizeInBytes();
+  /**
+   * Appends a non-empty batch as one block.
+   *
+   * @param encoder a working buffer
+   * @param chunkBytes the size up to which the block may join the last chunk
+   */
+  void appendBlock(RowBatch batch, BinaryWriter encoder, long chunkBytes) {
+    encoder.truncate(0);
+    batch.write(encoder, store.getStringPool());
+    if (!store.prefersMemory() || !tryAppendResident(batch, encoder, chunkBytes)) {
+      addBlock(store.spillBlock(encoder.getBuffer(), encoder.getSize()), batch, chunkBytes);
+    }
+  }
+
+  private synchronized boolean tryAppendResident(
+      RowBatch batch, BinaryWriter encoded, long chunkBytes) {
+    if (memoryFile == null) {
+      memoryFile = store.createMemoryFile();
+    }
+    long position = memoryFile.tryAppend(encoded.getBuffer(), encoded.getSize());
+    if (position != MemoryFile.NO_MEMORY) {
+      addBlock(new ChunkStore.Resident(memoryFile, position, encoded.getSize()), batch, chunkBytes);
+    }
+    return position != MemoryFile.NO_MEMORY;
+  }
+
+  private synchronized void addBlock(Block block, RowBatch batch, long chunkBytes) {
+    long batchBytes = batch.getSizeInBytes();
+    if (chunks.isEmpty()
+        || chunks.getLast().rowCount + batch.getRowCount() > RowBatch.TARGET_ROW_COUNT
+        || chunks.getLast().sizeInBytes + batchBytes >= chunkBytes) {
+      chunks.add(new Chunk());
+    }
+    Chunk chunk = chunks.getLast();
+    chunk.blocks.add(block);
+    chunk.rowCount += batch.getRowCount();
+    chunk.sizeInBytes += batchBytes;
+    rowCount += batch.getRowCount();
+    sizeInBytes += batchBytes;
+    storedBytes += block.getLength();
   }
 
   /** Coalesces one driver's rows into chunks. */
   public final class Writer implements BatchConsumer {
     private final int chunkRowCount;
     private final long chunkBytes;
-    private @Nullable RowBatch pending;
+    private final RowBatch pending = RowBatch.create(representations);
+    private final BinaryWriter encoder = new BinaryWriter();
 
-    /** The least capacity of a new chunk, which is the size of the previous one. */
-    private int initialCapacity;
-
-    private Writer(int chunkRowCount, long chunkBytes) {
-      this.chunkBytes = chunkBytes;
+    private Writer(int chunkRowCount) {
+      this.chunkBytes = (long) CHUNK_BYTES_PER_ROW * chunkRowCount;
       this.chunkRowCount = chunkRowCount;
     }
 
     @Override
     public void accept(RowBatch batch) {
-      appendRows(batch, null, 0, batch.getRowCount());
+      int count = batch.getRowCount();
+      if (pending.getRowCount() == 0
+          && count > chunkRowCount / 2
+          && count <= chunkRowCount
+          && batch.getSizeInBytes() <= chunkBytes) {
+        appendBlock(batch, encoder, 0);
+      } else {
+        appendRows(batch, null, 0, count);
+      }
     }
 
     /** Appends copies of the rows of {@code batch} at {@code indexes[start, end)}. */
@@ -174,22 +231,14 @@ public final class RowBuffer implements RowSource, AutoCloseable {
 
     @Override
     public void finish() {
-      if (pending != null) {
-        initialCapacity = pending.getRowCount();
-        addChunk(store.addChunk(pending));
-        pending = null;
+      if (pending.getRowCount() > 0) {
+        appendBlock(pending, encoder, 0);
+        pending.clear();
       }
     }
 
     private void appendRows(RowBatch batch, int @Nullable [] indexes, int start, int end) {
       while (start < end) {
-        if (pending == null) {
-          pending =
-              Batches.allocateBatch(
-                  representations,
-                  Math.clamp(
-                      (long) FIRST_CHUNK_GROWTH * (end - start), initialCapacity, chunkRowCount));
-        }
         int count = Math.min(end - start, chunkRowCount - pending.getRowCount());
         if (indexes == null) {
           pending.appendRange(batch, start, count);

@@ -8,6 +8,7 @@ import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.operator.BatchConsumer;
+import io.lepanto.execution.operator.ChunkReader;
 import io.lepanto.execution.operator.ForwardingConsumer;
 import io.lepanto.execution.operator.OperatorContext;
 import io.lepanto.execution.operator.RowBuffer;
@@ -78,9 +79,9 @@ public final class SourceLines {
     long[] keyHash = new long[1];
     key.computeHashes(IntStream.range(0, keyColumns.length).toArray(), keyHash);
     NavigableSet<Long> firstLines = new TreeSet<>();
-    RowBatch scratch = RowBatch.create(entries.getRepresentations());
+    ChunkReader reader = new ChunkReader(entries.getRepresentations());
     for (int chunkIndex = 0; chunkIndex < entries.getChunkCount(); chunkIndex++) {
-      RowBatch chunk = entries.readChunk(chunkIndex, scratch);
+      RowBatch chunk = entries.readChunk(chunkIndex, reader);
       long[] hashes = ((LongVector) chunk.getColumn(0)).getValues();
       for (int row = 0; row < chunk.getRowCount(); row++) {
         if (hashes[row] == keyHash[0]) {

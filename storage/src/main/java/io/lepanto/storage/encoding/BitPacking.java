@@ -1,7 +1,7 @@
 package io.lepanto.storage.encoding;
 
 import io.lepanto.common.codec.BinaryWriter;
-import java.util.Arrays;
+import io.lepanto.common.simd.Packing;
 
 /**
  * Frame-of-reference bit packing. Readers load eight bytes at a time, so at least {@link
@@ -56,27 +56,8 @@ final class BitPacking {
 
   /** Unpacks the first {@code count} values at {@code offset} to {@code output[start...]}. */
   static void unpackValues(byte[] data, int offset, int count, long[] output, int start) {
-    int width = data[offset];
     long base = LittleEndian.getLong(data, offset + 1);
-    if (width == 0) {
-      Arrays.fill(output, start, start + count, base);
-      return;
-    }
-    long mask = -1L >>> -width;
-    int position = offset + HEADER_BYTES;
-    int unpackedCount =
-        SimdSupport.IS_ENABLED
-            ? SimdKernels.unpackValues(data, position, width, base, count, output, start)
-            : 0;
-    // Every eighth value has the same shift, and lies width bytes further.
-    for (int lane = unpackedCount; lane < Math.min(count, unpackedCount + Byte.SIZE); lane++) {
-      int source = position + ((lane * width) >>> 3);
-      int shift = (lane * width) & 7;
-      for (int index = start + lane; index < start + count; index += Byte.SIZE) {
-        output[index] = base + ((LittleEndian.getLong(data, source) >>> shift) & mask);
-        source += width;
-      }
-    }
+    Packing.unpackBits(data, offset + HEADER_BYTES, data[offset], base, count, output, start);
   }
 
   /** Unpacks the values whose indexes are {@code rows[from, to)} modulo the page size. */

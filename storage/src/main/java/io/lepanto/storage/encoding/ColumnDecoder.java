@@ -1,6 +1,7 @@
 package io.lepanto.storage.encoding;
 
 import io.lepanto.common.codec.BinaryReader;
+import io.lepanto.common.simd.Packing;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.DecimalVector;
@@ -9,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes selected rows of {@link ColumnBlock}s. It belongs to one thread. */
 public final class ColumnDecoder {
-  /** The eight flags of each bitmap byte. */
-  private static final boolean[] BYTE_FLAGS = createByteFlags();
 
   private final PageDecoder pageDecoder = new PageDecoder();
   private final LongVector codes = new LongVector();
@@ -33,6 +32,22 @@ public final class ColumnDecoder {
       case DecimalVector decimals -> decodeWideDecimals(block, rowCount, rows, decimals);
       case BytesVector strings -> decodeStrings(block, rowCount, rows, strings);
     }
+  }
+
+  /** Like {@link #decodeColumn}, for a block whose strings are {@code entries}. */
+  public void decodePooled(
+      byte[] block, int rowCount, RowSelection rows, PooledEntries entries, BytesVector output) {
+    int count = rows.getCount();
+    output.reset(count);
+    codes.reset(count);
+    long[] codeValues = codes.getValues();
+    decodeLongs(block, rowCount, rows, codeValues, output);
+    int[] entryStarts = entries.starts();
+    int[] starts = output.getStarts();
+    for (int index = 0; index < count; index++) {
+      starts[index] = entryStarts[(int) codeValues[index]];
+    }
+    output.adoptPool(entries.pool());
   }
 
   /** Returns whether a non-null string that was last decoded from {@code block} is a reference. */
@@ -66,19 +81,12 @@ public final class ColumnDecoder {
 
   private static void decodeNulls(
       byte[] block, int offset, int @Nullable [] indexes, int from, int to, boolean[] nulls) {
-    int index = from;
     if (indexes == null) {
-      index +=
-          SimdSupport.IS_ENABLED
-              ? SimdKernels.expandBitmap(block, offset, to - from, nulls, from)
-              : 0;
-      for (; index + Byte.SIZE <= to; index += Byte.SIZE) {
-        int flags = (block[offset + ((index - from) >>> 3)] & 0xff) * Byte.SIZE;
-        System.arraycopy(BYTE_FLAGS, flags, nulls, index, Byte.SIZE);
-      }
+      Packing.unpackFlags(block, offset, to - from, nulls, from);
+      return;
     }
-    for (; index < to; index++) {
-      int bit = indexes == null ? index - from : indexes[index] & ColumnBlock.PAGE_MASK;
+    for (int index = from; index < to; index++) {
+      int bit = indexes[index] & ColumnBlock.PAGE_MASK;
       nulls[index] = (block[offset + (bit >>> 3)] >> (bit & 7) & 1) != 0;
     }
   }
@@ -114,13 +122,5 @@ public final class ColumnDecoder {
         output.setDecimal(index, new BinaryReader(block, start, length).readDecimal());
       }
     }
-  }
-
-  private static boolean[] createByteFlags() {
-    boolean[] flags = new boolean[256 * Byte.SIZE];
-    for (int index = 0; index < flags.length; index++) {
-      flags[index] = (index >>> 3 >> (index & 7) & 1) != 0;
-    }
-    return flags;
   }
 }

@@ -1,5 +1,7 @@
 package io.lepanto.storage.encoding;
 
+import io.lepanto.common.simd.SimdSupport;
+
 /** Decodes the output of {@link PageEncoder}. It belongs to one thread. */
 final class PageDecoder {
   private static final int SKIP_END = 1 + Integer.BYTES;
@@ -48,7 +50,12 @@ final class PageDecoder {
   private static void decodeDeltas(byte[] data, int offset, int count, long[] output, int start) {
     BitPacking.unpackValues(data, offset + 1 + Long.BYTES, count, output, start);
     long value = LittleEndian.getLong(data, offset + 1) - output[start];
-    for (int index = start; index < start + count; index++) {
+    int index = start;
+    if (SimdSupport.IS_ENABLED && count >= Long.SIZE) {
+      index += SimdKernels.accumulateDeltas(value, output, start, count);
+      value = output[index - 1];
+    }
+    for (; index < start + count; index++) {
       value += output[index];
       output[index] = value;
     }

@@ -37,6 +37,20 @@ public final class RowSelection {
     return indexes == null ? start + index : indexes[index];
   }
 
+  /** Stores {@link #getRow} of each of {@code selection[0, selectedCount)} in {@code rows}. */
+  public void getRows(int[] selection, int selectedCount, int[] rows) {
+    int[] list = indexes;
+    if (list == null) {
+      for (int index = 0, firstRow = start; index < selectedCount; index++) {
+        rows[index] = firstRow + selection[index];
+      }
+    } else {
+      for (int index = 0; index < selectedCount; index++) {
+        rows[index] = list[selection[index]];
+      }
+    }
+  }
+
   /** Returns the first index from {@code fromIndex} whose row is at least {@code row}. */
   int findFirstAtOrAfter(int row, int fromIndex) {
     if (indexes == null) {

@@ -1,11 +1,9 @@
 package io.lepanto.storage.encoding;
 
+import io.lepanto.common.simd.SimdSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
@@ -14,19 +12,12 @@ import jdk.incubator.vector.VectorSpecies;
  * and the caller's scalar loop decodes the rest.
  */
 final class SimdKernels {
-  private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_512;
+
   private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_512;
   private static final int LANE_COUNT = 8;
-  private static final int VECTOR_BYTES = LANE_COUNT * Long.BYTES;
 
-  /** For each width, the source byte of each byte of eight unpacked values. */
-  private static final byte[] SOURCE_BYTES = createSourceBytes();
-
-  /** For each width, the bit within its first byte at which each of eight values starts. */
-  private static final long[] SHIFTS =
-      LongStream.range(0, (Long.SIZE + 1L) * LANE_COUNT)
-          .map(index -> ((index / LANE_COUNT) * (index % LANE_COUNT)) % Byte.SIZE)
-          .toArray();
+  /** Eight of these, as indexes into a pair of vectors, shift the second vector by some lanes. */
+  private static final long[] SHIFTED_LANES = LongStream.range(0, 2L * LANE_COUNT).toArray();
 
   /** For each byte of a run bitmap, the run of each of its rows, counted from the first row's. */
   private static final long[] RUN_OFFSETS =
@@ -37,28 +28,24 @@ final class SimdKernels {
 
   private SimdKernels() {}
 
-  static boolean hasNativeVectors() {
-    return ByteVector.SPECIES_PREFERRED.vectorByteSize() >= VECTOR_BYTES;
-  }
-
-  /** Unpacks values of 1 to 57 or 64 bits that start at {@code data[offset]}. */
-  static int unpackValues(
-      byte[] data, int offset, int width, long base, int count, long[] output, int start) {
-    ByteVector sourceBytes = ByteVector.fromArray(BYTES, SOURCE_BYTES, width * VECTOR_BYTES);
-    LongVector shifts = LongVector.fromArray(LONGS, SHIFTS, width * LANE_COUNT);
-    long mask = -1L >>> -width;
-    int stepCount =
-        Math.clamp((data.length - offset - VECTOR_BYTES) / width, 0, count / LANE_COUNT);
-    for (int step = 0; step < stepCount; step++) {
-      sourceBytes
-          .selectFrom(ByteVector.fromArray(BYTES, data, offset + step * width))
-          .reinterpretAsLongs()
-          .lanewise(VectorOperators.LSHR, shifts)
-          .and(mask)
-          .add(base)
-          .intoArray(output, start + step * LANE_COUNT);
+  /** Replaces differences with their running sums, which continue from {@code previous}. */
+  static int accumulateDeltas(long previous, long[] values, int start, int count) {
+    LongVector zero = LongVector.zero(LONGS);
+    LongVector lastLane = LongVector.broadcast(LONGS, LANE_COUNT - 1);
+    LongVector carry = LongVector.broadcast(LONGS, previous);
+    LongVector oneBack = LongVector.fromArray(LONGS, SHIFTED_LANES, LANE_COUNT - 1);
+    LongVector twoBack = LongVector.fromArray(LONGS, SHIFTED_LANES, LANE_COUNT - 2);
+    LongVector fourBack = LongVector.fromArray(LONGS, SHIFTED_LANES, LANE_COUNT - 4);
+    int accumulatedCount = count & -LANE_COUNT;
+    for (int index = start; index < start + accumulatedCount; index += LANE_COUNT) {
+      LongVector sums = LongVector.fromArray(LONGS, values, index);
+      sums = sums.add(oneBack.selectFrom(zero, sums));
+      sums = sums.add(twoBack.selectFrom(zero, sums));
+      sums = sums.add(fourBack.selectFrom(zero, sums));
+      sums.add(carry).intoArray(values, index);
+      carry = carry.add(lastLane.selectFrom(sums));
     }
-    return stepCount * LANE_COUNT;
+    return accumulatedCount;
   }
 
   /** Expands {@code runValues} by the bitmap at {@code data[offset]}, in whole 64-bit words. */
@@ -84,25 +71,5 @@ final class SimdKernels {
       LongVector.fromArray(LONGS, values, index).selectFrom(dictionary).intoArray(values, index);
     }
     return replacedCount;
-  }
-
-  /** Expands the bitmap at {@code data[offset]} to flags, in whole 64-bit words. */
-  static int expandBitmap(byte[] data, int offset, int count, boolean[] output, int start) {
-    int expandedCount = count & -Long.SIZE;
-    for (int index = 0; index < expandedCount; index += Long.SIZE) {
-      long word = LittleEndian.getLong(data, offset + index / Byte.SIZE);
-      VectorMask.fromLong(BYTES, word).intoArray(output, start + index);
-    }
-    return expandedCount;
-  }
-
-  private static byte[] createSourceBytes() {
-    byte[] sources = new byte[(Long.SIZE + 1) * VECTOR_BYTES];
-    for (int index = 0; index < sources.length; index++) {
-      int width = index / VECTOR_BYTES;
-      int lane = (index % VECTOR_BYTES) / Long.BYTES;
-      sources[index] = (byte) (lane * width / Byte.SIZE + index % Long.BYTES);
-    }
-    return sources;
   }
 }

@@ -91,9 +91,7 @@ final class MorselCursor implements ScanCursor {
     if (selectedIndexes.length < count) {
       selectedIndexes = new int[BATCH_ROWS];
     }
-    for (int index = 0; index < count; index++) {
-      selectedIndexes[index] = batchRows.getRow(selection[index]);
-    }
+    batchRows.getRows(selection, count, selectedIndexes);
     selectedRows.selectRows(selectedIndexes, count);
     readRows(columnIndex, selectedRows, output);
   }

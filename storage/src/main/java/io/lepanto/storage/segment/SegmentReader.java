@@ -1,11 +1,15 @@
 package io.lepanto.storage.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.storage.encoding.ColumnBlock;
 import io.lepanto.storage.encoding.ColumnDecoder;
+import io.lepanto.storage.encoding.PooledEntries;
 import io.lepanto.storage.encoding.RowSelection;
 import io.lepanto.storage.file.Block;
 import io.lepanto.storage.file.BlockAccess;
@@ -27,6 +31,10 @@ public final class SegmentReader {
   private final KeySeeker keySeeker = new KeySeeker(this);
   private byte[] @Nullable [] loadedBlocks = new byte[0][];
   private byte[] @Nullable [] buffers = new byte[0][];
+
+  /** For a scan, the strings of each loaded block that qualifies. */
+  private @Nullable PooledEntries[] pooledEntries = new PooledEntries[0];
+
   private @Nullable RowGroup currentGroup;
   private long bytesRead;
 
@@ -53,6 +61,7 @@ public final class SegmentReader {
       if (loadedBlocks.length < group.blocks().length) {
         loadedBlocks = new byte[group.blocks().length][];
         buffers = Arrays.copyOf(buffers, loadedBlocks.length);
+        pooledEntries = new PooledEntries[loadedBlocks.length];
       }
       Arrays.fill(loadedBlocks, null);
     }
@@ -62,6 +71,10 @@ public final class SegmentReader {
       data = access.loadBlock(segment.getFile(), block, length -> getBuffer(slot, length));
       loadedBlocks[slot] = data;
       bytesRead += block.length();
+      pooledEntries[slot] =
+          access == BlockAccess.SCAN && slot < segment.getColumnCount()
+              ? PooledEntries.create(data, group.rowCount())
+              : null;
     }
     return data;
   }
@@ -75,12 +88,21 @@ public final class SegmentReader {
         zoneMap.nullCount() == 0
             && zoneMap.minimum() instanceof Long minimum
             && minimum.equals(zoneMap.maximum());
-    if (isConstant || !zoneMap.hasValues()) {
+    if (isConstant
+        && access == BlockAccess.SCAN
+        && column < segment.getColumnCount()
+        && output instanceof LongVector longs) {
+      longs.fillConstant((Long) requireNonNull(zoneMap.minimum()), rows.getCount());
+      return;
+    } else if (isConstant || !zoneMap.hasValues()) {
       output.fill(zoneMap.minimum(), rows.getCount());
       return;
     }
     byte[] block = loadBlock(segment, groupIndex, column);
-    if (ColumnBlock.hasReferences(block)) {
+    PooledEntries entries = pooledEntries[column];
+    if (entries != null && output instanceof BytesVector strings) {
+      decoder.decodePooled(block, group.rowCount(), rows, entries, strings);
+    } else if (ColumnBlock.hasReferences(block)) {
       decoder.decodeColumn(block, group.rowCount(), rows, references);
       resolveReferences(
           segment, references, index -> decoder.isReference(block, index), (BytesVector) output);

@@ -2,7 +2,10 @@ package io.lepanto.execution.operator.aggregate;
 
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.memory.MemoryReservation;
+import io.lepanto.execution.operator.ChunkReader;
 import io.lepanto.execution.operator.OperatorContext;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** An {@link AggregationTable} whose memory is part of a reservation. Not thread-safe. */
@@ -16,6 +19,7 @@ final class AccountedTable {
   private final OperatorContext context;
   private final AggregationSpecification specification;
   private final MemoryReservation reservation;
+  private final Map<RowSink.Kind, ChunkReader> readers = new EnumMap<>(RowSink.Kind.class);
   private AggregationTable table;
   private long reservedBytes;
 
@@ -31,6 +35,17 @@ final class AccountedTable {
 
   AggregationTable getTable() {
     return table;
+  }
+
+  /** Returns the reader through which buffered rows of a kind reach this table. */
+  ChunkReader getReader(RowSink.Kind kind) {
+    return readers.computeIfAbsent(
+        kind,
+        _ ->
+            new ChunkReader(
+                kind == RowSink.Kind.RAW
+                    ? specification.inputRepresentations()
+                    : table.getStateRepresentations()));
   }
 
   /** Accounts for the growth of the table; returns false if it must be flushed and released. */

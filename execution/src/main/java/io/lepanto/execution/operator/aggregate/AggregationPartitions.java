@@ -6,6 +6,7 @@ import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.execution.operator.BatchConsumer;
+import io.lepanto.execution.operator.ChunkReader;
 import io.lepanto.execution.operator.ChunkStore;
 import io.lepanto.execution.operator.OperatorContext;
 import io.lepanto.execution.operator.PartitionedBuffer;
@@ -149,12 +150,12 @@ final class AggregationPartitions implements AutoCloseable {
   private void compactIfLarge(int index, AccountedTable groups) {
     RowBuffer states = stateRows.getPartition(index);
     long threshold = compactionBytes.get(index);
-    if (rawRows.getPartition(index).getSizeInBytes() + states.getSizeInBytes() >= threshold
+    if (rawRows.getPartition(index).getStoredBytes() + states.getStoredBytes() >= threshold
         && compactionBytes.compareAndSet(index, threshold, Long.MAX_VALUE)) {
       BatchConsumer writer = states.createWriter();
       mergeRows(takeRows(index), groups, merged -> merged.emitStates(writer::accept));
       writer.finish();
-      compactionBytes.set(index, Math.max(threshold, COMPACTION_GROWTH * states.getSizeInBytes()));
+      compactionBytes.set(index, Math.max(threshold, COMPACTION_GROWTH * states.getStoredBytes()));
     }
   }
 
@@ -193,10 +194,10 @@ final class AggregationPartitions implements AutoCloseable {
 
   /** Returns false if the table outgrew its memory and its groups can still be divided. */
   private boolean tryAddRows(RowBuffer rows, Kind kind, AccountedTable groups) {
-    RowBatch scratch = RowBatch.create(rows.getRepresentations());
+    ChunkReader reader = groups.getReader(kind);
     for (int chunk = 0, chunkCount = rows.getChunkCount(); chunk < chunkCount; chunk++) {
       context.checkpoint();
-      groups.getTable().addRows(rows.readChunk(chunk, scratch), kind);
+      groups.getTable().addRows(rows.readChunk(chunk, reader), kind);
       if (!groups.tryReserveGrowth()) {
         if (groups.getTable().getGroupCount() > 1 && level + 1 < PartitionedBuffer.LEVEL_COUNT) {
           return false;

@@ -1,5 +1,6 @@
 package io.lepanto.execution.operator.aggregate;
 
+import io.lepanto.common.simd.ArrayKernels;
 import io.lepanto.common.type.Numerics;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.ColumnVector;
@@ -60,7 +61,7 @@ final class DecimalSumAccumulator implements Accumulator {
     int rowCount = arguments.getRowCount();
     long[] values = sumsSquares || rowCount == 0 ? null : getCompactValues(arguments.getColumn(0));
     if (values != null && LongFold.areAllSmall(values, rowCount)) {
-      addCompactValues(zeros, new long[] {LongFold.sumWrapping(values, rowCount)}, 1);
+      addCompactValues(zeros, new long[] {ArrayKernels.sumValues(values, rowCount)}, 1);
     } else {
       addRows(zeros, arguments);
     }

@@ -1,9 +1,11 @@
 package io.lepanto.execution.operator.aggregate;
 
+import io.lepanto.common.simd.Selections;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.common.vector.RowView;
 import io.lepanto.execution.operator.Batches;
 import io.lepanto.execution.operator.Columns;
 import io.lepanto.execution.operator.hash.Keys;
@@ -25,7 +27,7 @@ public final class FilteredAccumulator {
   private final int[] inputColumns;
   private final int filterColumn;
   private final int strictArgumentCount;
-  private final RowBatch selectedArguments;
+  private final RowView selectedArguments;
   private final RowBatch selectedStates;
   private int[] selection = new int[0];
   private int[] selectedGroups = new int[0];
@@ -47,7 +49,7 @@ public final class FilteredAccumulator {
             ? new CollectingAccumulator(
                 representations, strictArgumentCount, rows -> aggregateInOrder(call, rows))
             : plain;
-    selectedArguments = RowBatch.create(representations);
+    selectedArguments = new RowView(representations);
     selectedStates = RowBatch.create(accumulator.getStateRepresentations());
   }
 
@@ -74,8 +76,7 @@ public final class FilteredAccumulator {
     RowBatch arguments = input.selectColumns(inputColumns);
     int count = selectRows(input, arguments);
     if (count < input.getRowCount()) {
-      selectedArguments.gather(arguments, selection, count);
-      arguments = selectedArguments;
+      arguments = selectedArguments.selectRows(arguments, selection, count);
       groups = isAllFirstGroup ? groups : gatherGroups(groups, count);
     }
     if (isAllFirstGroup) {
@@ -88,8 +89,8 @@ public final class FilteredAccumulator {
   /** Merges row i of {@code states} into the group {@code groups[i]}, after what it has. */
   public void mergeStates(int[] groups, RowBatch states) {
     if (states.getColumn(0).mayHaveNulls()) {
-      selectAllRows(states.getRowCount());
-      int count = Batches.removeNulls(states.getColumn(0), selection, states.getRowCount());
+      selection = Batches.ensureLength(selection, states.getRowCount());
+      int count = Batches.selectNonNull(states.getColumn(0), selection);
       selectedStates.gather(states, selection, count);
       accumulator.mergeStates(gatherGroups(groups, count), selectedStates);
     } else {
@@ -116,7 +117,16 @@ public final class FilteredAccumulator {
       if (accumulator instanceof Accumulator.SelfMerging) {
         return input.selectColumns(inputColumns);
       } else if (accumulator instanceof CountAccumulator && strictArgumentCount == 0) {
-        selectedStates.getColumn(0).fill(1L, rowCount);
+        ((LongVector) selectedStates.getColumn(0)).fillConstant(1, rowCount);
+        return selectedStates;
+      } else if (accumulator instanceof CountAccumulator && strictArgumentCount == 1) {
+        LongVector counts = (LongVector) selectedStates.getColumn(0);
+        counts.reset(rowCount);
+        long[] values = counts.getValues();
+        boolean[] nulls = input.getColumn(inputColumns[0]).getNulls();
+        for (int row = 0; row < rowCount; row++) {
+          values[row] = nulls[row] ? 0 : 1;
+        }
         return selectedStates;
       }
     }
@@ -142,26 +152,21 @@ public final class FilteredAccumulator {
     if (!mayDropRows) {
       return count;
     }
-    selectAllRows(count);
-    if (filterColumn != AggregationSpecification.NO_FILTER) {
+    selection = Batches.ensureLength(selection, count);
+    int checkedCount = 0;
+    if (filterColumn == AggregationSpecification.NO_FILTER) {
+      count = Batches.selectNonNull(arguments.getColumn(checkedCount++), selection);
+    } else {
       LongVector filter = (LongVector) input.getColumn(filterColumn);
-      long[] flags = filter.getValues();
-      int trueCount = 0;
-      for (int row = 0; row < count; row++) {
-        selection[trueCount] = row;
-        trueCount += (int) flags[row] & 1;
-      }
-      count = Batches.removeNulls(filter, selection, trueCount);
+      int[] allRows = Batches.getIdentity(count);
+      count =
+          Selections.selectRange(
+              filter.getValues(), filter.getNulls(), count, 1, 1, allRows, selection);
     }
-    for (int index = 0; index < strictArgumentCount; index++) {
+    for (int index = checkedCount; index < strictArgumentCount; index++) {
       count = Batches.removeNulls(arguments.getColumn(index), selection, count);
     }
     return count;
-  }
-
-  private void selectAllRows(int rowCount) {
-    selection = Batches.ensureLength(selection, rowCount);
-    System.arraycopy(Batches.getIdentity(rowCount), 0, selection, 0, rowCount);
   }
 
   private int[] gatherGroups(int[] groups, int count) {

@@ -9,11 +9,12 @@ final class GroupValues {
   private final long initialValue;
   private long[] values = new long[0];
 
-  /** 1 for a group without a value. */
-  private byte[] emptyFlags = new byte[0];
+  private boolean[] isEmpty = new boolean[0];
 
   private int groupCount;
-  private int emptyCount;
+
+  /** All groups before this one have a value. */
+  private int firstEmptyGroup;
 
   GroupValues(long initialValue) {
     this.initialValue = initialValue;
@@ -24,34 +25,36 @@ final class GroupValues {
   }
 
   boolean isEmpty(int group) {
-    return emptyFlags[group] != 0;
+    return isEmpty[group];
   }
 
   void growTo(int newGroupCount) {
     if (newGroupCount > values.length) {
       values = Arrays.copyOf(values, Math.max(newGroupCount, 2 * values.length));
-      emptyFlags = Arrays.copyOf(emptyFlags, values.length);
+      isEmpty = Arrays.copyOf(isEmpty, values.length);
     }
     Arrays.fill(values, groupCount, newGroupCount, initialValue);
-    Arrays.fill(emptyFlags, groupCount, newGroupCount, (byte) 1);
-    emptyCount += newGroupCount - groupCount;
+    Arrays.fill(isEmpty, groupCount, newGroupCount, true);
     groupCount = newGroupCount;
   }
 
   void clear() {
     groupCount = 0;
-    emptyCount = 0;
+    firstEmptyGroup = 0;
   }
 
   /** Records that {@code groups[0, count)} have values. It is free once every group has one. */
   void markNonEmpty(int[] groups, int count) {
-    if (emptyCount > 0) {
-      int markedCount = 0;
-      for (int row = 0; row < count; row++) {
-        markedCount += emptyFlags[groups[row]];
-        emptyFlags[groups[row]] = 0;
-      }
-      emptyCount -= markedCount;
+    if (firstEmptyGroup == groupCount) {
+      return;
+    }
+    for (int row = 0; row < count; row++) {
+      isEmpty[groups[row]] = false;
+    }
+    if (!isEmpty[firstEmptyGroup]) {
+      int start = firstEmptyGroup;
+      int change = Arrays.mismatch(isEmpty, start, groupCount - 1, isEmpty, start + 1, groupCount);
+      firstEmptyGroup = change < 0 ? groupCount : start + change + 1;
     }
   }
 
@@ -63,12 +66,9 @@ final class GroupValues {
 
   /** Sets the last {@code count} values of {@code target} to NULL where their group is empty. */
   void markNulls(int startGroup, int count, ColumnVector target) {
-    if (emptyCount > 0) {
-      boolean[] nulls = target.getWritableNulls();
-      int offset = target.getSize() - count;
-      for (int index = 0; index < count; index++) {
-        nulls[offset + index] = emptyFlags[startGroup + index] != 0;
-      }
+    if (firstEmptyGroup < startGroup + count) {
+      System.arraycopy(
+          isEmpty, startGroup, target.getWritableNulls(), target.getSize() - count, count);
     }
   }
 

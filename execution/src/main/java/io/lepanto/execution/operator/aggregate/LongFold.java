@@ -2,6 +2,7 @@ package io.lepanto.execution.operator.aggregate;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.simd.ArrayKernels;
 import io.lepanto.common.type.Numerics;
 import io.lepanto.common.type.TypeKind;
 import io.lepanto.common.type.Values;
@@ -24,7 +25,7 @@ enum LongFold {
     long foldAll(long state, long[] values, int count) {
       try {
         if (areAllSmall(values, count)) {
-          return Math.addExact(state, sumWrapping(values, count));
+          return Math.addExact(state, ArrayKernels.sumValues(values, count));
         }
         for (int row = 0; row < count; row++) {
           state = Math.addExact(state, values[row]);
@@ -64,10 +65,7 @@ enum LongFold {
 
     @Override
     long foldAll(long state, long[] values, int count) {
-      for (int row = 0; row < count; row++) {
-        state = Math.min(state, values[row]);
-      }
-      return state;
+      return Math.min(state, ArrayKernels.findMinimum(values, count));
     }
   },
 
@@ -81,10 +79,7 @@ enum LongFold {
 
     @Override
     long foldAll(long state, long[] values, int count) {
-      for (int row = 0; row < count; row++) {
-        state = Math.max(state, values[row]);
-      }
-      return state;
+      return Math.max(state, ArrayKernels.findMaximum(values, count));
     }
   },
 
@@ -155,22 +150,13 @@ enum LongFold {
   /** Returns {@code state} after folding {@code values[0, count)} into it. */
   abstract long foldAll(long state, long[] values, int count);
 
-  /** Returns true only if the sum of {@code values[0, count)} cannot overflow. It vectorizes. */
+  /** Returns true only if the sum of {@code values[0, count)} cannot overflow. */
   static boolean areAllSmall(long[] values, int count) {
-    long magnitudeBits = 0;
-    for (int row = 0; row < count; row++) {
-      magnitudeBits |= values[row] ^ (values[row] >> 63);
-    }
+    long magnitudeBits =
+        Math.max(0, ArrayKernels.findMaximum(values, count))
+            | Math.max(0, ~ArrayKernels.findMinimum(values, count));
     return Long.numberOfLeadingZeros(magnitudeBits) + Integer.numberOfLeadingZeros(count)
         > Integer.SIZE;
-  }
-
-  static long sumWrapping(long[] values, int count) {
-    long sum = 0;
-    for (int row = 0; row < count; row++) {
-      sum += values[row];
-    }
-    return sum;
   }
 
   static DatabaseException createFloatOverflowError() {

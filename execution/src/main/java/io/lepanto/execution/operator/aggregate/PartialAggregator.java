@@ -1,5 +1,6 @@
 package io.lepanto.execution.operator.aggregate;
 
+import io.lepanto.common.simd.Selections;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.operator.BatchConsumer;
 import io.lepanto.execution.operator.Batches;
@@ -126,7 +127,7 @@ final class PartialAggregator implements BatchConsumer {
     rowGroups = Batches.ensureLength(rowGroups, rowCount);
     selection = Batches.ensureLength(selection, rowCount);
     groups.getTable().findGroups(batch, kind, rowGroups);
-    int hitCount = Batches.selectNonNegative(rowGroups, rowCount, selection);
+    int hitCount = Selections.selectNonNegative(rowGroups, rowCount, selection);
     if (hitCount == 0) {
       return batch;
     }
@@ -136,7 +137,8 @@ final class PartialAggregator implements BatchConsumer {
     selectedRows.gather(batch, selection, hitCount);
     Batches.gatherInts(rowGroups, selection, hitCount, selection);
     groups.getTable().addRowsToGroups(selectedRows, kind, selection);
-    selectedRows.gather(batch, selection, Batches.selectNegative(rowGroups, rowCount, selection));
+    selectedRows.gather(
+        batch, selection, Selections.selectNegative(rowGroups, rowCount, selection));
     return selectedRows;
   }
 

@@ -2,6 +2,7 @@ package io.lepanto.execution.operator.filter;
 
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.simd.Selections;
 import io.lepanto.common.table.Partitioning;
 import java.util.Arrays;
 import java.util.List;
@@ -92,12 +93,10 @@ final class BloomFilter {
     for (int index = 0; index < count; index++) {
       hashes[index] &= ~blocks[selection[index]];
     }
-    int selectedCount = 0;
     for (int index = 0; index < count; index++) {
-      selection[selectedCount] = index;
-      selectedCount += Long.numberOfLeadingZeros(hashes[index]) >>> 6;
+      selection[index] = (int) (((hashes[index] - 1) & ~hashes[index]) >>> Integer.SIZE);
     }
-    return selectedCount;
+    return Selections.selectNegative(selection, count, selection);
   }
 
   private void computeBlockIndexes(long[] hashes, int count, int[] blockIndexes) {

@@ -1,23 +1,25 @@
 package io.lepanto.execution.operator.filter;
 
+import io.lepanto.common.simd.Selections;
 import io.lepanto.execution.operator.Batches;
 import io.lepanto.execution.operator.hash.WordIndex;
 
 /**
- * An immutable set of words. A sparse bitmap with one bit for each word rejects most absent words
- * with one multiplication and one load, and a hash table decides about the rest.
+ * An immutable set of words. A small Bloom filter, in which a word sets three bits of one int,
+ * rejects most absent words with one load, and a hash table decides about the rest.
  */
 final class ExactSet {
-  private static final int MIN_BITS_PER_WORD = 48;
-  private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
+  /** Lets at most 1% of absent words pass. */
+  private static final int MIN_BITS_PER_WORD = 24;
 
   private final WordIndex index;
-  private final long[] bitmap;
+  private final int[] blocks;
   private final int hashShift;
 
   /** The working arrays of one thread. */
   static final class Scratch {
     private final WordIndex.Scratch indexScratch = new WordIndex.Scratch();
+    private int[] hashes = new int[0];
     private long[] candidates = new long[0];
     private int[] ids = new int[0];
   }
@@ -25,38 +27,49 @@ final class ExactSet {
   /** The {@code words} may repeat. */
   ExactSet(long[] words) {
     int count = words.length;
+    int[] hashes = new int[count];
     index = new WordIndex(count);
-    index.findOrAddIds(words, null, count, new int[count], new int[count], new WordIndex.Scratch());
-    hashShift = Long.numberOfLeadingZeros(Math.max(count, 64L) * MIN_BITS_PER_WORD);
-    bitmap = new long[(int) (-1L >>> hashShift >>> 6) + 1];
-    for (long word : words) {
-      long bit = (word * MULTIPLIER) >>> hashShift;
-      bitmap[(int) (bit >>> 6)] |= 1L << bit;
+    index.findOrAddIds(words, null, count, hashes, new int[count], new WordIndex.Scratch());
+    hashShift =
+        Integer.numberOfLeadingZeros(Math.max(count, 64) * MIN_BITS_PER_WORD / Integer.SIZE);
+    blocks = new int[1 << -hashShift];
+    WordIndex.computeHashes(words, count, hashes);
+    for (int hash : hashes) {
+      blocks[hash >>> hashShift] |=
+          (Integer.MIN_VALUE >>> hash)
+              | (Integer.MIN_VALUE >>> (hash >>> 5))
+              | (Integer.MIN_VALUE >>> (hash >>> 10));
     }
   }
 
   /** Stores the indexes of the {@code words[0, count)} that are present; returns their number. */
   int selectWords(long[] words, int count, int[] selection, Scratch scratch) {
-    int candidateCount = selectCandidates(words, count, selection);
+    scratch.hashes = Batches.ensureLength(scratch.hashes, count);
+    WordIndex.computeHashes(words, count, scratch.hashes);
+    loadBlocks(scratch.hashes, count, selection);
+    testBits(scratch.hashes, count, selection);
+    int candidateCount = Selections.selectNegative(selection, count, selection);
     scratch.candidates = Batches.ensureLength(scratch.candidates, candidateCount);
     scratch.ids = Batches.ensureLength(scratch.ids, candidateCount);
     Batches.gatherLongs(words, selection, candidateCount, scratch.candidates);
     index.findIds(scratch.candidates, candidateCount, scratch.ids, scratch.indexScratch);
-    int presentCount = Batches.selectNonNegative(scratch.ids, candidateCount, scratch.ids);
+    int presentCount = Selections.selectNonNegative(scratch.ids, candidateCount, scratch.ids);
     Batches.gatherInts(selection, scratch.ids, presentCount, selection);
     return presentCount;
   }
 
-  private int selectCandidates(long[] words, int count, int[] selection) {
-    int candidateCount = 0;
-    // The mask changes no index, but spares the bounds check.
-    int indexMask = bitmap.length - 1;
+  private void loadBlocks(int[] hashes, int count, int[] loadedBlocks) {
     for (int row = 0; row < count; row++) {
-      long bit = (words[row] * MULTIPLIER) >>> hashShift;
-      if ((bitmap[(int) (bit >>> 6) & indexMask] >>> bit & 1) != 0) {
-        selection[candidateCount++] = row;
-      }
+      loadedBlocks[row] = blocks[hashes[row] >>> hashShift];
     }
-    return candidateCount;
+  }
+
+  /** Leaves a negative value where a block has all bits of its hash. It vectorizes. */
+  private static void testBits(int[] hashes, int count, int[] loadedBlocks) {
+    for (int row = 0; row < count; row++) {
+      int block = loadedBlocks[row];
+      int hash = hashes[row];
+      loadedBlocks[row] = (block << hash) & (block << (hash >>> 5)) & (block << (hash >>> 10));
+    }
   }
 }

@@ -1,5 +1,7 @@
 package io.lepanto.execution.operator.hash;
 
+import io.lepanto.common.simd.ArrayKernels;
+import io.lepanto.common.simd.Selections;
 import io.lepanto.common.type.Hashing;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.LongVector;
@@ -17,6 +19,7 @@ public final class GroupTable {
   private final WordIndex.Scratch scratch = new WordIndex.Scratch();
   private final RowBatch groupKeys;
   private final int[] keyColumns;
+  private final KeyVerifier verifier;
   private long[] hashes = new long[0];
   private int[] selectedRows = new int[0];
   private int[] selectedGroups = new int[0];
@@ -24,6 +27,7 @@ public final class GroupTable {
   public GroupTable(List<Representation> keyRepresentations) {
     isSingleLong = Keys.isSingleLong(keyRepresentations);
     groupKeys = RowBatch.create(keyRepresentations);
+    verifier = new KeyVerifier(keyRepresentations);
     keyColumns = IntStream.range(0, keyRepresentations.size()).toArray();
   }
 
@@ -64,7 +68,8 @@ public final class GroupTable {
       groupKeys.appendSelected(keys, selectedRows, 0, addedCount);
       isResolved =
           isSingleLong
-              || Keys.areAllEqual(keys, Batches.getIdentity(rowCount), groupKeys, groups, rowCount);
+              || verifier.areAllEqual(
+                  keys, Batches.getIdentity(rowCount), groupKeys, groups, rowCount);
       // A key whose hash belongs to another key moves on to the next word of a fixed sequence.
       for (int row = 0; !isResolved && row < rowCount; row++) {
         if (!Keys.areEqual(keys, row, groupKeys, groups[row])) {
@@ -83,14 +88,14 @@ public final class GroupTable {
     index.findIds(computeWords(keys), rowCount, groups, scratch);
     boolean[] nulls = getNullsOutsideWords(keys);
     if (nulls != null) {
-      WordIndex.replaceNulls(nulls, rowCount, groups, index.getNullId());
+      ArrayKernels.replaceFlagged(groups, nulls, rowCount, index.getNullId());
     }
     if (!isSingleLong) {
       selectedRows = Batches.ensureLength(selectedRows, rowCount);
       selectedGroups = Batches.ensureLength(selectedGroups, rowCount);
-      int foundCount = Batches.selectNonNegative(groups, rowCount, selectedRows);
+      int foundCount = Selections.selectNonNegative(groups, rowCount, selectedRows);
       Batches.gatherInts(groups, selectedRows, foundCount, selectedGroups);
-      if (!Keys.areAllEqual(keys, selectedRows, groupKeys, selectedGroups, foundCount)) {
+      if (!verifier.areAllEqual(keys, selectedRows, groupKeys, selectedGroups, foundCount)) {
         Arrays.fill(groups, 0, rowCount, WordIndex.ABSENT);
       }
     }

@@ -1,5 +1,7 @@
 package io.lepanto.execution.operator.hash;
 
+import io.lepanto.common.simd.ArrayKernels;
+import io.lepanto.common.simd.Selections;
 import io.lepanto.execution.operator.Batches;
 import io.lepanto.execution.operator.OperatorContext;
 import java.util.Arrays;
@@ -82,12 +84,14 @@ public final class WordIndex {
           int startSlot = (int) ((long) index.slots.length * region / regionCount);
           int endSlot = (int) ((long) index.slots.length * (region + 1) / regionCount);
           int[] hashes = new int[Math.min(count, LINK_BATCH_SIZE)];
+          long[] batchKeys = new long[hashes.length];
           int[] offsets = new int[hashes.length];
           int[] entries = new int[hashes.length];
           for (int start = 0; start < count; start += LINK_BATCH_SIZE) {
             context.checkpoint();
             int batchSize = Math.min(count - start, LINK_BATCH_SIZE);
-            computeHashes(keys, start, batchSize, hashes);
+            System.arraycopy(keys, start, batchKeys, 0, batchSize);
+            computeHashes(batchKeys, batchSize, hashes);
             int selectedCount = index.selectRegion(hashes, batchSize, startSlot, endSlot, offsets);
             Batches.gatherInts(hashes, offsets, selectedCount, hashes);
             // The entries may be stale when their row is linked, but loading them fills the cache.
@@ -113,16 +117,13 @@ public final class WordIndex {
     return capacity * (Long.BYTES + 4L * Integer.BYTES);
   }
 
-  /** Replaces {@code ids[row]} with {@code replacement} where {@code nulls[row]} is true. */
-  public static void replaceNulls(boolean[] nulls, int count, int[] ids, int replacement) {
-    for (int row = 0; row < count; row++) {
-      int mask = nulls[row] ? 1 : 0;
-      ids[row] ^= (ids[row] ^ replacement) & -mask;
-    }
-  }
-
   public long getRetainedBytes() {
     return (long) Integer.BYTES * slots.length + (long) Long.BYTES * words.length;
+  }
+
+  /** Returns the number of ids. */
+  public int getSize() {
+    return size;
   }
 
   /** Removes all ids and keeps the capacity. */
@@ -149,7 +150,7 @@ public final class WordIndex {
   public void findIds(long[] keys, int count, int[] ids, Scratch scratch) {
     scratch.positions = Batches.ensureLength(scratch.positions, count);
     scratch.pendingRows = Batches.ensureLength(scratch.pendingRows, count);
-    computeHashes(keys, 0, count, scratch.positions);
+    computeHashes(keys, count, scratch.positions);
     loadFirstSlots(scratch.positions, count, ids);
     int pendingCount = selectOtherTags(scratch.positions, count, ids, scratch.pendingRows);
     while (pendingCount > 0) {
@@ -176,14 +177,14 @@ public final class WordIndex {
       Scratch scratch) {
     findIds(keys, count, ids, scratch);
     if (nulls != null) {
-      replaceNulls(nulls, count, ids, nullId);
+      ArrayKernels.replaceFlagged(ids, nulls, count, nullId);
     }
-    if (!Batches.hasNegative(ids, count)) {
+    if (!ArrayKernels.hasNegative(ids, count)) {
       return 0;
     }
-    int absentCount = Batches.selectNegative(ids, count, addedRows);
+    int absentCount = Selections.selectNegative(ids, count, addedRows);
     if (ensureCapacity(size + absentCount)) {
-      computeHashes(keys, 0, count, scratch.positions);
+      computeHashes(keys, count, scratch.positions);
     }
     return addWords(keys, absentCount, ids, addedRows, scratch.positions);
   }
@@ -195,35 +196,32 @@ public final class WordIndex {
   }
 
   private int selectOtherTags(int[] positions, int count, int[] entries, int[] pendingRows) {
-    int pendingCount = 0;
-    for (int row = 0; row < count; row++) {
-      int otherTagCount = countOtherTag(entries[row], positions[row]);
-      pendingRows[pendingCount] = row;
-      pendingCount += otherTagCount;
+    for (int row = 0, bits = slotBits; row < count; row++) {
+      pendingRows[row] = testOtherTag(entries[row], positions[row], bits);
     }
-    return pendingCount;
+    return Selections.selectNegative(pendingRows, count, pendingRows);
   }
 
   private int loadNextSlots(int[] positions, int count, int[] entries, int[] pendingRows) {
-    for (int index = 0; index < count; index++) {
-      int row = pendingRows[index];
-      positions[row] += 1 << -slotBits;
-      entries[row] = slots[positions[row] >>> -slotBits];
-    }
+    int bits = slotBits;
     int pendingCount = 0;
+    // The slot usually shares a cache line with the one before it.
     for (int index = 0; index < count; index++) {
       int row = pendingRows[index];
-      int otherTagCount = countOtherTag(entries[row], positions[row]);
+      int position = positions[row] + (1 << -bits);
+      int entry = slots[position >>> -bits];
+      positions[row] = position;
+      entries[row] = entry;
       pendingRows[pendingCount] = row;
-      pendingCount += otherTagCount;
+      pendingCount += testOtherTag(entry, position, bits) >>> 31;
     }
     return pendingCount;
   }
 
-  /** Returns 1 if {@code entry} is occupied and lacks the tag of {@code position}, or else 0. */
-  private int countOtherTag(int entry, int position) {
+  /** Returns a negative value if {@code entry} is occupied and lacks the tag of its position. */
+  private static int testOtherTag(int entry, int position, int slotBits) {
     int tagDifference = (entry ^ (position << slotBits)) >>> slotBits;
-    return (-tagDifference & -(entry & (slots.length - 1))) >>> 31;
+    return -tagDifference & -(entry & ((1 << slotBits) - 1));
   }
 
   /** Turns entries into ids, and loads the word of each. */
@@ -239,12 +237,14 @@ public final class WordIndex {
 
   /** Continues the rare lookups that stopped at the tag of another word. */
   private void verifyWords(long[] keys, int[] positions, long[] foundWords, int count, int[] ids) {
-    long difference = 0;
     for (int row = 0; row < count; row++) {
-      difference |= (foundWords[row] ^ keys[row]) & (~ids[row] >> 31);
+      foundWords[row] = ((foundWords[row] ^ keys[row]) & (~ids[row] >> 31));
     }
-    for (int row = 0; row < count && difference != 0; row++) {
-      if (((foundWords[row] ^ keys[row]) & (~ids[row] >> 31)) != 0) {
+    if (ArrayKernels.areAllZero(foundWords, count)) {
+      return;
+    }
+    for (int row = 0; row < count; row++) {
+      if (foundWords[row] != 0) {
         ids[row] = (slots[findSlot(keys[row], positions[row])] & (slots.length - 1)) - 1;
       }
     }
@@ -285,13 +285,11 @@ public final class WordIndex {
 
   /** Stores the indexes of the hashes whose first slot is in a range; returns their number. */
   private int selectRegion(int[] hashes, int count, int startSlot, int endSlot, int[] selection) {
-    int selectedCount = 0;
-    for (int index = 0; index < count; index++) {
-      int slotIndex = hashes[index] >>> -slotBits;
-      selection[selectedCount] = index;
-      selectedCount += (~(slotIndex - startSlot) & (slotIndex - endSlot)) >>> 31;
+    for (int index = 0, shift = -slotBits; index < count; index++) {
+      int slotIndex = hashes[index] >>> shift;
+      selection[index] = ~(slotIndex - startSlot) & (slotIndex - endSlot);
     }
-    return selectedCount;
+    return Selections.selectNegative(selection, count, selection);
   }
 
   /** Makes {@code row} the head of its chain; returns false if that needs a slot past the end. */
@@ -337,9 +335,10 @@ public final class WordIndex {
     return 1 << halfFullBits < MAX_SPARSE_SLOT_COUNT ? halfFullBits + 1 : halfFullBits;
   }
 
-  private static void computeHashes(long[] keys, int start, int count, int[] hashes) {
+  /** Stores a 32-bit hash of each word. With equal indexes in both arrays, the loop vectorizes. */
+  public static void computeHashes(long[] keys, int count, int[] hashes) {
     for (int index = 0; index < count; index++) {
-      hashes[index] = computeHash(keys[start + index]);
+      hashes[index] = computeHash(keys[index]);
     }
   }
 

@@ -5,6 +5,7 @@ import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.execution.operator.BatchConsumer;
 import io.lepanto.execution.operator.Batches;
+import io.lepanto.execution.operator.ChunkReader;
 import io.lepanto.execution.operator.ChunkStore;
 import io.lepanto.execution.operator.OperatorContext;
 import io.lepanto.execution.operator.PartitionedBuffer;
@@ -130,10 +131,10 @@ public final class HashJoin {
               probe.getChunkCount(),
               consumer -> {
                 JoinProbe joinProbe = new JoinProbe(context, specification, table, consumer);
-                RowBatch scratch = RowBatch.create(probe.getRepresentations());
+                ChunkReader reader = new ChunkReader(probe.getRepresentations());
                 return chunk ->
                     joinProbe.probeBlock(
-                        probe.readChunk(chunk, scratch), matchedRows[chunk], isLastBlock);
+                        probe.readChunk(chunk, reader), matchedRows[chunk], isLastBlock);
               })
           .produce(consumers);
       finishTable(table);
@@ -151,10 +152,10 @@ public final class HashJoin {
             .sum());
     int rowCount = IntStream.range(startChunk, endChunk).map(build::getChunkRowCount).sum();
     RowBatch rows = Batches.allocateBatch(build.getRepresentations(), rowCount);
-    RowBatch scratch = RowBatch.create(build.getRepresentations());
+    ChunkReader reader = new ChunkReader(build.getRepresentations());
     for (int chunk = startChunk; chunk < endChunk; chunk++) {
       context.checkpoint();
-      RowBatch batch = build.readChunk(chunk, scratch);
+      RowBatch batch = build.readChunk(chunk, reader);
       rows.appendRange(batch, 0, batch.getRowCount());
     }
     return new JoinTable(context, specification, rows);

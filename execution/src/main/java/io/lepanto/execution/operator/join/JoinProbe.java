@@ -4,12 +4,15 @@ import static io.lepanto.execution.operator.join.JoinTable.NO_ROW;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.simd.ArrayKernels;
+import io.lepanto.common.simd.Selections;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.operator.BatchConsumer;
 import io.lepanto.execution.operator.Batches;
 import io.lepanto.execution.operator.ForwardingConsumer;
 import io.lepanto.execution.operator.OperatorContext;
+import io.lepanto.execution.operator.hash.KeyVerifier;
 import io.lepanto.execution.operator.hash.Keys;
 import io.lepanto.sql.plan.JoinType;
 import java.util.Arrays;
@@ -30,6 +33,7 @@ final class JoinProbe extends ForwardingConsumer {
   private final boolean emitsPairs;
   private final int[] keyColumns;
   private final JoinProjection output;
+  private final KeyVerifier verifier;
   private final @Nullable Residual residual;
   private final JoinTable.Scratch scratch = new JoinTable.Scratch();
 
@@ -56,6 +60,7 @@ final class JoinProbe extends ForwardingConsumer {
     type = specification.type();
     emitsPairs = type.emitsLeftColumns() && type.emitsRightColumns();
     keyColumns = specification.getProbeKeyColumns();
+    verifier = new KeyVerifier(table.getKeyRows().getRepresentations());
     List<Representation> probeRepresentations = specification.probeRepresentations();
     output =
         new JoinProjection(specification.outputColumns(), probeRepresentations, table.getRows());
@@ -121,7 +126,7 @@ final class JoinProbe extends ForwardingConsumer {
       markChains(rowCount);
     } else if (table.hasDuplicates()) {
       matchChains(batch);
-    } else if (!Batches.hasNegative(heads, rowCount)) {
+    } else if (!ArrayKernels.hasNegative(heads, rowCount)) {
       matchPairs(batch, Batches.getIdentity(rowCount), heads, rowCount, true);
     } else {
       matchPairs(batch, probeRows, buildRows, pairHeads(rowCount), false);
@@ -129,7 +134,7 @@ final class JoinProbe extends ForwardingConsumer {
   }
 
   private int pairHeads(int rowCount) {
-    int pairCount = Batches.selectNonNegative(heads, rowCount, probeRows);
+    int pairCount = Selections.selectNonNegative(heads, rowCount, probeRows);
     Batches.gatherInts(heads, probeRows, pairCount, buildRows);
     return pairCount;
   }
@@ -137,7 +142,7 @@ final class JoinProbe extends ForwardingConsumer {
   /** Removes the chains that have the hash but not the key of their probe row. */
   private void removeFalseHeads(RowBatch keys) {
     int pairCount = pairHeads(keys.getRowCount());
-    if (!Keys.areAllEqual(keys, probeRows, table.getKeyRows(), buildRows, pairCount)) {
+    if (!verifier.areAllEqual(keys, probeRows, table.getKeyRows(), buildRows, pairCount)) {
       for (int pair = 0; pair < pairCount; pair++) {
         if (!Keys.areEqual(keys, probeRows[pair], table.getKeyRows(), buildRows[pair])) {
           heads[probeRows[pair]] = NO_ROW;
@@ -260,8 +265,8 @@ final class JoinProbe extends ForwardingConsumer {
     } else if (type == JoinType.SEMI || type.keepsUnmatchedLeftRows()) {
       int count =
           type == JoinType.SEMI
-              ? Batches.selectNonNegative(matches, rowCount, selection)
-              : Batches.selectNegative(matches, rowCount, selection);
+              ? Selections.selectNonNegative(matches, rowCount, selection)
+              : Selections.selectNegative(matches, rowCount, selection);
       if (count > 0 && !isSatisfied()) {
         downstream.accept(
             output.projectRows(batch, count == rowCount ? null : selection, null, count));

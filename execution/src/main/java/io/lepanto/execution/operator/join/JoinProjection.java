@@ -1,23 +1,39 @@
 package io.lepanto.execution.operator.join;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.ColumnLoader;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.common.vector.RowView;
 import io.lepanto.execution.operator.Columns;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Assembles batches of chosen columns from probe rows and build rows. Not thread-safe. */
-final class JoinProjection {
+/**
+ * Assembles batches of chosen columns from probe rows and build rows. A column is gathered only
+ * when it is read, and only for the rows that are read. Not thread-safe.
+ */
+final class JoinProjection implements ColumnLoader {
   private final int[] columns;
   private final int probeColumnCount;
   private final RowBatch buildRows;
+  private final RowView probeView;
+  private final RowView buildView;
   private final RowBatch ownedVectors;
   private final RowBatch result;
+
+  /** Null while the side's columns are NULL. */
+  private @Nullable RowBatch probeSide;
+
+  private @Nullable RowBatch buildSide;
+
+  /** The build row of all rows, if they have the same. */
+  private int onlyBuildRow;
 
   /** The {@code columns} are combined indexes; see {@link JoinSpecification}. */
   JoinProjection(int[] columns, List<Representation> probeRepresentations, RowBatch buildRows) {
@@ -27,12 +43,14 @@ final class JoinProjection {
     this.columns = columns;
     this.probeColumnCount = probeRepresentations.size();
     this.buildRows = buildRows;
+    probeView = new RowView(probeRepresentations);
+    buildView = new RowView(buildRows.getRepresentations());
     ownedVectors = RowBatch.create(Columns.selectRepresentations(combined, columns));
-    result = ownedVectors.selectColumns(IntStream.range(0, columns.length).toArray());
+    result = new RowBatch(new ColumnVector[columns.length], 0);
   }
 
   /**
-   * Returns {@code count} rows, which are valid until the next call.
+   * Returns {@code count} rows, which are valid until the next call or until an argument changes.
    *
    * @param probe null makes the probe columns NULL
    * @param probeRows null takes every row of {@code probe} without a copy
@@ -43,32 +61,15 @@ final class JoinProjection {
       int @Nullable [] probeRows,
       int @Nullable [] buildRowIndexes,
       int count) {
+    probeSide = probe == null ? null : probeView.selectRows(probe, probeRows, count);
+    buildSide =
+        buildRowIndexes == null ? null : buildView.selectRows(buildRows, buildRowIndexes, count);
     boolean isOneBuildRow =
         buildRowIndexes != null
             && count > 1
             && Arrays.equals(buildRowIndexes, 1, count, buildRowIndexes, 0, count - 1);
-    for (int index = 0; index < columns.length; index++) {
-      ColumnVector vector = ownedVectors.getColumn(index);
-      int buildColumn = columns[index] - probeColumnCount;
-      if (buildColumn < 0 && probe != null) {
-        if (probeRows == null) {
-          vector = probe.getColumn(columns[index]);
-        } else {
-          vector.gather(probe.getColumn(columns[index]), probeRows, count);
-        }
-      } else if (buildColumn >= 0 && buildRowIndexes != null) {
-        ColumnVector source = buildRows.getColumn(buildColumn);
-        if (isOneBuildRow) {
-          vector.fill(source.getValue(buildRowIndexes[0]), count);
-        } else {
-          vector.gather(source, buildRowIndexes, count);
-        }
-      } else {
-        vector.fill(null, count);
-      }
-      result.setColumn(index, vector);
-    }
-    result.setRowCount(count);
+    onlyBuildRow = isOneBuildRow ? requireNonNull(buildRowIndexes)[0] : JoinTable.NO_ROW;
+    result.deferColumns(this, count);
     return result;
   }
 
@@ -78,14 +79,44 @@ final class JoinProjection {
     RowBatch marked = projectRows(probe, null, null, rowCount);
     for (int index = 0; index < columns.length; index++) {
       if (columns[index] == probeColumnCount + buildRows.getColumnCount()) {
-        LongVector marks = (LongVector) marked.getColumn(index);
+        LongVector marks = (LongVector) ownedVectors.getColumn(index);
         marks.reset(rowCount);
         long[] values = marks.getValues();
         for (int row = 0; row < rowCount; row++) {
           values[row] = ~(long) matches[row] >>> 63;
         }
+        marked.setColumn(index, marks);
       }
     }
     return marked;
+  }
+
+  @Override
+  public ColumnVector loadColumn(int columnIndex) {
+    ColumnVector vector = ownedVectors.getColumn(columnIndex);
+    int buildColumn = columns[columnIndex] - probeColumnCount;
+    RowBatch side = buildColumn < 0 ? probeSide : buildSide;
+    if (side == null) {
+      vector.fill(null, result.getRowCount());
+    } else if (buildColumn >= 0
+        && onlyBuildRow != JoinTable.NO_ROW
+        && buildRows.getColumn(buildColumn) instanceof LongVector longs
+        && !longs.isNull(onlyBuildRow)) {
+      ((LongVector) vector).fillConstant(longs.getValues()[onlyBuildRow], result.getRowCount());
+    } else {
+      return side.getColumn(buildColumn < 0 ? columns[columnIndex] : buildColumn);
+    }
+    return vector;
+  }
+
+  @Override
+  public boolean tryGatherColumn(int columnIndex, int[] indexes, int count, ColumnVector target) {
+    int buildColumn = columns[columnIndex] - probeColumnCount;
+    RowBatch side = buildColumn < 0 ? probeSide : buildSide;
+    if (side != null) {
+      side.gatherColumn(
+          buildColumn < 0 ? columns[columnIndex] : buildColumn, indexes, count, target);
+    }
+    return side != null;
   }
 }

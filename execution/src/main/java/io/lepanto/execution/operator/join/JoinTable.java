@@ -1,5 +1,9 @@
 package io.lepanto.execution.operator.join;
 
+import static java.util.Objects.requireNonNull;
+
+import io.lepanto.common.simd.ArrayKernels;
+import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.vector.RowBatch;
@@ -16,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * The build rows of a join, in contiguous columns, with a chain of rows for each key.
  *
  * <p>Chains are found by one 64-bit word: the key itself if it is a single long, and otherwise its
- * hash. Words in a narrow range index an array directly. A join without keys has one chain. Only
- * the match flags change after construction.
+ * hash. Keys in a narrow range need no hash table. A join without keys has one chain. Only the
+ * match flags change after construction.
  */
 final class JoinTable {
   /** The end of a chain. */
@@ -28,10 +32,8 @@ final class JoinTable {
 
   private static final int MIN_ROWS_PER_BUILD_TASK = 50_000;
 
-  /** A direct array may be this long for any number of rows, since it still fits the L2 cache. */
-  private static final int MIN_DIRECT_LIMIT = 1 << 16;
-
-  private static final int DIRECT_SLOTS_PER_ROW = 6;
+  /** A string column with at most this many values is pooled, which later operators gain from. */
+  private static final int MAX_POOLED_VALUE_COUNT = 256;
 
   private final List<JoinSpecification.Key> keys;
   private final RowBatch rows;
@@ -43,13 +45,11 @@ final class JoinTable {
   /** The chain of a single long key that is NULL, if NULLs are equal. */
   private final int nullHead;
 
-  /** Null if the table is direct. */
+  /** Exactly one of the two indexes is null. */
+  private final @Nullable DenseIndex denseIndex;
+
   private final @Nullable WordIndex index;
 
-  /** The head of word w at {@code w - directBase}, between two {@link #NO_ROW} sentinels. */
-  private final int[] directHeads;
-
-  private final long directBase;
   private final boolean hasDuplicates;
   private final boolean hasCollisions;
 
@@ -59,38 +59,30 @@ final class JoinTable {
     int[] keyColumns = specification.getBuildKeyColumns();
     this.keys = specification.keys();
     this.rows = rows;
+    for (int column = 0; column < rows.getColumnCount(); column++) {
+      if (rows.getColumn(column) instanceof BytesVector strings) {
+        strings.tryPoolValues(MAX_POOLED_VALUE_COUNT);
+      }
+    }
     keyRows = rows.selectColumns(keyColumns);
     isSingleLong = Keys.isSingleLong(keyRows.getRepresentations());
     nextRows = new int[rowCount];
     Arrays.fill(nextRows, NO_ROW);
     isMatched = new boolean[specification.type().tracksRightMatches() ? rowCount : 0];
 
-    long[] words =
-        isSingleLong ? ((LongVector) keyRows.getColumn(0)).getValues() : new long[rowCount];
-    if (!isSingleLong) {
-      rows.computeHashes(keyColumns, words);
-    }
-    long minimum = Long.MAX_VALUE;
-    long maximum = Long.MIN_VALUE;
-    for (int row = 0; row < rowCount; row++) {
-      minimum = Math.min(minimum, words[row]);
-      maximum = Math.max(maximum, words[row]);
-    }
-    long directLimit = Math.max(MIN_DIRECT_LIMIT, (long) DIRECT_SLOTS_PER_ROW * rowCount);
-    boolean isDirect =
-        minimum > Long.MIN_VALUE
-            && maximum < Long.MAX_VALUE
-            && rowCount > 0
-            && Long.compareUnsigned(maximum - minimum, directLimit) < 0;
-
-    directBase = minimum - 1;
-    directHeads = new int[isDirect ? (int) (maximum - minimum) + 3 : 0];
-    Arrays.fill(directHeads, NO_ROW);
-    boolean[] isSkipped = findRowsOutsideWords();
-    if (isDirect) {
+    denseIndex =
+        isSingleLong
+            ? DenseIndex.create(context, (LongVector) keyRows.getColumn(0), nextRows)
+            : null;
+    if (denseIndex != null) {
       index = null;
-      linkDirectRows(words, isSkipped);
     } else {
+      long[] words =
+          isSingleLong ? ((LongVector) keyRows.getColumn(0)).getValues() : new long[rowCount];
+      if (!isSingleLong) {
+        rows.computeHashes(keyColumns, words);
+      }
+      boolean[] isSkipped = findRowsOutsideWords();
       int taskCount =
           Math.clamp(
               rowCount / MIN_ROWS_PER_BUILD_TASK,
@@ -99,7 +91,10 @@ final class JoinTable {
       index = WordIndex.createChained(context, taskCount, words, rowCount, isSkipped, nextRows);
     }
     nullHead = isSingleLong && keys.getFirst().nullsAreEqual() ? linkNullRows() : NO_ROW;
-    hasDuplicates = findDuplicates();
+    hasDuplicates =
+        rowCount > 0
+            && (nextRows[0] != NO_ROW
+                || !Arrays.equals(nextRows, 1, rowCount, nextRows, 0, rowCount - 1));
     hasCollisions = hasDuplicates && !hasExactWords() && findCollisions();
   }
 
@@ -144,6 +139,7 @@ final class JoinTable {
   /** The working arrays of one driver. */
   static final class Scratch {
     private final WordIndex.Scratch indexScratch = new WordIndex.Scratch();
+    private final DenseIndex.Scratch denseScratch = new DenseIndex.Scratch();
     private long[] hashes = new long[0];
   }
 
@@ -158,11 +154,17 @@ final class JoinTable {
       scratch.hashes = words;
       probeKeys.computeHashes(IntStream.range(0, keys.size()).toArray(), words);
     }
-    int lookupCount = areAllEqual(words, rowCount) ? 1 : rowCount;
-    if (index == null) {
-      findDirectHeads(words, lookupCount, heads);
+    // Keys that follow the sort order of their table are often one value.
+    boolean isOneKey =
+        isSingleLong
+            ? ((LongVector) probeKeys.getColumn(0)).isConstant()
+            : ArrayKernels.areAllEqual(words, rowCount);
+    int lookupCount = isOneKey ? Math.min(1, rowCount) : rowCount;
+    if (denseIndex != null) {
+      denseIndex.findHeads(
+          (LongVector) probeKeys.getColumn(0), lookupCount, heads, scratch.denseScratch);
     } else {
-      index.findIds(words, lookupCount, heads, scratch.indexScratch);
+      requireNonNull(index).findIds(words, lookupCount, heads, scratch.indexScratch);
     }
     if (lookupCount < rowCount) {
       Arrays.fill(heads, 1, rowCount, heads[0]);
@@ -170,16 +172,8 @@ final class JoinTable {
     for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
       ColumnVector column = probeKeys.getColumn(keyIndex);
       if (hasNullsOutsideWords(column, keyIndex)) {
-        WordIndex.replaceNulls(column.getNulls(), rowCount, heads, nullHead);
+        ArrayKernels.replaceFlagged(heads, column.getNulls(), rowCount, nullHead);
       }
-    }
-  }
-
-  private void findDirectHeads(long[] words, int rowCount, int[] heads) {
-    long upperSentinel = directBase + directHeads.length - 1;
-    for (int row = 0; row < rowCount; row++) {
-      long word = Math.min(Math.max(words[row], directBase), upperSentinel);
-      heads[row] = directHeads[(int) (word - directBase)];
     }
   }
 
@@ -202,16 +196,6 @@ final class JoinTable {
     return column.mayHaveNulls() && (isSingleLong || !keys.get(keyIndex).nullsAreEqual());
   }
 
-  private void linkDirectRows(long[] words, boolean @Nullable [] isSkipped) {
-    for (int row = 0; row < nextRows.length; row++) {
-      if (isSkipped == null || !isSkipped[row]) {
-        int slotIndex = (int) (words[row] - directBase);
-        nextRows[row] = directHeads[slotIndex];
-        directHeads[slotIndex] = row;
-      }
-    }
-  }
-
   private int linkNullRows() {
     int head = NO_ROW;
     ColumnVector column = keyRows.getColumn(0);
@@ -224,14 +208,6 @@ final class JoinTable {
     return head;
   }
 
-  private boolean findDuplicates() {
-    int commonBits = NO_ROW;
-    for (int nextRow : nextRows) {
-      commonBits &= nextRow;
-    }
-    return commonBits != NO_ROW;
-  }
-
   private boolean findCollisions() {
     for (int row = 0; row < nextRows.length; row++) {
       if (nextRows[row] != NO_ROW && !Keys.areEqual(keyRows, row, keyRows, nextRows[row])) {
@@ -239,20 +215,5 @@ final class JoinTable {
       }
     }
     return false;
-  }
-
-  /**
-   * Returns whether {@code words[0, count)} are one value, as keys that follow the sort order are.
-   */
-  private static boolean areAllEqual(long[] words, int count) {
-    if (count < 2 || words[0] != words[count - 1]) {
-      return false;
-    }
-    long firstWord = words[0];
-    long difference = 0;
-    for (int row = 0; row < count; row++) {
-      difference |= words[row] ^ firstWord;
-    }
-    return difference == 0;
   }
 }

@@ -4,6 +4,7 @@ import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.execution.operator.BatchConsumer;
+import io.lepanto.execution.operator.ChunkReader;
 import io.lepanto.execution.operator.ChunkStore;
 import io.lepanto.execution.operator.Limit;
 import io.lepanto.execution.operator.OperatorContext;
@@ -99,13 +100,13 @@ public final class Sort {
   }
 
   private SortedMerge.Run openRun(RowBuffer run) {
-    RowBatch scratch = RowBatch.create(representations);
+    ChunkReader reader = new ChunkReader(representations);
     Iterator<Integer> chunkIndexes = IntStream.range(0, run.getChunkCount()).iterator();
     return target -> {
       if (!chunkIndexes.hasNext()) {
         return false;
       }
-      RowBatch chunk = run.readChunk(chunkIndexes.next(), scratch);
+      RowBatch chunk = run.readChunk(chunkIndexes.next(), reader);
       target.clear();
       target.appendRange(chunk, 0, chunk.getRowCount());
       return true;

@@ -1,6 +1,9 @@
 package io.lepanto.execution.operator.sort;
 
+import io.lepanto.common.simd.Selections;
 import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.DecimalVector;
 import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.memory.MemoryReservation;
@@ -8,6 +11,7 @@ import io.lepanto.execution.operator.BatchConsumer;
 import io.lepanto.execution.operator.Batches;
 import io.lepanto.execution.operator.ForwardingConsumer;
 import io.lepanto.execution.operator.OperatorContext;
+import java.math.BigDecimal;
 import java.util.List;
 
 /**
@@ -81,24 +85,31 @@ final class TopRowSelector extends ForwardingConsumer {
   /** Selects a superset of the rows before the threshold, with one primitive comparison each. */
   private int selectByFirstKey(RowBatch batch) {
     int rowCount = batch.getRowCount();
+    int[] allRows = Batches.getIdentity(rowCount);
     SortColumn key = ordering.getFirst();
-    if (!(batch.getColumn(key.columnIndex()) instanceof LongVector column)
-        || !(candidates.getColumn(key.columnIndex()).getValue(topRowCount - 1)
-            instanceof Long threshold)) {
-      System.arraycopy(Batches.getIdentity(rowCount), 0, selection, 0, rowCount);
+    ColumnVector column = batch.getColumn(key.columnIndex());
+    Object threshold = candidates.getColumn(key.columnIndex()).getValue(topRowCount - 1);
+    long[] values = null;
+    long bound = 0;
+    if (column instanceof LongVector longs && threshold instanceof Long number) {
+      values = longs.getValues();
+      bound = number;
+    } else if (column instanceof DecimalVector decimals
+        && threshold instanceof BigDecimal decimal
+        && decimals.isCompact()
+        && decimals.getScale() == decimal.scale()
+        && decimal.unscaledValue().bitLength() < Long.SIZE) {
+      values = decimals.getUnscaledValues();
+      bound = decimal.unscaledValue().longValue();
+    }
+    if (values == null || (column.mayHaveNulls() && key.nullsFirst())) {
+      System.arraycopy(allRows, 0, selection, 0, rowCount);
       return rowCount;
     }
-    long[] values = column.getValues();
-    boolean[] nulls = column.getNulls();
-    long inversion = key.isDescending() ? -1 : 0;
-    long bound = threshold ^ inversion;
-    int count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      if ((values[row] ^ inversion) <= bound || nulls[row]) {
-        selection[count++] = row;
-      }
-    }
-    return count;
+    long low = key.isDescending() ? bound : Long.MIN_VALUE;
+    long high = key.isDescending() ? Long.MAX_VALUE : bound;
+    return Selections.selectRange(
+        values, column.getNulls(), rowCount, low, high, allRows, selection);
   }
 
   private void dropSurplusRows() {

@@ -4,6 +4,7 @@ import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.execution.operator.BatchConsumer;
+import io.lepanto.execution.operator.ChunkReader;
 import io.lepanto.execution.operator.Columns;
 import io.lepanto.execution.operator.OperatorContext;
 import io.lepanto.execution.operator.RowBuffer;
@@ -164,7 +165,7 @@ public final class PieceEvaluator {
             .toArray();
     int[] rowIndexes = new int[summarizedPieces.length];
     RowBatch rows = RowBatch.create(Columns.getRepresentations(node.input().getOutputs()));
-    RowBatch scratch = RowBatch.create(rows.getRepresentations());
+    ChunkReader reader = new ChunkReader(rows.getRepresentations());
     int targetStart = 0;
     int targetEnd = 0;
     for (int piece = task.partitionStart(), summaryCount = 0;
@@ -180,7 +181,7 @@ public final class PieceEvaluator {
       Window.reserveBytes(
           reservation, evaluator.estimateBytes(buffer.getRowCount(), buffer.getSizeInBytes()));
       for (int chunkIndex = 0; chunkIndex < buffer.getChunkCount(); chunkIndex++) {
-        RowBatch chunk = buffer.readChunk(chunkIndex, scratch);
+        RowBatch chunk = buffer.readChunk(chunkIndex, reader);
         rows.appendRange(chunk, 0, chunk.getRowCount());
       }
       targetEnd = piece < task.targetEnd() ? rows.getRowCount() : targetEnd;

@@ -1,0 +1,80 @@
+package io.lepanto.common.simd;
+
+import java.util.Arrays;
+
+/** Reductions and masked updates of the first {@code count} elements of primitive arrays. */
+public final class ArrayKernels {
+  private ArrayKernels() {}
+
+  public static boolean hasNegative(int[] values, int count) {
+    int start = SimdSupport.getPrefixLength(count);
+    int combinedBits = start == 0 ? 0 : SimdKernels.combineBits(values, start);
+    for (int index = start; index < count; index++) {
+      combinedBits |= values[index];
+    }
+    return combinedBits < 0;
+  }
+
+  public static boolean areAllZero(long[] values, int count) {
+    return count == 0 || (values[0] == 0 && areAllEqual(values, count));
+  }
+
+  /** Returns whether all values are the same. It stops at the first that is not. */
+  public static boolean areAllEqual(long[] values, int count) {
+    return count == 0 || Arrays.equals(values, 1, count, values, 0, count - 1);
+  }
+
+  /** Returns the smallest value, or {@link Long#MAX_VALUE} if there is none. */
+  public static long findMinimum(long[] values, int count) {
+    return findExtreme(values, count, 0);
+  }
+
+  /** Returns the largest value, or {@link Long#MIN_VALUE} if there is none. */
+  public static long findMaximum(long[] values, int count) {
+    return findExtreme(values, count, -1);
+  }
+
+  /** Returns the sum of the values, which wraps around on overflow. */
+  public static long sumValues(long[] values, int count) {
+    int start = SimdSupport.getPrefixLength(count);
+    long sum = start == 0 ? 0 : SimdKernels.sumValues(values, start);
+    for (int index = start; index < count; index++) {
+      sum += values[index];
+    }
+    return sum;
+  }
+
+  /** Sets {@code values[i]} to {@code replacement} where {@code flags[i]} is true. */
+  public static void replaceFlagged(int[] values, boolean[] flags, int count, int replacement) {
+    int start = SimdSupport.getPrefixLength(count);
+    if (start > 0) {
+      SimdKernels.replaceFlagged(values, flags, start, replacement);
+    }
+    for (int index = start; index < count; index++) {
+      values[index] ^= (values[index] ^ replacement) & -(flags[index] ? 1 : 0);
+    }
+  }
+
+  /** Adds {@code values[i]} to {@code sums[i]}, or {@code replacement} where it is flagged. */
+  public static void addReplacingFlagged(
+      long[] values, boolean[] flags, int count, long replacement, long[] sums) {
+    int start = SimdSupport.getPrefixLength(count);
+    if (start > 0) {
+      SimdKernels.addReplacingFlagged(values, flags, start, replacement, sums);
+    }
+    for (int index = start; index < count; index++) {
+      long mask = -(long) (flags[index] ? 1 : 0);
+      sums[index] += values[index] ^ ((values[index] ^ replacement) & mask);
+    }
+  }
+
+  /** Inverting all bits reverses the order of longs, so one loop finds both extremes. */
+  private static long findExtreme(long[] values, int count, long inversion) {
+    int start = SimdSupport.getPrefixLength(count);
+    long minimum = start == 0 ? Long.MAX_VALUE : SimdKernels.findMinimum(values, start, inversion);
+    for (int index = start; index < count; index++) {
+      minimum = Math.min(minimum, values[index] ^ inversion);
+    }
+    return minimum ^ inversion;
+  }
+}

@@ -1,0 +1,71 @@
+package io.lepanto.common.simd;
+
+/**
+ * Branch-free kernels that store the rows, or the indexes, at which the first {@code count}
+ * elements of an array pass a test, and return their number. The output needs room for {@code
+ * count} elements, and may be one of the inputs.
+ */
+public final class Selections {
+  private Selections() {}
+
+  /**
+   * Selects {@code rows[i]} where {@code nulls[i]} is false and {@code values[i]} lies in {@code
+   * [low, high]}. A range whose {@code low} is above its {@code high} wraps around, and so excludes
+   * the values between them.
+   */
+  public static int selectRange(
+      long[] values, boolean[] nulls, int count, long low, long high, int[] rows, int[] output) {
+    // One signed comparison of biased values tests both bounds.
+    long bias = Long.MIN_VALUE - low;
+    long limit = high + bias;
+    int start = SimdSupport.getPrefixLength(count);
+    int outputCount =
+        start == 0 ? 0 : SimdKernels.selectAtMost(values, nulls, start, bias, limit, rows, output);
+    for (int index = start; index < count; index++) {
+      output[outputCount] = rows[index];
+      outputCount += isAtMost(values[index] + bias, limit) & (nulls[index] ? 0 : 1);
+    }
+    return outputCount;
+  }
+
+  /** Selects {@code rows[i]} where {@code flags[i]} equals {@code expected}. */
+  public static int selectFlags(
+      boolean[] flags, int count, boolean expected, int[] rows, int[] output) {
+    int inversion = expected ? 0 : -1;
+    int start = SimdSupport.getPrefixLength(count);
+    int outputCount =
+        start == 0 ? 0 : SimdKernels.selectFlagged(flags, start, inversion, rows, output);
+    for (int index = start; index < count; index++) {
+      output[outputCount] = rows[index];
+      outputCount += (flags[index] ? 1 : 0) ^ (inversion & 1);
+    }
+    return outputCount;
+  }
+
+  /** Selects the indexes of the negative values. */
+  public static int selectNegative(int[] values, int count, int[] output) {
+    return selectBySign(values, count, 0, output);
+  }
+
+  /** Selects the indexes of the values that are zero or positive. */
+  public static int selectNonNegative(int[] values, int count, int[] output) {
+    return selectBySign(values, count, -1, output);
+  }
+
+  /** Returns 1 if {@code left <= right} and otherwise 0, by arithmetic that cannot be a branch. */
+  public static int isAtMost(long left, long right) {
+    long difference = right - left;
+    return (int) (~(difference ^ ((right ^ left) & (difference ^ right))) >>> 63);
+  }
+
+  private static int selectBySign(int[] values, int count, int inversion, int[] output) {
+    int start = SimdSupport.getPrefixLength(count);
+    int outputCount = start == 0 ? 0 : SimdKernels.selectNegative(values, start, inversion, output);
+    for (int index = start; index < count; index++) {
+      int value = values[index];
+      output[outputCount] = index;
+      outputCount += (value ^ inversion) >>> 31;
+    }
+    return outputCount;
+  }
+}
