@@ -77,13 +77,18 @@ final class ConnectionOptions {
     return password == null ? endpoints : endpoints.withProperty("password", password);
   }
 
-  /** Connects to the first node that serves. Statements have no time limit and return text. */
-  Connection openConnection() throws IOException, SQLException {
+  /** Returns the nodes of a Lepanto cluster. */
+  ClusterEndpoints getEndpoints() throws IOException {
     if ((clusterDirectory == null) == (url == null)) {
       throw new IllegalArgumentException("give exactly one of --dir and --url");
     }
+    return parseEndpoints(LocalCluster.USER_NAME);
+  }
+
+  /** Connects to the first node that serves. Statements have no time limit and return text. */
+  Connection openConnection() throws IOException, SQLException {
     ClusterEndpoints endpoints =
-        parseEndpoints(LocalCluster.USER_NAME)
+        getEndpoints()
             .withProperty("preferQueryMode", "simple")
             .withProperty("maxResultBuffer", "25percent");
     for (int nodeIndex = 0; ; nodeIndex++) {

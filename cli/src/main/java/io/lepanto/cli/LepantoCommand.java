@@ -1,5 +1,6 @@
 package io.lepanto.cli;
 
+import io.lepanto.cli.backup.BackupException;
 import io.lepanto.cli.cluster.ClusterException;
 import io.lepanto.cli.spreadsheet.ImportException;
 import io.lepanto.server.ConfigurationException;
@@ -22,6 +23,9 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       SqlCommand.class,
       ImportCommand.class,
+      BackupCommands.BackupCommand.class,
+      BackupCommands.VerifyCommand.class,
+      BackupCommands.RestoreCommand.class,
       BenchCommand.class,
       CheckCommand.class
     })
@@ -59,6 +63,7 @@ public final class LepantoCommand {
         switch (error) {
           case ClusterException _,
               ImportException _,
+              BackupException _,
               ConfigurationException _,
               IllegalArgumentException _ ->
               error.getMessage();

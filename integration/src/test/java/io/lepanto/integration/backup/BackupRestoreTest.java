@@ -1,0 +1,199 @@
+package io.lepanto.integration.backup;
+
+import static io.lepanto.integration.Jdbc.executeSql;
+import static io.lepanto.integration.backup.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lepanto.cli.cluster.LocalCluster;
+import io.lepanto.integration.Clusters;
+import io.lepanto.integration.Jdbc;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks what a backup contains, and that a damaged or incomplete one is refused. */
+@Timeout(300)
+class BackupRestoreTest {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE "Odd ""name""\" (
+          id bigint PRIMARY KEY, dropped integer, flag boolean DEFAULT true, small smallint,
+          price numeric(10, 2) CONSTRAINT positive CHECK (price > 0), ratio double precision,
+          single real, code char(3), label varchar(20) UNIQUE, note text DEFAULT 'it''s {x}; ?',
+          image bytea, day date, moment timestamp(3), instant timestamptz, span interval,
+          token uuid, numbers integer[]);
+      INSERT INTO "Odd ""name""\"
+      SELECT n, n, n % 2 = 0, n % 100, n / 4.0, 1.0 / n, 1.0 / n, 'a', 'label ' || n,
+          CASE WHEN n % 3 > 0 THEN E'é\\n' || n END, repeat('x', n % 700)::bytea,
+          DATE '2000-01-01' + n, now(), now(), n * INTERVAL '1 minute', gen_random_uuid(),
+          ARRAY[n, NULL]
+      FROM generate_series(1, 3000) AS n;
+      ALTER TABLE "Odd ""name""\" DROP COLUMN dropped;
+      CREATE TABLE heap (a integer, b text);
+      INSERT INTO heap SELECT n % 10, 'same' FROM generate_series(1, 1000) AS n;
+      CREATE VIEW old_heap AS SELECT * FROM heap;
+      CREATE VIEW a_derived AS SELECT * FROM old_heap;
+      ALTER TABLE heap ADD COLUMN c integer DEFAULT 7;
+      CREATE VIEW new_heap AS SELECT * FROM heap;
+      CREATE OR REPLACE VIEW old_heap AS SELECT a, b, c + 1 AS d FROM heap;
+      CREATE TABLE regions (id integer PRIMARY KEY, name text NOT NULL) DISTRIBUTED REPLICATED;
+      INSERT INTO regions VALUES (1, 'north'), (2, 'south');
+      CREATE TABLE empty (a integer, b bigint, PRIMARY KEY (a, b)) DISTRIBUTED BY (b)""";
+
+  private static final List<String> COMPARED_QUERIES =
+      List.of(
+          "TABLE \"Odd \"\"name\"\"\"",
+          "TABLE heap",
+          "TABLE old_heap",
+          "TABLE new_heap",
+          "TABLE a_derived",
+          "TABLE regions",
+          "TABLE empty",
+          """
+          SELECT table_name, column_name, data_type, is_nullable, column_default, numeric_precision,
+              character_maximum_length
+          FROM information_schema.columns WHERE table_schema = 'public'""",
+          "SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint");
+
+  @TempDir static Path sharedDirectory;
+  private static Path intactBackup;
+  private static List<List<String>> expectedResults;
+  private static List<String> expectedDefinitions;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void createBackup() throws Exception {
+    intactBackup = sharedDirectory.resolve("backup");
+    try (LocalCluster cluster = Clusters.startStableCluster(sharedDirectory, 3, 384);
+        Connection connection = cluster.openConnection(0)) {
+      executeSql(connection, SCHEMA);
+      expectedResults = readResults(connection);
+      expectedDefinitions = readSortedRows(connection, "CALL lepanto_list_definitions()");
+      runCommand(cluster, "backup", intactBackup).assertSuccess();
+      runCommand(cluster, "backup", intactBackup).assertFailure("is not empty");
+      runCommand(cluster, "restore", intactBackup).assertFailure("needs an empty cluster");
+    }
+  }
+
+  @Test
+  void keepsPartlyRestoredDatabaseUnusableUntilRestoreResumes() throws Exception {
+    Path backup = copyBackup();
+    Path file = findDataFile(backup, "heap.f0002");
+    flipBit(file);
+    try (LocalCluster cluster = Clusters.startStableCluster(directory, 2, 384);
+        Connection connection = cluster.openConnection(1)) {
+      runCommand(cluster, "restore", backup).assertFailure(file + " is damaged: checksum=");
+      for (String sql :
+          List.of(
+              "SELECT count(*) FROM heap",
+              "SELECT * FROM new_heap",
+              "SELECT * FROM regions WHERE id = 1",
+              "INSERT INTO regions VALUES (3, 'east')",
+              "COPY heap TO STDOUT")) {
+        assertThatThrownBy(() -> executeSql(connection, sql))
+            .isInstanceOfSatisfying(
+                SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("55000"));
+      }
+      runCommand(cluster, "backup", directory.resolve("partial"))
+          .assertFailure("a restore has not finished");
+
+      flipBit(file);
+      runCommand(cluster, "restore", backup).assertSuccess();
+
+      assertThat(readResults(connection)).isEqualTo(expectedResults);
+      assertThat(readSortedRows(connection, "CALL lepanto_list_definitions()"))
+          .isEqualTo(expectedDefinitions);
+      assertThatThrownBy(
+              () ->
+                  executeSql(
+                      connection,
+                      "INSERT INTO \"Odd \"\"name\"\"\" (id, label) VALUES (0, 'label 5')"))
+          .hasMessageContaining("duplicate key");
+    }
+  }
+
+  @Test
+  void namesEveryDamagedFile() throws Exception {
+    Path backup = copyBackup();
+    runCommand("verify-backup", backup).assertSuccess();
+    Path flipped = findDataFile(backup, "heap.f0000");
+    Path truncated = findDataFile(backup, "heap.f0001");
+    Path missing = findDataFile(backup, "regions");
+    flipBit(flipped);
+    Files.write(truncated, Arrays.copyOf(Files.readAllBytes(truncated), 30));
+    Files.delete(missing);
+
+    runCommand("verify-backup", backup)
+        .assertFailure(
+            flipped + " is damaged: checksum=",
+            truncated + " is damaged: byteCount=30",
+            missing + " is missing");
+  }
+
+  @Test
+  void refusesDamagedOrUnfinishedManifest() throws Exception {
+    Path backup = copyBackup();
+    flipBit(backup.resolve("manifest.json"));
+    runCommand("verify-backup", backup).assertFailure("manifest.json is damaged");
+
+    flipBit(backup.resolve("manifest.json"));
+    Files.delete(backup.resolve("manifest.sha256"));
+    runCommand("verify-backup", backup).assertFailure("holds no complete backup");
+  }
+
+  private Path copyBackup() throws IOException {
+    Path copy = Files.createDirectory(directory.resolve("copy"));
+    try (Stream<Path> files = Files.list(intactBackup)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, copy.resolve(file.getFileName()));
+      }
+    }
+    return copy;
+  }
+
+  private static Path findDataFile(Path backup, String namePart) throws IOException {
+    try (Stream<Path> files = Files.list(backup)) {
+      return files.filter(file -> file.toString().contains("-" + namePart)).findAny().orElseThrow();
+    }
+  }
+
+  private static void flipBit(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  private static List<List<String>> readResults(Connection connection) throws SQLException {
+    List<List<String>> results = new ArrayList<>();
+    for (String query : COMPARED_QUERIES) {
+      results.add(readSortedRows(connection, query));
+    }
+    return results;
+  }
+
+  private static List<String> readSortedRows(Connection connection, String sql)
+      throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(sql)) {
+      String[] columnNames = new String[rows.getMetaData().getColumnCount()];
+      for (int index = 0; index < columnNames.length; index++) {
+        columnNames[index] = rows.getMetaData().getColumnLabel(index + 1);
+      }
+      return Jdbc.readRows(rows, columnNames).stream().sorted().toList();
+    }
+  }
+}
