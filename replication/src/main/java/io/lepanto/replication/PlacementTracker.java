@@ -157,7 +157,6 @@ final class PlacementTracker implements PlacementMap {
         configuration.primary().equals(primaryRun)
             || (configuration.isBackupComplete() && configuration.backup().equals(backupRun));
     FragmentGroup group = new FragmentGroup(configuration.fragmentId(), environment.nodeCount());
-    return hasSurvivor
-        && group.getNodeIds().stream().filter(liveRuns::containsKey).count() > group.getSize() / 2;
+    return hasSurvivor && group.hasMajority(liveRuns::containsKey);
   }
 }

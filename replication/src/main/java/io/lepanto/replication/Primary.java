@@ -261,7 +261,7 @@ final class Primary {
         || detector.isLeaving(configuration.backup().nodeId())) {
       Optional<NodeIdentity> replacement =
           BackupSelector.selectBackup(context, configuration, configuration.backup());
-      if (replacement.isEmpty()) {
+      if (replacement.isEmpty() || !context.group().hasMajority(detector::isLive)) {
         return detector.isLive(configuration.backup().nodeId())
             ? Verdict.CONTINUE
             : Verdict.GIVE_UP;

@@ -52,8 +52,7 @@ final class Scrubber {
 
   private void scrubStore(int slot) {
     if (slot == stores.size()) {
-      acceptors.rewriteSlots();
-      environment.eventLoop().schedule(interval, () -> scrubStore(0));
+      acceptors.rewriteSlots(this::finishPass);
       return;
     }
     ReplicaStore store = stores.get(slot);
@@ -68,6 +67,11 @@ final class Scrubber {
               LOGGER.warn("Could not check a generation file: {}", failure.getMessage());
               scrubLog.run();
             });
+  }
+
+  private void finishPass() {
+    LOGGER.info("Scrub finished: nextInSeconds={}", interval.toSeconds());
+    environment.eventLoop().schedule(interval, () -> scrubStore(0));
   }
 
   /** Reads the entries after {@code checkedIndex} that the log still has. */

@@ -323,6 +323,33 @@ class FailoverTest {
         .allMatch(fragment -> fragment.epoch() == 1);
   }
 
+  @Test
+  void stepsDownWithinOneSecondOnMinoritySideOfPartition() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 6);
+    for (int left = 0; left < 3; left++) {
+      for (int right = 3; right < 6; right++) {
+        cluster.getSimulation().getNetwork().blockLink(left, right);
+        cluster.getSimulation().getNetwork().blockLink(right, left);
+      }
+    }
+    cluster.getSimulation().runFor(Duration.ofMillis(600));
+
+    assertThat(cluster.getCopy(5, 5).getLog().isPrimary()).isFalse();
+    assertThat(cluster.findServingFragments(SECOND)).hasSize(6);
+  }
+
+  @Test
+  void failsOverWhileDiskIsFull() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 5);
+    cluster.getNode(1).getDisk().setCapacityBytes(0);
+    cluster.getSimulation().runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getService(0).getPlacementMap().getPlacement().isReader(1)).isFalse();
+    assertThat(cluster.findServingFragments(SECOND)).hasSize(5);
+
+    cluster.getNode(1).getDisk().setCapacityBytes(Long.MAX_VALUE);
+    cluster.waitUntilRecovered();
+  }
+
   /** Lets the node run for moments, between stalls of up to 300 ms. */
   private static void starveNode(Simulation simulation, SimulatedNode node) {
     node.pause();

@@ -114,7 +114,8 @@ public record NodeConfiguration(
                 settings.readInt("disk_mb_per_second", 0),
                 settings.readInt("network_mb_per_second", 0),
                 settings.readInt("max_connections", ResourceLimits.DEFAULT_MAX_CONNECTIONS),
-                settings.readInt("suspicion_timeout_ms", 0)),
+                settings.readInt("suspicion_timeout_ms", 0),
+                settings.readInt("scrub_interval_s", 0)),
             settings.readOptionalPath("tls_directory"));
     settings.rejectUnreadSettings();
     return configuration;
@@ -136,6 +137,7 @@ public record NodeConfiguration(
       writeSetting(writer, "network_mb_per_second", limits.networkMegabytesPerSecond());
       writeSetting(writer, "max_connections", limits.maxConnections());
       writeSetting(writer, "suspicion_timeout_ms", limits.suspicionTimeoutMillis());
+      writeSetting(writer, "scrub_interval_s", limits.scrubIntervalSeconds());
     }
   }
 

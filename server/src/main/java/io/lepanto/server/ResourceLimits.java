@@ -14,13 +14,15 @@ import java.time.Duration;
  * @param maxConnections the number of client connections above which new ones fail with 53300
  * @param suspicionTimeoutMillis the least lateness of a peer that causes a failover; 0 means the
  *     default
+ * @param scrubIntervalSeconds the time between two checks of all files; 0 means the default
  */
 public record ResourceLimits(
     int memoryMegabytes,
     int diskMegabytesPerSecond,
     int networkMegabytesPerSecond,
     int maxConnections,
-    int suspicionTimeoutMillis) {
+    int suspicionTimeoutMillis,
+    int scrubIntervalSeconds) {
   public static final int DEFAULT_MAX_CONNECTIONS = 50_000;
   public static final ResourceLimits DEFAULT = new ResourceLimits(0, 0, 0, DEFAULT_MAX_CONNECTIONS);
 
@@ -34,6 +36,7 @@ public record ResourceLimits(
         "network_mb_per_second", networkMegabytesPerSecond, 0, maximum);
     ConfigurationException.checkRange("max_connections", maxConnections, 1, maximum);
     ConfigurationException.checkRange("suspicion_timeout_ms", suspicionTimeoutMillis, 0, maximum);
+    ConfigurationException.checkRange("scrub_interval_s", scrubIntervalSeconds, 0, maximum);
   }
 
   public ResourceLimits(
@@ -41,7 +44,7 @@ public record ResourceLimits(
       int diskMegabytesPerSecond,
       int networkMegabytesPerSecond,
       int maxConnections) {
-    this(memoryMegabytes, diskMegabytesPerSecond, networkMegabytesPerSecond, maxConnections, 0);
+    this(memoryMegabytes, diskMegabytesPerSecond, networkMegabytesPerSecond, maxConnections, 0, 0);
   }
 
   public ResourceLimits withMemory(int megabytes) {
@@ -50,12 +53,18 @@ public record ResourceLimits(
         diskMegabytesPerSecond,
         networkMegabytesPerSecond,
         maxConnections,
-        suspicionTimeoutMillis);
+        suspicionTimeoutMillis,
+        scrubIntervalSeconds);
   }
 
   public ResourceLimits withSuspicionTimeout(int millis) {
     return new ResourceLimits(
-        memoryMegabytes, diskMegabytesPerSecond, networkMegabytesPerSecond, maxConnections, millis);
+        memoryMegabytes,
+        diskMegabytesPerSecond,
+        networkMegabytesPerSecond,
+        maxConnections,
+        millis,
+        scrubIntervalSeconds);
   }
 
   ReplicationOptions getReplicationOptions() {
@@ -64,8 +73,9 @@ public record ResourceLimits(
         suspicionTimeoutMillis == 0
             ? defaults.suspicionTimeout()
             : Duration.ofMillis(suspicionTimeoutMillis),
-        Duration.ofMillis(
-            Long.getLong("lepanto.scrubIntervalMillis", defaults.scrubInterval().toMillis())));
+        scrubIntervalSeconds == 0
+            ? defaults.scrubInterval()
+            : Duration.ofSeconds(scrubIntervalSeconds));
   }
 
   /** Returns the memory budget, which never exceeds the maximum heap of this JVM. */

@@ -77,8 +77,8 @@ public final class AcceptorStore {
   }
 
   /** Overwrites both slots, which repairs any damage and costs no more than checking them. */
-  public void rewriteSlots() {
-    requestWrite(() -> requestWrite(() -> {}));
+  public void rewriteSlots(Runnable onDurable) {
+    requestWrite(() -> requestWrite(onDurable));
   }
 
   AcceptorState getState(FragmentGroup group) {

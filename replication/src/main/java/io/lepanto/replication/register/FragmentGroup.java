@@ -1,6 +1,7 @@
 package io.lepanto.replication.register;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -32,6 +33,12 @@ public record FragmentGroup(int fragmentId, int nodeCount) {
 
   public List<Integer> getNodeIds() {
     return IntStream.range(0, getSize()).mapToObj(this::getNodeId).toList();
+  }
+
+  /** Returns whether most of the group's nodes satisfy {@code condition}. */
+  public boolean hasMajority(IntPredicate condition) {
+    return IntStream.range(0, getSize()).map(this::getNodeId).filter(condition).count()
+        > getSize() / 2;
   }
 
   public boolean isHomeNode(int nodeId) {

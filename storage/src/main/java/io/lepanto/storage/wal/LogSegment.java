@@ -123,7 +123,21 @@ final class LogSegment {
       endSlot++;
     }
     int length = endOffsets[endSlot] - start;
-    return () -> readEntries(start, length, firstIndex);
+    return () -> {
+      if (firstSlot == 0) {
+        verifyHeader();
+      }
+      return readEntries(start, length, firstIndex);
+    };
+  }
+
+  private void verifyHeader() {
+    ByteBuffer buffer = ByteBuffer.allocate(LogFormat.HEADER_BYTES);
+    file.getFile().read(0, buffer, IoPriority.BACKGROUND);
+    if (!header.equals(LogFormat.readHeader(buffer.rewind()))) {
+      throw new DatabaseException(
+          SqlState.DATA_CORRUPTED, "invalid log header: path=" + file.getPath());
+    }
   }
 
   private List<LogEntry> readEntries(int start, int length, long firstIndex) {

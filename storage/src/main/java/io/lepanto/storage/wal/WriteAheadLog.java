@@ -288,7 +288,10 @@ public final class WriteAheadLog {
           if (truncationCount == expectedTruncationCount && firstIndex > getBaseIndex()) {
             LOGGER.error("Giving up damaged log entries: {}", failure.getMessage());
             advanceBase(lastSegmentIndex);
+            // A new segment records where the log continues, and lets the damaged one go.
             canContinueSegment = false;
+            isTruncationPending = true;
+            scheduleWrite();
           }
           callback.accept(List.of());
         });
