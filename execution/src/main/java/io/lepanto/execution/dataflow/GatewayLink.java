@@ -3,11 +3,9 @@ package io.lepanto.execution.dataflow;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.vector.RowBatch;
-import io.lepanto.execution.dataflow.TaskMessages.TaskReport;
 import io.lepanto.execution.operator.RowSource;
 import io.lepanto.transaction.Transaction;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -16,31 +14,43 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Joins one attempt of a query to the session thread that waits for it: inputs and recorded scans
- * go one way, and result rows, task reports and the first failure come back. Thread-safe.
+ * go one way, and result rows and the summary or the first failure come back. Thread-safe.
  */
 final class GatewayLink {
+
   private static final int MAX_QUEUED_BATCHES = 4;
 
+  private final QueryOrigin origin;
   private final Transaction transaction;
   private final Map<String, RowSource> inputs;
   private final List<Integer> nodeIds;
   private final Deque<RowBatch> results = new ArrayDeque<>();
-  private final List<TaskReport> reports = new ArrayList<>();
+
+  private @Nullable TaskSummary summary;
   private @Nullable DatabaseException failure;
 
-  GatewayLink(Transaction transaction, Map<String, RowSource> inputs, List<Integer> nodeIds) {
+  GatewayLink(
+      QueryOrigin origin,
+      Transaction transaction,
+      Map<String, RowSource> inputs,
+      List<Integer> nodeIds) {
+    this.origin = origin;
     this.transaction = transaction;
     this.inputs = inputs;
     this.nodeIds = nodeIds;
   }
 
-  /** Returns the nodes that run a task of this attempt. */
-  List<Integer> getNodeIds() {
-    return nodeIds;
+  QueryOrigin getOrigin() {
+    return origin;
   }
 
   Transaction getTransaction() {
     return transaction;
+  }
+
+  /** Returns the nodes that run a task of this attempt. */
+  List<Integer> getNodeIds() {
+    return nodeIds;
   }
 
   RowSource getInput(String name) {
@@ -65,7 +75,7 @@ final class GatewayLink {
 
   /** Returns the next result batch, or null once every task has succeeded. It is interruptible. */
   synchronized @Nullable RowBatch takeResult() {
-    while (failure == null && results.isEmpty() && reports.size() < nodeIds.size()) {
+    while (failure == null && results.isEmpty() && summary == null) {
       awaitChange();
     }
     throwIfFailed();
@@ -73,16 +83,15 @@ final class GatewayLink {
     return results.poll();
   }
 
-  synchronized void addReport(TaskReport report) {
-    if (report.error() != null) {
-      fail(new DatabaseException(report.error()));
-    }
-    reports.add(report);
+  /** Records that every task has succeeded. */
+  synchronized void complete(TaskSummary allTasks) {
+    summary = allTasks;
     notifyAll();
   }
 
-  synchronized List<TaskReport> getReports() {
-    return List.copyOf(reports);
+  /** Returns the summary, after {@link #takeResult} has returned null. */
+  synchronized TaskSummary getSummary() {
+    return Objects.requireNonNull(summary);
   }
 
   /** Ends the attempt. Only the first cause is kept. */

@@ -240,8 +240,10 @@ final class JoinExecutor {
     // A node outside the query owns no slice, so no key is looked up in its placeholder.
     List<RuntimeFilter> pieces =
         new ArrayList<>(Collections.nCopies(task.getAssignment().getFragmentCount(), localPiece));
-    for (RowBatch batch : task.getExchange().shareRows(message)) {
-      List<@Nullable Object> row = batch.getRow(0);
+    for (List<@Nullable Object> row :
+        task.getExchange().shareRows(message).stream()
+            .flatMap(batch -> IntStream.range(0, batch.getRowCount()).mapToObj(batch::getRow))
+            .toList()) {
       byte[] encodedPiece = ((ByteString) Objects.requireNonNull(row.get(1))).getBytes();
       pieces.set(
           ((Long) Objects.requireNonNull(row.get(0))).intValue(),

@@ -2,12 +2,11 @@ package io.lepanto.execution.dataflow;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.dataflow.Distribution.Fixed;
 import io.lepanto.execution.dataflow.Distribution.Hashed;
-import io.lepanto.execution.dataflow.NodeStatistics.Counter;
 import io.lepanto.execution.exchange.Exchange;
 import io.lepanto.execution.expression.LimitBounds;
+import io.lepanto.execution.operator.BatchSink;
 import io.lepanto.execution.operator.Limit;
 import io.lepanto.execution.operator.OperatorContext;
 import io.lepanto.execution.operator.RowBuffer;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +66,6 @@ final class PlanExecutor implements AutoCloseable {
   private final ScanExecutor scanExecutor;
   private final WriteExecutor writeExecutor;
   private final Map<Integer, DistributedRows> commonTables = new HashMap<>();
-  private long attributedBytes;
 
   PlanExecutor(TaskState task) {
     this.task = task;
@@ -88,7 +87,6 @@ final class PlanExecutor implements AutoCloseable {
           .moveToGateway(rows, List.of(), true)
           .source()
           .produce(task::createResultConsumer);
-      attributeExchangedBytes(plan.root());
     }
     return writeExecutor.finishStatement();
   }
@@ -118,42 +116,42 @@ final class PlanExecutor implements AutoCloseable {
                 }
               }));
     }
-    attributeExchangedBytes(initPlan);
     return values.isEmpty() ? null : values.getFirst();
   }
 
   private DistributedRows execute(PlanNode node, Demand demand) {
-    DistributedRows rows =
-        switch (node) {
-          case PlanNode.Scan scan -> scanExecutor.scanTable(scan, demand.filters());
-          case PlanNode.Values values -> expressions.evaluateValues(values);
-          case PlanNode.TableFunction function -> expressions.evaluateTableFunction(function);
-          case PlanNode.GatewayInput input ->
-              new DistributedRows(
-                  input.columns(), task.getGatewayInput(input.name()), Fixed.GATEWAY);
-          case PlanNode.CteScan scan ->
-              Objects.requireNonNull(commonTables.get(scan.cteId())).renameColumns(scan.columns());
-          case PlanNode.With with -> executeWith(with, demand);
-          case PlanNode.Filter filter ->
-              expressions.filterRows(filter.condition(), executeStreamed(filter, null, demand));
-          case PlanNode.Project project ->
-              expressions.projectRows(
-                  project,
-                  executeStreamed(project, Expressions.listColumns(project.expressions()), demand));
-          case PlanNode.Expand expand ->
-              expressions.expandRows(expand, execute(expand.input(), Demand.ALL_ROWS));
-          case PlanNode.Join join -> executeJoin(join, demand);
-          case PlanNode.Aggregate aggregate -> executeAggregate(aggregate, demand);
-          case PlanNode.Window window -> executeWindow(window);
-          case PlanNode.UnionAll union -> executeUnion(union, demand);
-          case PlanNode.Sort sort -> executeSort(sort, Limit.UNLIMITED, demand);
-          case PlanNode.Limit limit -> executeLimit(limit, demand);
-          case PlanNode.Write write ->
-              writeExecutor.writeRows(write, execute(write.input(), Demand.ALL_ROWS));
-          case PlanNode.SetOperation _ ->
-              throw new IllegalArgumentException("the optimizer must lower set operations");
-        };
-    return recordStatistics(node, rows);
+    return observeNode(node, () -> executeOperator(node, demand));
+  }
+
+  private DistributedRows executeOperator(PlanNode node, Demand demand) {
+    return switch (node) {
+      case PlanNode.Scan scan -> scanExecutor.scanTable(scan, demand.filters());
+      case PlanNode.Values values -> expressions.evaluateValues(values);
+      case PlanNode.TableFunction function -> expressions.evaluateTableFunction(function);
+      case PlanNode.GatewayInput input ->
+          new DistributedRows(input.columns(), task.getGatewayInput(input.name()), Fixed.GATEWAY);
+      case PlanNode.CteScan scan ->
+          Objects.requireNonNull(commonTables.get(scan.cteId())).renameColumns(scan.columns());
+      case PlanNode.With with -> executeWith(with, demand);
+      case PlanNode.Filter filter ->
+          expressions.filterRows(filter.condition(), executeStreamed(filter, null, demand));
+      case PlanNode.Project project ->
+          expressions.projectRows(
+              project,
+              executeStreamed(project, Expressions.listColumns(project.expressions()), demand));
+      case PlanNode.Expand expand ->
+          expressions.expandRows(expand, execute(expand.input(), Demand.ALL_ROWS));
+      case PlanNode.Join join -> executeJoin(join, demand);
+      case PlanNode.Aggregate aggregate -> executeAggregate(aggregate, demand);
+      case PlanNode.Window window -> executeWindow(window);
+      case PlanNode.UnionAll union -> executeUnion(union, demand);
+      case PlanNode.Sort sort -> executeSort(sort, Limit.UNLIMITED, demand);
+      case PlanNode.Limit limit -> executeLimit(limit, demand);
+      case PlanNode.Write write ->
+          writeExecutor.writeRows(write, execute(write.input(), Demand.ALL_ROWS));
+      case PlanNode.SetOperation _ ->
+          throw new IllegalArgumentException("the optimizer must lower set operations");
+    };
   }
 
   private DistributedRows executeStreamed(
@@ -178,7 +176,6 @@ final class PlanExecutor implements AutoCloseable {
         new JoinExecutor(task, scanExecutor, join, execute(join.right(), demand.forInput(join, 1)));
     List<ScanFilter> filters = new ArrayList<>(executor.prepareBuildSide());
     filters.addAll(demand.pushFilters(join, 0));
-    attributeExchangedBytes(join);
     return executor.joinWith(
         execute(join.left(), new Demand(filters, null, false)),
         Objects.requireNonNullElseGet(demand.columns(), join::getOutputs));
@@ -257,7 +254,8 @@ final class PlanExecutor implements AutoCloseable {
         rowLimit == Limit.UNLIMITED
             ? Sort.sortRows(context, input.getRepresentations(), ordering, source)
             : Sort.selectTopRows(context, input.getRepresentations(), ordering, rowLimit, source);
-    return redistributor.moveToGateway(input.withSource(sorted), ordering, demand.feedsClient());
+    return redistributor.moveToGateway(
+        input.withSource(sorted), ordering, rowLimit, demand.feedsClient());
   }
 
   private DistributedRows executeLimit(PlanNode.Limit limit, Demand demand) {
@@ -266,35 +264,22 @@ final class PlanExecutor implements AutoCloseable {
     Demand inputDemand = new Demand(List.of(), null, demand.feedsClient());
     DistributedRows input =
         limit.input() instanceof PlanNode.Sort sort
-            ? recordStatistics(sort, executeSort(sort, inputRowLimit, inputDemand))
+            ? observeNode(sort, () -> executeSort(sort, inputRowLimit, inputDemand))
             : execute(limit.input(), inputDemand);
     DistributedRows gathered =
         redistributor.moveToGateway(
             input.withSource(Limit.limitRows(input.source(), 0, inputRowLimit)),
             List.of(),
+            inputRowLimit,
             demand.feedsClient());
     return gathered.withSource(Limit.limitRows(gathered.source(), bounds.offset(), bounds.count()));
   }
 
-  private DistributedRows recordStatistics(PlanNode node, DistributedRows rows) {
-    if (!task.getOptions().collectsStatistics()) {
-      return rows;
-    }
-    attributeExchangedBytes(node);
+  /** Runs {@code work} for {@code node}, which is also charged with producing the result. */
+  private DistributedRows observeNode(PlanNode node, Supplier<DistributedRows> work) {
+    OperatorProfiler profiler = task.getContext().getProfiler();
     NodeStatistics statistics = task.getStatistics(node);
-    return rows.withSource(
-        rows.mapBatches(
-            () ->
-                (RowBatch batch) -> {
-                  statistics.addCount(Counter.OUTPUT_ROWS, batch.getRowCount());
-                  return batch;
-                }));
-  }
-
-  /** Charges {@code node} with the bytes exchanged since the last call. */
-  private void attributeExchangedBytes(PlanNode node) {
-    long sentBytes = task.getExchange().getSentBytes();
-    task.getStatistics(node).addCount(Counter.EXCHANGED_BYTES, sentBytes - attributedBytes);
-    attributedBytes = sentBytes;
+    DistributedRows rows = profiler.callFor(statistics, work);
+    return rows.withSource(profiler.observeOutput(statistics, rows.source()));
   }
 }

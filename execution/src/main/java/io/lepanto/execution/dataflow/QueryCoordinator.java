@@ -5,19 +5,21 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.dataflow.TaskMessages.TaskDescriptor;
-import io.lepanto.execution.dataflow.TaskMessages.TaskId;
-import io.lepanto.execution.dataflow.TaskMessages.TaskReport;
 import io.lepanto.execution.memory.MemoryPool;
 import io.lepanto.execution.operator.RowSource;
 import io.lepanto.replication.Placement;
 import io.lepanto.replication.PlacementMap;
 import io.lepanto.rpc.Rpc;
+import io.lepanto.sql.explain.PlanPrinter;
+import io.lepanto.sql.plan.Plan;
 import io.lepanto.transaction.FragmentAccess;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionHandle;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -33,14 +35,18 @@ import org.jspecify.annotations.Nullable;
  * that only reads runs again, on the same snapshot and the surviving copies.
  */
 public final class QueryCoordinator {
-  private static final Duration PREPARE_TIMEOUT = Duration.ofSeconds(10);
+  private static final long PROGRESS_TIMEOUT_MILLIS = 1000;
   private static final long RERUN_DELAY_MILLIS = 10;
 
   /** How long reruns may keep failing, which covers a failover on a loaded machine. */
   private static final Duration RERUN_TIMEOUT = Duration.ofSeconds(3);
 
+  /** The time of an attempt that ran for so long does not count towards {@link #RERUN_TIMEOUT}. */
+  private static final Duration LONG_ATTEMPT = Duration.ofMillis(100);
+
+  private static final int MAX_LONG_ATTEMPT_COUNT = 10;
+
   private final NodeEnvironment environment;
-  private final Rpc rpc;
   private final PlacementMap placementMap;
   private final TaskManager taskManager;
   private final DeposedNodeWatch deposedNodes;
@@ -48,7 +54,6 @@ public final class QueryCoordinator {
   private QueryCoordinator(
       NodeEnvironment environment, Rpc rpc, PlacementMap placementMap, TaskManager taskManager) {
     this.environment = environment;
-    this.rpc = rpc;
     this.placementMap = placementMap;
     this.taskManager = taskManager;
     deposedNodes = new DeposedNodeWatch(environment.clock(), rpc, placementMap);
@@ -82,6 +87,7 @@ public final class QueryCoordinator {
    */
   public QueryResult executeQuery(
       QueryRequest request,
+      QueryOrigin origin,
       Transaction transaction,
       Map<String, RowSource> inputs,
       Consumer<RowBatch> results) {
@@ -91,13 +97,15 @@ public final class QueryCoordinator {
     AtomicBoolean hasDeliveredRows = new AtomicBoolean();
     BooleanSupplier isRepeatable =
         () -> !usage.writesRows() && inputs.isEmpty() && !hasDeliveredRows.get();
+    int longAttemptCount = 0;
     @Nullable Long deadlineNanos = null;
     while (true) {
       Placement placement = placementMap.getPlacement();
       WorkAssignment assignment =
           usage.assignWork(environment.nodeId(), placement, handle, request.options());
       long queryId = environment.random().nextLong();
-      GatewayLink link = new GatewayLink(transaction, inputs, assignment.nodeIds());
+      long attemptStartNanos = environment.clock().getNanos();
+      GatewayLink link = new GatewayLink(origin, transaction, inputs, assignment.nodeIds());
       deposedNodes.addAttempt(link, isRepeatable);
       try {
         return runAttempt(
@@ -112,7 +120,13 @@ public final class QueryCoordinator {
           throw failure;
         }
         long nowNanos = environment.clock().getNanos();
-        deadlineNanos = deadlineNanos == null ? nowNanos + RERUN_TIMEOUT.toNanos() : deadlineNanos;
+        long attemptNanos = nowNanos - attemptStartNanos;
+        if (deadlineNanos == null) {
+          deadlineNanos = nowNanos + RERUN_TIMEOUT.toNanos();
+        } else if (attemptNanos > LONG_ATTEMPT.toNanos()
+            && ++longAttemptCount <= MAX_LONG_ATTEMPT_COUNT) {
+          deadlineNanos += attemptNanos;
+        }
         boolean canRerun = isRepeatable.getAsBoolean();
         if (!canRerun || nowNanos - deadlineNanos > 0) {
           // The caller rolls back, so nothing is applied, and a new transaction can succeed.
@@ -127,6 +141,24 @@ public final class QueryCoordinator {
         deposedNodes.removeAttempt(link);
       }
     }
+  }
+
+  /**
+   * Returns the running queries of which this node is the gateway, the oldest first. It asks their
+   * nodes along each query's tree, never blocks, and completes within about a second.
+   */
+  public CompletableFuture<List<RunningQuery>> collectRunningQueries() {
+    List<CompletableFuture<RunningQuery>> queries =
+        taskManager.listGatewayTasks().stream()
+            .sorted(Comparator.comparingLong(task -> task.getDescriptor().startMicros()))
+            .map(
+                task ->
+                    task.collectProgress(PROGRESS_TIMEOUT_MILLIS)
+                        .thenApplyAsync(
+                            summary -> describeQuery(task, summary), Thread::startVirtualThread))
+            .toList();
+    return CompletableFuture.allOf(queries.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> queries.stream().map(CompletableFuture::join).toList());
   }
 
   /** Returns the bytes that this node's ended tasks have written to temporary files. */
@@ -159,47 +191,32 @@ public final class QueryCoordinator {
 
   private QueryResult runAttempt(
       TaskDescriptor descriptor, GatewayLink link, Consumer<RowBatch> results) {
-    TaskId id = new TaskId(descriptor.queryId());
-    taskManager.addGatewayLink(id.queryId(), link);
     try {
-      startTasks(descriptor, link);
+      taskManager.startQuery(descriptor, link);
       for (RowBatch batch = link.takeResult(); batch != null; batch = link.takeResult()) {
         results.accept(batch);
       }
-      List<TaskReport> reports = link.getReports();
-      return new QueryResult(
-          reports.stream().mapToLong(TaskReport::writtenRowCount).sum(),
-          new QueryProfile(descriptor.request().plan(), reports));
     } catch (RuntimeException | Error failure) {
-      link.fail(GatewayLink.createCancellation());
-      link.getNodeIds().forEach(nodeId -> rpc.sendMessage(nodeId, TaskMessages.ABORT, id));
+      taskManager.cancelTask(descriptor.queryId());
       throw failure;
-    } finally {
-      taskManager.removeGatewayLink(id.queryId());
     }
+    TaskSummary summary = link.getSummary();
+    return new QueryResult(
+        summary.writtenRowCount(), new QueryProfile(descriptor.request().plan(), summary));
   }
 
-  private void startTasks(TaskDescriptor descriptor, GatewayLink link) {
-    TaskId id = taskManager.prepareTask(descriptor);
-    List<Integer> workerIds =
-        link.getNodeIds().stream().filter(nodeId -> nodeId != environment.nodeId()).toList();
-    CompletableFuture<?>[] preparations = new CompletableFuture<?>[workerIds.size()];
-    for (int index = 0; index < preparations.length; index++) {
-      preparations[index] =
-          rpc.sendRequest(workerIds.get(index), TaskMessages.PREPARE, descriptor, PREPARE_TIMEOUT)
-              .whenComplete(
-                  (_, failure) -> {
-                    if (failure != null) {
-                      link.fail(DatabaseException.fromThrowable(failure));
-                    }
-                  });
-    }
-    CompletableFuture.allOf(preparations)
-        .thenRun(
-            () -> {
-              workerIds.forEach(nodeId -> rpc.sendMessage(nodeId, TaskMessages.START, id));
-              taskManager.startTask(id.queryId());
-            });
+  private RunningQuery describeQuery(Task task, TaskSummary summary) {
+    TaskDescriptor descriptor = task.getDescriptor();
+    QueryOrigin origin = Objects.requireNonNull(task.getState().getGateway()).getOrigin();
+    Plan plan = descriptor.request().plan();
+    return new RunningQuery(
+        descriptor.queryId(),
+        environment.nodeId(),
+        origin.processId(),
+        origin.statementText(),
+        descriptor.startMicros(),
+        PlanPrinter.formatPlan(plan, false, new QueryProfile(plan, summary)::describeNode),
+        summary.loads().stream().sorted(Comparator.comparingInt(NodeLoad::nodeId)).toList());
   }
 
   private static <T> T await(CompletableFuture<T> future) {

@@ -1,30 +1,48 @@
 package io.lepanto.execution.dataflow;
 
+import io.lepanto.execution.exchange.ExchangeOptions;
+
 /**
  * Session settings that change how a query runs, but never its result.
  *
  * @param usesRuntimeFilters whether joins push filters of their build keys into scans
+ * @param sharesCredit see {@link ExchangeOptions#sharesCredit}
+ * @param relayFanOut the children of a node in the query's tree, or 0 for neither tree nor relays
  * @param spreadsLoad whether backups take over scans to even out the load after a failure
  * @param memoryLimitBytes the most that the query may use on one node, or 0 for the node's default
- * @param collectsStatistics whether to count the rows of each operator, for EXPLAIN ANALYZE
+ * @param measuresTime whether to time each operator, for EXPLAIN ANALYZE
  */
 public record QueryOptions(
     JoinDistribution joinDistribution,
     boolean usesRuntimeFilters,
+    SkewHandling skewHandling,
+    boolean sharesCredit,
+    int relayFanOut,
     boolean spreadsLoad,
     long memoryLimitBytes,
-    boolean collectsStatistics) {
-
-  public static final QueryOptions DEFAULT =
-      new QueryOptions(JoinDistribution.AUTOMATIC, true, true, 0, false);
-
+    boolean measuresTime) {
   /** How the inputs of a join meet if they are not co-located. */
   public enum JoinDistribution {
-    /** Decided at run time from the measured size of the build side. */
+    /** Decided at run time from the measured sizes of the inputs. */
     AUTOMATIC,
-    /** Broadcast wherever the join type allows it. */
+    /** Broadcast the build side. */
     BROADCAST,
+    /** Broadcast the probe side wherever the join type allows it. */
+    BROADCAST_PROBE,
     /** Repartition wherever the join has an equality. */
     REPARTITION
+  }
+
+  /** Whether rows with a frequent key are kept from flooding one node. */
+  public enum SkewHandling {
+    ON,
+    /** Every row goes to the owner of its key, which reproduces skew; see journal/skew.md. */
+    OFF,
+    /** Any repeated key counts as frequent. It is slow, and lets small tables test those paths. */
+    AGGRESSIVE
+  }
+
+  public boolean handlesSkew() {
+    return skewHandling != SkewHandling.OFF;
   }
 }

@@ -2,56 +2,61 @@ package io.lepanto.execution.dataflow;
 
 import io.lepanto.execution.dataflow.NodeStatistics.Counter;
 import io.lepanto.execution.dataflow.NodeStatistics.Summary;
-import io.lepanto.execution.dataflow.TaskMessages.TaskReport;
 import io.lepanto.sql.plan.Plan;
 import io.lepanto.sql.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.LongSummaryStatistics;
 
-/** What each node of a plan did over the whole cluster. It is empty unless it was requested. */
+/** What each node of a plan did over the whole cluster. */
 public final class QueryProfile {
-  private final IdentityHashMap<PlanNode, List<Summary>> summariesByNode = new IdentityHashMap<>();
+  private static final double NANOS_PER_MILLISECOND = 1e6;
 
-  QueryProfile(Plan plan, List<TaskReport> reports) {
-    if (reports.getFirst().statistics().isEmpty()) {
-      return;
-    }
+  private final IdentityHashMap<PlanNode, Summary> summariesByNode = new IdentityHashMap<>();
+  private final int taskCount;
+
+  QueryProfile(Plan plan, TaskSummary summary) {
+    taskCount = summary.loads().size();
     List<PlanNode> nodes = PlanNodes.listNodes(plan);
     for (int nodeIndex = 0; nodeIndex < nodes.size(); nodeIndex++) {
-      List<Summary> summaries = new ArrayList<>();
-      for (TaskReport report : reports) {
-        summaries.add(report.statistics().get(nodeIndex));
-      }
-      summariesByNode.put(nodes.get(nodeIndex), summaries);
+      summariesByNode.put(nodes.get(nodeIndex), summary.statistics().get(nodeIndex));
     }
   }
 
   /** Returns the lines that EXPLAIN ANALYZE prints under {@code node}. */
   public List<String> describeNode(PlanNode node) {
-    List<Summary> summaries = summariesByNode.get(node);
-    if (summaries == null) {
+    Summary summary = summariesByNode.get(node);
+    if (summary == null) {
       return List.of();
     }
-    List<String> lines = new ArrayList<>(summaries.getFirst().decisions());
+    List<String> lines = new ArrayList<>(summary.decisions());
     for (Counter counter : Counter.values()) {
-      LongSummaryStatistics counts =
-          summaries.stream()
-              .mapToLong(summary -> summary.counts()[counter.ordinal()])
-              .summaryStatistics();
-      if (counts.getSum() > 0 || counter == Counter.OUTPUT_ROWS) {
-        lines.add(
-            String.format(
-                Locale.ROOT,
-                "%s: %d (busiest node %d, mean %.0f)",
-                counter.getLabel(),
-                counts.getSum(),
-                counts.getMax(),
-                counts.getAverage()));
+      if (summary.getSum(counter) > 0 || counter == Counter.OUTPUT_ROWS) {
+        lines.add(counter.getLabel() + ": " + formatCounter(summary, counter));
       }
     }
+    summary
+        .removedRowCounts()
+        .forEach((filter, rowCount) -> lines.add("rows removed by " + filter + ": " + rowCount));
     return lines;
+  }
+
+  private String formatCounter(Summary summary, Counter counter) {
+    long sum = summary.getSum(counter);
+    long maximum = summary.getMaximum(counter);
+    double mean = (double) sum / taskCount;
+    return switch (counter) {
+      case BUSY_NANOS ->
+          String.format(
+              Locale.ROOT,
+              "%.3f ms (busiest node %.3f, mean %.3f)",
+              (double) sum / NANOS_PER_MILLISECOND,
+              (double) maximum / NANOS_PER_MILLISECOND,
+              mean / NANOS_PER_MILLISECOND);
+      case SEND_BUFFER_BYTES, RECEIVE_BUFFER_BYTES ->
+          String.format(Locale.ROOT, "busiest node %d, mean %.0f", maximum, mean);
+      default -> String.format(Locale.ROOT, "%d (busiest node %d, mean %.0f)", sum, maximum, mean);
+    };
   }
 }

@@ -5,6 +5,7 @@ import io.lepanto.execution.dataflow.Distribution.Fixed;
 import io.lepanto.execution.dataflow.Distribution.Hashed;
 import io.lepanto.execution.exchange.Exchange;
 import io.lepanto.execution.exchange.SliceRouter;
+import io.lepanto.execution.operator.Limit;
 import io.lepanto.execution.operator.OperatorContext;
 import io.lepanto.execution.operator.RowBuffer;
 import io.lepanto.execution.operator.RowSource;
@@ -66,15 +67,22 @@ final class Redistributor {
     return new DistributedRows(rows.columns(), produceOnce(buffer), Hashed.createOn(key));
   }
 
+  /** Returns all rows on the gateway; see the other method of this name. */
+  DistributedRows moveToGateway(
+      DistributedRows rows, List<SortColumn> ordering, boolean isLastExchange) {
+    return moveToGateway(rows, ordering, Limit.UNLIMITED, isLastExchange);
+  }
+
   /**
-   * Returns the rows on the gateway.
+   * Returns the rows on the gateway, of which those after the first {@code rowLimit} may be
+   * missing.
    *
    * @param ordering the order that the rows have on each node, and that the result keeps
    * @param isLastExchange whether nothing collective follows, so that the rows can flow to the
    *     client when every node produces the result, instead of being buffered now
    */
   DistributedRows moveToGateway(
-      DistributedRows rows, List<SortColumn> ordering, boolean isLastExchange) {
+      DistributedRows rows, List<SortColumn> ordering, long rowLimit, boolean isLastExchange) {
     RowSource result;
     if (rows.distribution() == Fixed.GATEWAY) {
       return rows;
@@ -86,13 +94,15 @@ final class Redistributor {
               exchange.gather(
                   rows.toExchangeInput(),
                   ordering,
+                  rowLimit,
                   source -> {
                     source.produce(consumers);
                     return source;
                   });
     } else {
       RowBuffer buffer =
-          exchange.gather(rows.toExchangeInput(), ordering, source -> materialize(rows, source));
+          exchange.gather(
+              rows.toExchangeInput(), ordering, rowLimit, source -> materialize(rows, source));
       result =
           ordering.isEmpty()
               ? produceOnce(buffer)

@@ -6,6 +6,8 @@ import io.lepanto.common.io.Pacer;
 import io.lepanto.execution.memory.MemoryAccount;
 import io.lepanto.execution.memory.SpillSpace;
 import io.lepanto.execution.operator.OperatorContext;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -15,11 +17,16 @@ import java.util.function.IntConsumer;
  * #abort} and never by an interrupt, which would close any file channel that they are reading.
  */
 final class TaskContext implements OperatorContext, AutoCloseable {
+  private record BackgroundDriver(CompletableFuture<Void> completion, Runnable stopAction) {}
+
   private final Pacer pacer;
   private final QueryQueue.Entry queueEntry;
   private final int driverCount;
   private final MemoryAccount memoryAccount;
-  private final SpillSpace spillSpace;
+  private final SpillDirectories spillDirectories;
+  private final OperatorProfiler profiler;
+  private final Runnable pauseAction = this::awaitTurn;
+  private final List<BackgroundDriver> backgroundDrivers = new ArrayList<>();
   private final CompletableFuture<DatabaseException> failure = new CompletableFuture<>();
 
   TaskContext(
@@ -27,20 +34,50 @@ final class TaskContext implements OperatorContext, AutoCloseable {
       QueryQueue.Entry queueEntry,
       int driverCount,
       MemoryAccount memoryAccount,
-      SpillSpace spillSpace) {
+      SpillDirectories spillDirectories,
+      OperatorProfiler profiler) {
     this.pacer = pacer;
     this.queueEntry = queueEntry;
     this.driverCount = driverCount;
     this.memoryAccount = memoryAccount;
-    this.spillSpace = spillSpace;
+    this.spillDirectories = spillDirectories;
+    this.profiler = profiler;
   }
 
   /** Makes every driver fail at its next checkpoint or wait. Only the first cause is kept. */
   void abort(Throwable cause) {
-    failure.complete(
-        cause instanceof StackOverflowError
-            ? new DatabaseException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
-            : DatabaseException.fromThrowable(cause));
+    failure.complete(convertFailure(cause));
+  }
+
+  static DatabaseException convertFailure(Throwable cause) {
+    return cause instanceof StackOverflowError
+        ? new DatabaseException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
+        : DatabaseException.fromThrowable(cause);
+  }
+
+  OperatorProfiler getProfiler() {
+    return profiler;
+  }
+
+  /** Runs the walk of the plan on this thread, and returns once no driver is left. */
+  void runRootDriver(Runnable body) {
+    throwIfAborted();
+    profiler.runAsDriver(profiler.getCurrentOperator(), () -> runDriver(body));
+    backgroundDrivers.forEach(driver -> driver.stopAction().run());
+    backgroundDrivers.forEach(driver -> driver.completion().join());
+    throwIfAborted();
+  }
+
+  /**
+   * Starts a driver that runs beside the walk of the plan, which alone may call this. A failure
+   * aborts the task, and does not show in the returned future.
+   *
+   * @param stopAction makes the driver end if the walk ends first
+   */
+  CompletableFuture<Void> startBackgroundDriver(Runnable body, Runnable stopAction) {
+    backgroundDrivers.removeIf(driver -> driver.completion().isDone());
+    backgroundDrivers.add(new BackgroundDriver(startDriver(body), stopAction));
+    return backgroundDrivers.getLast().completion();
   }
 
   /** Runs {@code listener} when the task is aborted, or now if it has been. */
@@ -64,22 +101,19 @@ final class TaskContext implements OperatorContext, AutoCloseable {
     CompletableFuture<?>[] drivers = new CompletableFuture<?>[Math.max(0, count - 1)];
     for (int index = 1; index < count; index++) {
       int driverIndex = index;
-      drivers[index - 1] =
-          CompletableFuture.runAsync(
-              () -> runDriver(body, driverIndex), Thread::startVirtualThread);
+      drivers[index - 1] = startDriver(() -> body.accept(driverIndex));
     }
     if (count > 0) {
-      runDriver(body, 0);
+      runDriver(() -> body.accept(0));
     }
-    CompletableFuture.allOf(drivers).join();
+    profiler.runWait(CompletableFuture.allOf(drivers)::join);
     throwIfAborted();
   }
 
   @Override
   public void checkpoint() {
     throwIfAborted();
-    queueEntry.awaitTurn(this::throwIfAborted);
-    pacer.pauseIfDue();
+    profiler.runWait(pauseAction);
   }
 
   @Override
@@ -89,19 +123,30 @@ final class TaskContext implements OperatorContext, AutoCloseable {
 
   @Override
   public SpillSpace getSpillSpace() {
-    return spillSpace;
+    return profiler.getCurrentOperator().getSpillSpace(spillDirectories::createSpace);
   }
 
   @Override
   public void close() {
     queueEntry.close();
     memoryAccount.close();
-    spillSpace.close();
+    spillDirectories.close();
   }
 
-  private void runDriver(IntConsumer body, int driverIndex) {
+  private void awaitTurn() {
+    queueEntry.awaitTurn(this::throwIfAborted);
+    pacer.pauseIfDue();
+  }
+
+  private CompletableFuture<Void> startDriver(Runnable body) {
+    NodeStatistics operator = profiler.getCurrentOperator();
+    return CompletableFuture.runAsync(
+        () -> profiler.runAsDriver(operator, () -> runDriver(body)), Thread::startVirtualThread);
+  }
+
+  private void runDriver(Runnable body) {
     try {
-      body.accept(driverIndex);
+      body.run();
     } catch (RuntimeException | Error cause) {
       abort(cause);
     }

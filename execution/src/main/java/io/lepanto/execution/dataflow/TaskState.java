@@ -5,13 +5,13 @@ import io.lepanto.execution.exchange.Exchange;
 import io.lepanto.execution.exchange.QueryChannels;
 import io.lepanto.execution.function.StatementContext;
 import io.lepanto.execution.operator.BatchConsumer;
+import io.lepanto.execution.operator.BatchSink;
 import io.lepanto.execution.operator.RowSource;
 import io.lepanto.replication.PlacementMap;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.transaction.FragmentAccess;
 import io.lepanto.transaction.TransactionHandle;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ final class TaskState {
   private final @Nullable GatewayLink gateway;
   private final Exchange exchange;
   private final Redistributor redistributor;
-  private final IdentityHashMap<PlanNode, NodeStatistics> statistics = new IdentityHashMap<>();
+  private final PlanStatistics statistics;
   private StatementContext statementContext;
 
   /**
@@ -38,6 +38,7 @@ final class TaskState {
       int nodeId,
       TaskDescriptor descriptor,
       TaskContext context,
+      PlanStatistics statistics,
       QueryChannels channels,
       FragmentAccess fragments,
       PlacementMap placementMap,
@@ -45,12 +46,12 @@ final class TaskState {
     this.nodeId = nodeId;
     this.descriptor = descriptor;
     this.context = context;
+    this.statistics = statistics;
     this.fragments = fragments;
     this.placementMap = placementMap;
     this.gateway = gateway;
     WorkAssignment assignment = descriptor.assignment();
-    exchange =
-        new Exchange(channels, context, assignment.gatewayNodeId(), assignment.sliceOwners());
+    exchange = new Exchange(channels, context, assignment.sliceOwners());
     redistributor = new Redistributor(context, exchange, nodeId, assignment.gatewayNodeId());
     statementContext = descriptor.request().context();
   }
@@ -120,10 +121,19 @@ final class TaskState {
 
   /** Returns a consumer of the query's result, which has rows only on the gateway. */
   BatchConsumer createResultConsumer() {
-    return new BatchSink(gateway == null ? _ -> {} : gateway::putResult);
+    return new BatchSink(
+        gateway == null
+            ? _ -> {}
+            : batch -> context.getProfiler().runWait(() -> gateway.putResult(batch)));
   }
 
   NodeStatistics getStatistics(PlanNode node) {
-    return statistics.computeIfAbsent(node, _ -> new NodeStatistics());
+    return statistics.getStatistics(node);
+  }
+
+  /** Returns what this task has done so far. Any thread may call it. */
+  TaskSummary summarize(long writtenRowCount, boolean hasEnded) {
+    return statistics.summarize(
+        nodeId, writtenRowCount, context.getMemoryAccount().getPeakBytes(), hasEnded);
   }
 }

@@ -8,6 +8,7 @@ import io.lepanto.execution.dataflow.Distribution.Fixed;
 import io.lepanto.execution.exchange.SliceRouter;
 import io.lepanto.execution.function.StatementContext;
 import io.lepanto.execution.operator.BatchConsumer;
+import io.lepanto.execution.operator.BatchSink;
 import io.lepanto.execution.operator.RowBuffer;
 import io.lepanto.execution.operator.RowSource;
 import io.lepanto.execution.write.RowValidator;

@@ -5,16 +5,21 @@ import java.util.Deque;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * Bounds the bytes that are on their way to this node, over all senders and queries. That keeps an
- * all-to-all exchange from overflowing the node's link (incast). Receivers take turns.
+ * Bounds the bytes that are on their way to this node, and the number of senders that they come
+ * from, over all queries. That keeps an all-to-all exchange from overflowing the node's link
+ * (incast). Receivers take turns.
  *
  * <p>Its lock also guards every {@link ExchangeReceiver} of the node, and callers must hold it.
  */
 final class CreditFlowController {
+  /** Enough that the link stays busy while some senders serve other receivers. */
+  private static final int MAX_GRANT_COUNT = Integer.getInteger("lepanto.grants", 16);
+
   private final ReentrantLock lock = new ReentrantLock();
   private final Deque<ExchangeReceiver> receivers = new ArrayDeque<>();
   private final long budgetBytes;
   private long grantedBytes;
+  private int grantCount;
 
   CreditFlowController(long budgetBytes) {
     this.budgetBytes = budgetBytes;
@@ -37,21 +42,29 @@ final class CreditFlowController {
     receivers.remove(receiver);
   }
 
-  /** Returns the credit of pages that have arrived or never will. */
-  void releaseCredit(long byteCount) {
+  /** Returns the credit of chunks that have arrived or never will. */
+  void releaseCredit(int chunkCount, long byteCount) {
+    grantCount -= chunkCount;
     grantedBytes -= byteCount;
     grantCredit();
   }
 
-  /** Grants offers until the budget is spent, which the last page may exceed. */
+  /** Grants offers until the budget is spent, which the last chunk may exceed. */
   void grantCredit() {
     int idleReceiverCount = 0;
-    while (grantedBytes < budgetBytes && idleReceiverCount < receivers.size()) {
+    while (grantedBytes < budgetBytes
+        && grantCount < MAX_GRANT_COUNT
+        && idleReceiverCount < receivers.size()) {
       ExchangeReceiver receiver = receivers.removeFirst();
       receivers.addLast(receiver);
       int byteCount = receiver.grantNextOffer();
-      grantedBytes += byteCount;
-      idleReceiverCount = byteCount == 0 ? idleReceiverCount + 1 : 0;
+      if (byteCount == 0) {
+        idleReceiverCount++;
+      } else {
+        idleReceiverCount = 0;
+        grantedBytes += byteCount;
+        grantCount++;
+      }
     }
   }
 }

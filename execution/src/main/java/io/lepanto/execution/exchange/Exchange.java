@@ -1,21 +1,30 @@
 package io.lepanto.execution.exchange;
 
-import io.lepanto.common.codec.BinaryReader;
+import io.lepanto.common.codec.Codec;
+import io.lepanto.common.codec.RecordCodec;
+import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.exchange.ExchangeMessage.ExchangeId;
-import io.lepanto.execution.operator.BatchConsumer;
+import io.lepanto.execution.exchange.PageWriter.Targets;
+import io.lepanto.execution.operator.BatchSink;
+import io.lepanto.execution.operator.Limit;
 import io.lepanto.execution.operator.OperatorContext;
+import io.lepanto.execution.operator.RowBuffer;
 import io.lepanto.execution.operator.RowSource;
 import io.lepanto.execution.operator.sort.SortColumn;
-import io.lepanto.execution.operator.sort.SortedMerge;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,39 +35,40 @@ import org.jspecify.annotations.Nullable;
  * arrive, and returns the function's result once both are done. The function must produce its
  * source exactly once. Since every node drains each exchange before it starts the next, exchanges
  * cannot wait for each other in a cycle.
+ *
+ * <p>Only repartitions and large broadcasts send between arbitrary nodes, and only their rows.
+ * Everything else follows the {@link NodeTree}.
  */
 public final class Exchange {
+  /** A broadcast is scattered first if one node would send this many times its size. */
+  private static final int MAX_SEND_AMPLIFICATION = 4;
+
   /** A stream of rows and the representations of its columns. */
   public record Input(List<Representation> representations, RowSource rows) {}
 
   private final QueryChannels channels;
   private final OperatorContext context;
-  private final int gatewayNodeId;
+  private final NodeTree tree;
   private final int[] sliceOwners;
 
-  /** All nodes, starting after this one, so that senders do not all begin at one receiver. */
-  private final List<Integer> staggeredNodeIds;
-
-  private long sentBytes;
+  /** Whether a value has been combined, which proves that every node accepts messages. */
+  private boolean hasCombined;
 
   /**
    * Creates the operations of one node.
    *
    * @param sliceOwners the node that receives the keys of each slice of each fragment
    */
-  public Exchange(
-      QueryChannels channels, OperatorContext context, int gatewayNodeId, int[] sliceOwners) {
+  public Exchange(QueryChannels channels, OperatorContext context, int[] sliceOwners) {
     this.channels = channels;
     this.context = context;
-    this.gatewayNodeId = gatewayNodeId;
     this.sliceOwners = sliceOwners;
-    staggeredNodeIds = new ArrayList<>(channels.getNodeIds());
-    Collections.rotate(staggeredNodeIds, -1 - staggeredNodeIds.indexOf(channels.getLocalNodeId()));
+    tree = channels.getTree();
   }
 
-  /** Returns the bytes that this node has sent to others in completed operations. */
-  public long getSentBytes() {
-    return sentBytes;
+  /** Returns the sorted nodes that take part. */
+  public List<Integer> getNodeIds() {
+    return tree.nodeIds();
   }
 
   /** Returns a router whose destinations are the nodes to which a repartition sends rows. */
@@ -66,14 +76,70 @@ public final class Exchange {
     return new SliceRouter(sliceOwners, keyColumns);
   }
 
+  /** Returns whether a repartition sends the key with {@code hash} to this node. */
+  public boolean ownsHash(long hash) {
+    return SliceRouter.findDestination(sliceOwners, hash) == tree.localNodeId();
+  }
+
   /** Sends each row to the owner of the slice that its {@code keyColumns} hash to. */
   public <T> T repartition(Input input, int[] keyColumns, Function<RowSource, T> receiver) {
-    return transfer(input, staggeredNodeIds, () -> createRouter(keyColumns), List.of(), receiver);
+    return route(input, () -> createRouter(keyColumns), receiver);
+  }
+
+  /** Sends each row to the node that a driver's router chooses among {@link #getNodeIds}. */
+  public <T> T route(Input input, Supplier<RowRouter> routers, Function<RowSource, T> receiver) {
+    return sendToAll(input, routers, receiver);
   }
 
   /** Sends each row to every node. */
   public <T> T broadcast(Input input, Function<RowSource, T> receiver) {
-    return transfer(input, staggeredNodeIds, () -> null, List.of(), receiver);
+    if (isSingleNode()) {
+      return receiver.apply(input.rows());
+    }
+    try (RowBuffer rows = RowBuffer.materialize(context, input.representations(), input.rows())) {
+      return broadcast(rows, measureRows(rows, true), receiver);
+    }
+  }
+
+  /** Sends each of {@code rows}, for which {@link #measureRows} gave {@code size}, to all nodes. */
+  public <T> T broadcast(RowBuffer rows, Measurement size, Function<RowSource, T> receiver) {
+    List<Representation> representations = rows.getRepresentations();
+    if (size.hasRows()) {
+      return receiver.apply(size.readRows(representations));
+    }
+    Input input = new Input(representations, rows);
+    long peerCount = getNodeIds().size() - 1L;
+    if (!channels.getOptions().relaysBroadcasts()
+        || size.largestShareBytes() * peerCount <= MAX_SEND_AMPLIFICATION * size.byteCount()) {
+      return sendToAll(input, () -> null, receiver);
+    }
+    try (RowBuffer share =
+        route(
+            input,
+            () -> new RoundRobinRouter(tree.listStaggeredNodes()),
+            source -> RowBuffer.materialize(context, representations, source))) {
+      return sendToAll(new Input(representations, share), () -> null, receiver);
+    }
+  }
+
+  /**
+   * Returns the size of every node's {@code rows}, and the sums of its {@code values}.
+   *
+   * @param mayBroadcast whether few rows should travel with the result
+   */
+  public Measurement measureRows(RowBuffer rows, boolean mayBroadcast, long... values) {
+    boolean mayInline = mayBroadcast && channels.getOptions().relaysBroadcasts();
+    Measurement share = Measurement.measureShare(rows, values, mayInline, getNodeIds().size());
+    Measurement total = combineValues(share, Measurement.class, Measurement::combine);
+    long forwardedCopyCount = total.hasRows() ? tree.childIds().size() : 0;
+    long ownCopyCount = share.hasRows() && !tree.isRoot() ? 1 : 0;
+    channels
+        .getMonitor()
+        .addSentData(
+            forwardedCopyCount * total.rowCount() + ownCopyCount * share.rowCount(),
+            forwardedCopyCount * total.countInlineBytes()
+                + ownCopyCount * share.countInlineBytes());
+    return total;
   }
 
   /**
@@ -82,147 +148,191 @@ public final class Exchange {
    * @param ordering if not empty, the order of every node's input, which a merge preserves
    */
   public <T> T gather(Input input, List<SortColumn> ordering, Function<RowSource, T> receiver) {
-    return transfer(input, List.of(gatewayNodeId), () -> null, ordering, receiver);
+    return gather(input, ordering, Limit.UNLIMITED, receiver);
   }
 
-  /** Returns the element-wise sum of every node's {@code values}, which the gateway adds up. */
-  public long[] sumValues(long... values) {
-    List<Representation> representations = List.of(Representation.LONG);
-    List<RowBatch> addends = collect(List.of(gatewayNodeId), encodeValues(values));
-    long[] partialSums = new long[values.length];
-    addends.forEach(batch -> addValues(batch, partialSums));
-    boolean isGateway = channels.getLocalNodeId() == gatewayNodeId;
-    RowBatch total = isGateway ? encodeValues(partialSums) : RowBatch.create(representations);
-    long[] sums = new long[values.length];
-    collect(staggeredNodeIds, total).forEach(batch -> addValues(batch, sums));
-    return sums;
-  }
-
-  /** Returns the rows that all nodes contribute, which must be few, in no particular order. */
-  public List<RowBatch> shareRows(RowBatch rows) {
-    return collect(staggeredNodeIds, rows);
-  }
-
-  private List<RowBatch> collect(List<Integer> receiverIds, RowBatch rows) {
-    if (staggeredNodeIds.size() == 1) {
-      return List.of(rows);
-    }
-    ExchangeId id = channels.allocateExchangeId();
-    boolean isReceiver = receiverIds.contains(channels.getLocalNodeId());
-    ExchangeReceiver receiver = isReceiver ? channels.openReceiver(id) : null;
-    Input input = new Input(rows.getRepresentations(), RowSource.of(rows));
-    List<RowBatch> batches = new ArrayList<>();
-    context.runDrivers(
-        isReceiver ? 2 : 1,
-        role -> {
-          if (role == 0) {
-            send(id, input, receiverIds, () -> null);
-          } else {
-            RowBatch batch = RowBatch.create(input.representations());
-            while (readPage(Objects.requireNonNull(receiver), ExchangeReceiver.ANY_SENDER, batch)) {
-              batches.add(batch.copy());
-            }
-          }
-        });
-    return batches;
-  }
-
-  private <T> T transfer(
-      Input input,
-      List<Integer> receiverIds,
-      Supplier<@Nullable SliceRouter> routers,
-      List<SortColumn> ordering,
-      Function<RowSource, T> receiver) {
-    if (staggeredNodeIds.size() == 1) {
+  /** Gathers rows of which the receiver needs only the first {@code rowLimit}. */
+  public <T> T gather(
+      Input input, List<SortColumn> ordering, long rowLimit, Function<RowSource, T> receiver) {
+    if (isSingleNode()) {
       return receiver.apply(input.rows());
     }
     ExchangeId id = channels.allocateExchangeId();
-    if (!receiverIds.contains(channels.getLocalNodeId())) {
-      send(id, input, receiverIds, routers);
-      return receiver.apply(RowSource.EMPTY);
+    T result;
+    if (tree.isRoot()) {
+      result = mergeChildren(id, input, ordering, receiver);
+    } else {
+      Function<RowSource, RowSource> forward =
+          rows -> sendToParent(id, new Input(input.representations(), rows), rowLimit);
+      result =
+          receiver.apply(
+              tree.childIds().isEmpty()
+                  ? forward.apply(input.rows())
+                  : mergeChildren(id, input, ordering, forward));
     }
-    ExchangeReceiver pages = channels.openReceiver(id);
-    RowSource received =
-        ordering.isEmpty()
-            ? readUnordered(pages, input.representations())
-            : readMerged(pages, input.representations(), ordering);
+    channels.removeExchange(id);
+    return result;
+  }
+
+  /** Returns the element-wise sum of every node's {@code values}. */
+  public long[] sumValues(long... values) {
+    return combineValues(values, long[].class, Exchange::addArrays);
+  }
+
+  /**
+   * Returns, on every node, the combination of every node's {@code value}, which must be small.
+   *
+   * @param type a class that {@link RecordCodec} supports
+   * @param combiner must be associative and commutative, and must not block
+   */
+  public <T> T combineValues(T value, Class<T> type, Function<List<T>, T> combiner) {
+    if (isSingleNode()) {
+      return value;
+    }
+    ExchangeId id = channels.allocateExchangeId();
+    T total = awaitTotal(startReduction(id, value, type, combiner));
+    channels.removeExchange(id);
+    hasCombined = true;
+    return total;
+  }
+
+  /** Returns the rows that all nodes contribute, which must fit in memory, in any order. */
+  public List<RowBatch> shareRows(RowBatch rows) {
+    Queue<RowBatch> batches = new ConcurrentLinkedQueue<>();
+    return broadcast(
+        new Input(rows.getRepresentations(), RowSource.of(rows)),
+        source -> {
+          source.produce(() -> new BatchSink(batch -> batches.add(batch.copy())));
+          return List.copyOf(batches);
+        });
+  }
+
+  static long[] addArrays(List<long[]> addends) {
+    long[] sums = new long[addends.getFirst().length];
+    for (long[] addend : addends) {
+      Arrays.setAll(sums, index -> sums[index] + addend[index]);
+    }
+    return sums;
+  }
+
+  private boolean isSingleNode() {
+    return getNodeIds().size() == 1;
+  }
+
+  /** Sends rows directly to the nodes that a router chooses, or without one to every node. */
+  private <T> T sendToAll(
+      Input input,
+      Supplier<? extends @Nullable RowRouter> routers,
+      Function<RowSource, T> receiver) {
+    if (isSingleNode()) {
+      return receiver.apply(input.rows());
+    }
+    if (!hasCombined) {
+      sumValues();
+    }
+    ExchangeId id = channels.allocateExchangeId();
+    List<Integer> nodeIds = tree.listStaggeredNodes();
+    List<Integer> peerIds = nodeIds.subList(0, nodeIds.size() - 1);
+    ExchangeSender sender = channels.openSender(id, peerIds, peerIds.size());
+    ExchangeReceiver pages = channels.getReceiver(id);
+    ReceivedRows received = new ReceivedRows(context, pages, input.representations());
+    int localIndex = Collections.binarySearch(getNodeIds(), tree.localNodeId());
+    Runnable send =
+        () -> {
+          writePages(input, new Targets(nodeIds, tree.localNodeId(), sender, pages), routers);
+          sender.flushPages();
+          pages.endLocalPages();
+          long[] rowCounts = getNodeIds().stream().mapToLong(sender::getRowCount).toArray();
+          awaitTotal(
+              startReduction(id, rowCounts, long[].class, Exchange::addArrays)
+                  .thenApply(
+                      totals -> {
+                        pages.expectRows(totals[localIndex]);
+                        return totals;
+                      }));
+          sender.awaitDrained();
+        };
+    T result = transfer(send, received, received.readUnordered(), receiver);
+    channels.removeExchange(id);
+    return result;
+  }
+
+  /** Passes this node's rows and those of its children to {@code receiver}. */
+  private <T> T mergeChildren(
+      ExchangeId id, Input input, List<SortColumn> ordering, Function<RowSource, T> receiver) {
+    ExchangeReceiver pages = channels.getReceiver(id);
+    pages.expectSenders(tree.childIds().size());
+    ReceivedRows received = new ReceivedRows(context, pages, input.representations());
+    List<Integer> localIds = List.of(tree.localNodeId());
+    List<Integer> senderIds = Stream.concat(localIds.stream(), tree.childIds().stream()).toList();
+    return transfer(
+        () -> {
+          writePages(input, new Targets(localIds, tree.localNodeId(), null, pages), () -> null);
+          pages.endLocalPages();
+        },
+        received,
+        ordering.isEmpty() ? received.readUnordered() : received.readMerged(senderIds, ordering),
+        receiver);
+  }
+
+  /** Returns the rows that stay on this node, which are none. */
+  private RowSource sendToParent(ExchangeId id, Input input, long rowLimit) {
+    List<Integer> parentIds = List.of(tree.parentId());
+    ExchangeSender sender = channels.openSender(id, parentIds, tree.fanOut());
+    writePages(
+        new Input(input.representations(), Limit.limitRows(input.rows(), 0, rowLimit)),
+        new Targets(parentIds, tree.localNodeId(), sender, null),
+        () -> null);
+    sender.flushPages();
+    sender.awaitDrained();
+    sender.sendEnds();
+    return RowSource.EMPTY;
+  }
+
+  /** Runs {@code send} while {@code receiver} consumes {@code rows}, a view of {@code received}. */
+  private <T> T transfer(
+      Runnable send, ReceivedRows received, RowSource rows, Function<RowSource, T> receiver) {
     AtomicReference<T> result = new AtomicReference<>();
+    received.receiver().open();
     context.runDrivers(
         2,
         role -> {
           if (role == 0) {
-            send(id, input, receiverIds, routers);
+            send.run();
           } else {
-            result.set(receiver.apply(received));
-            // A satisfied consumer leaves pages behind, for which their senders would wait forever.
-            while (pages.takePage(ExchangeReceiver.ANY_SENDER) != null) {
-              context.checkpoint();
-            }
+            result.set(receiver.apply(rows));
+            received.discardRemainder();
           }
         });
     return Objects.requireNonNull(result.get());
   }
 
-  private void send(
-      ExchangeId id,
-      Input input,
-      List<Integer> receiverIds,
-      Supplier<@Nullable SliceRouter> routers) {
-    ExchangeSender sender = channels.openSender(id, receiverIds);
+  private void writePages(
+      Input input, Targets targets, Supplier<? extends @Nullable RowRouter> routers) {
+    long bufferBytes = channels.getOptions().sendBufferBytes() / 2 / context.getDriverCount();
     input
         .rows()
-        .produce(() -> new PageWriter(sender, receiverIds, routers.get(), input.representations()));
-    sender.finish();
-    sentBytes += sender.getRemoteBytes(channels.getLocalNodeId());
+        .produce(
+            () -> new PageWriter(targets, routers.get(), input.representations(), bufferBytes));
   }
 
-  private RowSource readUnordered(ExchangeReceiver pages, List<Representation> representations) {
-    return consumers ->
-        context.runDrivers(
-            context.getDriverCount(),
-            _ -> {
-              RowBatch batch = RowBatch.create(representations);
-              if (readPage(pages, ExchangeReceiver.ANY_SENDER, batch)) {
-                BatchConsumer consumer = consumers.get();
-                do {
-                  consumer.accept(batch);
-                } while (readPage(pages, ExchangeReceiver.ANY_SENDER, batch));
-                consumer.finish();
-              }
-            });
+  private <T> CompletableFuture<T> startReduction(
+      ExchangeId id, T value, Class<T> type, Function<List<T>, T> combiner) {
+    Codec<T> codec = RecordCodec.of(type);
+    return channels
+        .getReduction(id)
+        .start(
+            codec.encode(value),
+            parts -> codec.encode(combiner.apply(parts.stream().map(codec::decode).toList())))
+        .thenApply(codec::decode);
   }
 
-  private RowSource readMerged(
-      ExchangeReceiver pages, List<Representation> representations, List<SortColumn> ordering) {
-    return consumers -> {
-      List<SortedMerge.Run> runs = new ArrayList<>();
-      for (int nodeId : channels.getNodeIds()) {
-        runs.add(batch -> readPage(pages, nodeId, batch));
-      }
-      SortedMerge.mergeRuns(context, representations, ordering, runs, consumers.get());
-    };
-  }
-
-  private boolean readPage(ExchangeReceiver pages, int senderId, RowBatch target) {
-    context.checkpoint();
-    byte[] payload = pages.takePage(senderId);
-    if (payload != null) {
-      target.read(new BinaryReader(payload));
-    }
-    return payload != null;
-  }
-
-  private static RowBatch encodeValues(long[] values) {
-    RowBatch batch = RowBatch.create(List.of(Representation.LONG));
-    for (long value : values) {
-      batch.appendValues(List.of(value));
-    }
-    return batch;
-  }
-
-  private static void addValues(RowBatch batch, long[] sums) {
-    for (int index = 0; index < sums.length; index++) {
-      sums[index] += (Long) Objects.requireNonNull(batch.getColumn(0).getValue(index));
+  private <T> T awaitTotal(CompletableFuture<T> total) {
+    try {
+      channels.getMonitor().runWait(total::join);
+      return total.join();
+    } catch (CompletionException failure) {
+      throw DatabaseException.fromThrowable(failure);
     }
   }
 }

@@ -2,18 +2,22 @@ package io.lepanto.execution.exchange;
 
 import io.lepanto.common.io.TrafficClass;
 import io.lepanto.rpc.MessageType;
+import java.util.List;
 
 /**
- * The exchange protocol between one sender and one receiver.
+ * The protocol of exchanges. Rows go from a sender to a receiver:
  *
  * <pre>
  * sender                      receiver
- *   Page (unsolicited)  --->            the first few kilobytes need no credit
+ *   Chunk (unsolicited) --->            the first few kilobytes need no credit
  *   Offer               --->
  *                       &lt;---  Grant     when the node's credit budget has room
- *   Page                --->            the oldest offered page
+ *   Chunk               --->            the oldest offered chunk
  *   End                 --->            with the row count, so that a loss is an error
  * </pre>
+ *
+ * <p>Small values are combined along the {@link NodeTree}: a Partial goes up each edge, and the
+ * Total comes down. An all-to-all exchange adds up its row counts that way and sends no End.
  */
 sealed interface ExchangeMessage {
   MessageType<ExchangeMessage> TYPE =
@@ -28,9 +32,23 @@ sealed interface ExchangeMessage {
 
   record Grant(ExchangeId id) implements ExchangeMessage {}
 
-  /** One encoded batch. */
-  record Page(ExchangeId id, boolean usesCredit, int rowCount, byte[] payload)
-      implements ExchangeMessage {}
+  /** Pages, each of which is one encoded batch. */
+  record Chunk(ExchangeId id, boolean usesCredit, int rowCount, List<byte[]> pages)
+      implements ExchangeMessage {
+    int countBytes() {
+      int byteCount = 0;
+      for (byte[] page : pages) {
+        byteCount += page.length;
+      }
+      return byteCount;
+    }
+  }
 
   record End(ExchangeId id, long rowCount) implements ExchangeMessage {}
+
+  /** The combined value of the sender's subtree. */
+  record Partial(ExchangeId id, byte[] value) implements ExchangeMessage {}
+
+  /** The combined value of all nodes. */
+  record Total(ExchangeId id, byte[] value) implements ExchangeMessage {}
 }

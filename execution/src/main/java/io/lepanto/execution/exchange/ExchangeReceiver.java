@@ -1,90 +1,207 @@
 package io.lepanto.execution.exchange;
 
+import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.exchange.ExchangeMessage.Chunk;
 import io.lepanto.execution.exchange.ExchangeMessage.End;
 import io.lepanto.execution.exchange.ExchangeMessage.ExchangeId;
 import io.lepanto.execution.exchange.ExchangeMessage.Grant;
 import io.lepanto.execution.exchange.ExchangeMessage.Offer;
-import io.lepanto.execution.exchange.ExchangeMessage.Page;
-import io.lepanto.rpc.Rpc;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The receiving end of one exchange on one node. It grants credit only once it is open, and only
- * while its consumers keep up, so a stalled query holds none of the node's budget. Thread-safe.
+ * while its consumers keep up, so a stalled query holds none of the node's budget. Senders take
+ * turns backwards around the ring from this node, so receivers start at different ones. The node's
+ * own rows arrive as batches and are never encoded. Thread-safe.
  */
 final class ExchangeReceiver {
   /** Stands for every sender in {@link #takePage}. */
   static final int ANY_SENDER = -1;
 
+  /** Spreads the credit over senders, and bounds what a sender's transport has to queue. */
+  private static final int MAX_GRANTS_PER_SENDER = Integer.getInteger("lepanto.perSender", 4);
+
+  /** What each sender may have in flight or queued if credit is not shared. */
+  private static final int SENDER_WINDOW_BYTES = 256 << 10;
+
+  private static final long UNKNOWN = -1;
+
   /** What has come from one sender. */
   private static final class Inflow {
-    int unconsumedPageCount;
+    final int senderId;
+    final Deque<Integer> offeredSizes = new ArrayDeque<>(2);
+    int grantCount;
+
+    /** The bytes that are granted or queued. */
+    long unconsumedBytes;
+
     long receivedRowCount;
     boolean hasEnded;
+
+    Inflow(int senderId) {
+      this.senderId = senderId;
+    }
   }
 
-  private record PendingOffer(int senderId, int byteCount) {}
+  private sealed interface Page {
+    Inflow inflow();
 
-  private record QueuedPage(int senderId, byte[] payload) {}
+    long byteCount();
+  }
+
+  private record EncodedPage(Inflow inflow, long byteCount, byte[] bytes) implements Page {}
+
+  private record LocalPage(Inflow inflow, long byteCount, RowBatch rows) implements Page {}
 
   private final ExchangeId id;
-  private final int senderCount;
-  private final Rpc rpc;
+  private final ExchangeService service;
   private final CreditFlowController controller;
-  private final Condition stateChanged;
+  private final ExchangeMonitor monitor;
+  private final boolean sharesCredit;
+  private final Condition pagesAvailable;
+  private final Condition localPageTaken;
+  private final Inflow localInflow;
   private final Map<Integer, Inflow> inflows = new HashMap<>();
-  private final Deque<PendingOffer> offers = new ArrayDeque<>();
-  private final Deque<QueuedPage> pages = new ArrayDeque<>();
-  private long inFlightBytes;
-  private long queuedBytes;
+  private final NavigableMap<Integer, Inflow> offeringInflows = new TreeMap<>();
+  private final Deque<Page> pages = new ArrayDeque<>();
+  private final Queue<RowBatch> spareBatches = new ConcurrentLinkedQueue<>();
+  private boolean isOpen;
+  private int lastGrantedSenderId;
+  private int grantCount;
+  private long grantedBytes;
+
+  /** The bytes of other nodes that are granted or queued. */
+  private long bufferedBytes;
+
+  private long peakBufferedBytes;
+  private long receivedRowCount;
   private int endedSenderCount;
+  private long expectedSenderCount = UNKNOWN;
+  private long expectedRowCount = UNKNOWN;
   private int awaitedSenderId = ANY_SENDER;
   private @Nullable DatabaseException failure;
 
-  ExchangeReceiver(ExchangeId id, int senderCount, Rpc rpc, CreditFlowController controller) {
+  ExchangeReceiver(
+      ExchangeId id, ExchangeService service, ExchangeMonitor monitor, boolean sharesCredit) {
     this.id = id;
-    this.senderCount = senderCount;
-    this.rpc = rpc;
-    this.controller = controller;
-    this.stateChanged = controller.getLock().newCondition();
+    this.service = service;
+    this.monitor = monitor;
+    this.sharesCredit = sharesCredit;
+    controller = service.getController();
+    pagesAvailable = controller.getLock().newCondition();
+    localPageTaken = controller.getLock().newCondition();
+    localInflow = getInflow(service.getNodeId());
+    lastGrantedSenderId = service.getNodeId();
   }
 
   /** Starts to grant credit. */
   void open() {
-    runLocked(() -> controller.addReceiver(this));
+    runLocked(
+        () -> {
+          isOpen = true;
+          if (sharesCredit) {
+            controller.addReceiver(this);
+          } else {
+            List.copyOf(offeringInflows.values()).forEach(this::grantCredit);
+          }
+        });
+  }
+
+  /** Stops to grant credit, once all pages have been taken. */
+  void close() {
+    runLocked(() -> controller.removeReceiver(this));
+    monitor.recordReceiveBuffer(peakBufferedBytes);
+  }
+
+  /** Declares that the rows of other nodes end with the End messages of so many senders. */
+  void expectSenders(int senderCount) {
+    runLocked(() -> expectedSenderCount = senderCount);
+  }
+
+  /** Declares that other nodes have sent or offered so many rows, and will add none. */
+  void expectRows(long rowCount) {
+    runLocked(
+        () -> {
+          expectedRowCount = rowCount;
+          pagesAvailable.signalAll();
+        });
+  }
+
+  /**
+   * Takes ownership of a batch of this node's own rows, and waits while too many are queued.
+   *
+   * @return an empty batch for the caller's next rows
+   */
+  RowBatch addLocalPage(RowBatch rows) {
+    List<Representation> representations = rows.getRepresentations();
+    LocalPage page = new LocalPage(localInflow, rows.getSizeInBytes() + rows.getRowCount(), rows);
+    controller.getLock().lock();
+    try {
+      while (failure == null && localInflow.unconsumedBytes >= controller.getBudgetBytes()) {
+        monitor.runWait(localPageTaken::awaitUninterruptibly);
+      }
+      throwIfFailed();
+      localInflow.unconsumedBytes += page.byteCount();
+      pages.add(page);
+      pagesAvailable.signal();
+    } finally {
+      controller.getLock().unlock();
+    }
+    RowBatch spare = spareBatches.poll();
+    return spare == null ? RowBatch.create(representations) : spare;
+  }
+
+  void endLocalPages() {
+    runLocked(
+        () -> {
+          localInflow.hasEnded = true;
+          pagesAvailable.signalAll();
+        });
   }
 
   void handleOffer(int senderId, Offer offer) {
     runLocked(
         () -> {
-          offers.add(new PendingOffer(senderId, offer.byteCount()));
-          controller.grantCredit();
+          Inflow inflow = getInflow(senderId);
+          inflow.offeredSizes.add(offer.byteCount());
+          offeringInflows.put(senderId, inflow);
+          grantCredit(inflow);
         });
   }
 
-  void handlePage(int senderId, Page page) {
+  void handleChunk(int senderId, Chunk chunk) {
     runLocked(
         () -> {
           Inflow inflow = getInflow(senderId);
-          int byteCount = page.payload().length;
-          inflow.receivedRowCount += page.rowCount();
-          pages.add(new QueuedPage(senderId, page.payload()));
-          queuedBytes += byteCount;
-          if (page.usesCredit()) {
-            inFlightBytes -= byteCount;
-            controller.releaseCredit(byteCount);
+          int byteCount = chunk.countBytes();
+          inflow.receivedRowCount += chunk.rowCount();
+          receivedRowCount += chunk.rowCount();
+          chunk.pages().forEach(bytes -> pages.add(new EncodedPage(inflow, bytes.length, bytes)));
+          if (chunk.usesCredit()) {
+            inflow.grantCount--;
+            releaseCredit(1, byteCount);
           } else {
-            inflow.unconsumedPageCount++;
+            addBufferedBytes(inflow, byteCount);
           }
-          stateChanged.signal();
+          pagesAvailable.signal();
         });
   }
 
@@ -93,46 +210,39 @@ final class ExchangeReceiver {
         () -> {
           Inflow inflow = getInflow(senderId);
           if (inflow.receivedRowCount != end.rowCount()) {
-            abort(
-                new DatabaseException(
-                    SqlState.CONNECTION_FAILURE,
-                    "exchange lost rows: id=%s, senderNodeId=%d, sentRows=%d, receivedRows=%d"
-                        .formatted(id, senderId, end.rowCount(), inflow.receivedRowCount)));
+            abort(createLossError(end.rowCount(), inflow.receivedRowCount));
             return;
           }
           inflow.hasEnded = true;
           endedSenderCount++;
-          if (endedSenderCount == senderCount) {
-            controller.removeReceiver(this);
-          }
-          if (endedSenderCount == senderCount || senderId == awaitedSenderId) {
-            stateChanged.signalAll();
+          if (senderId == awaitedSenderId || hasEnded(ANY_SENDER)) {
+            pagesAvailable.signalAll();
           }
         });
   }
 
   /**
-   * Waits for the next page of {@code senderId}, and returns null after the last. Only one thread
-   * may use a receiver from which pages are taken by sender.
+   * Replaces the rows of {@code target} with the next page of {@code senderId}, or returns false
+   * after the last. Only one thread may use a receiver from which pages are taken by sender.
    */
-  byte @Nullable [] takePage(int senderId) {
-    controller.getLock().lock();
-    try {
-      awaitedSenderId = senderId;
-      while (true) {
-        if (failure != null) {
-          throw failure;
-        }
-        byte[] payload = pollPage(senderId);
-        controller.grantCredit();
-        if (payload != null || hasEnded(senderId)) {
-          return payload;
-        }
-        stateChanged.awaitUninterruptibly();
+  boolean takePage(int senderId, RowBatch target) {
+    switch (awaitPage(senderId)) {
+      case null -> {
+        return false;
       }
-    } finally {
-      controller.getLock().unlock();
+      case EncodedPage page -> target.read(new BinaryReader(page.bytes()));
+      case LocalPage page -> {
+        swapRows(page.rows(), target);
+        page.rows().clear();
+        spareBatches.add(page.rows());
+      }
     }
+    return true;
+  }
+
+  /** Drops the next page of any sender, or returns false after the last. */
+  boolean skipPage() {
+    return awaitPage(ANY_SENDER) != null;
   }
 
   /** Fails every current and later wait, and returns this receiver's credit. */
@@ -142,52 +252,161 @@ final class ExchangeReceiver {
           failure = cause;
           pages.clear();
           controller.removeReceiver(this);
-          controller.releaseCredit(inFlightBytes);
-          stateChanged.signalAll();
+          releaseCredit(grantCount, grantedBytes);
+          pagesAvailable.signalAll();
+          localPageTaken.signalAll();
         });
   }
 
-  /** Grants the oldest offer for which there is room, and returns its bytes, or 0 for none. */
+  /** Grants the offer whose turn it is, if there is room, and returns its bytes, or 0 for none. */
   int grantNextOffer() {
-    boolean hasRoom = inFlightBytes + queuedBytes < 2 * controller.getBudgetBytes();
     // A merge waits for one sender while the pages of the others fill the queue.
-    boolean isMergeStarved =
-        awaitedSenderId != ANY_SENDER && getInflow(awaitedSenderId).unconsumedPageCount == 0;
-    if (!hasRoom && !isMergeStarved) {
+    Inflow awaited = offeringInflows.get(awaitedSenderId);
+    if (awaited != null && awaited.unconsumedBytes == 0) {
+      return grantOffer(awaited);
+    }
+    if (bufferedBytes >= 2 * controller.getBudgetBytes()) {
       return 0;
     }
-    for (Iterator<PendingOffer> iterator = offers.iterator(); iterator.hasNext(); ) {
-      PendingOffer offer = iterator.next();
-      if (hasRoom || offer.senderId() == awaitedSenderId) {
-        iterator.remove();
-        getInflow(offer.senderId()).unconsumedPageCount++;
-        inFlightBytes += offer.byteCount();
-        rpc.sendMessage(offer.senderId(), ExchangeMessage.TYPE, new Grant(id));
-        return offer.byteCount();
+    int senderId = lastGrantedSenderId;
+    for (int attempt = 0; attempt < offeringInflows.size(); attempt++) {
+      Inflow inflow =
+          Objects.requireNonNullElseGet(
+                  offeringInflows.lowerEntry(senderId), offeringInflows::lastEntry)
+              .getValue();
+      senderId = inflow.senderId;
+      if (inflow.grantCount < MAX_GRANTS_PER_SENDER) {
+        lastGrantedSenderId = senderId;
+        return grantOffer(inflow);
       }
     }
     return 0;
   }
 
-  private byte @Nullable [] pollPage(int senderId) {
-    for (Iterator<QueuedPage> iterator = pages.iterator(); iterator.hasNext(); ) {
-      QueuedPage page = iterator.next();
-      if (senderId == ANY_SENDER || senderId == page.senderId()) {
+  /** Grants what a change in the offers or the queued pages of {@code inflow} allows. */
+  private void grantCredit(Inflow inflow) {
+    if (sharesCredit) {
+      controller.grantCredit();
+      return;
+    }
+    while (isOpen
+        && !inflow.offeredSizes.isEmpty()
+        && inflow.unconsumedBytes < SENDER_WINDOW_BYTES) {
+      grantOffer(inflow);
+    }
+  }
+
+  private int grantOffer(Inflow inflow) {
+    int byteCount = inflow.offeredSizes.remove();
+    if (inflow.offeredSizes.isEmpty()) {
+      offeringInflows.remove(inflow.senderId);
+    }
+    inflow.grantCount++;
+    grantCount++;
+    grantedBytes += byteCount;
+    addBufferedBytes(inflow, byteCount);
+    service.getRpc().sendMessage(inflow.senderId, ExchangeMessage.TYPE, new Grant(id));
+    return byteCount;
+  }
+
+  private void releaseCredit(int chunkCount, long byteCount) {
+    grantCount -= chunkCount;
+    grantedBytes -= byteCount;
+    if (sharesCredit) {
+      controller.releaseCredit(chunkCount, byteCount);
+    }
+  }
+
+  private void addBufferedBytes(Inflow inflow, long byteCount) {
+    inflow.unconsumedBytes += byteCount;
+    bufferedBytes += byteCount;
+    peakBufferedBytes = Math.max(peakBufferedBytes, bufferedBytes);
+  }
+
+  private @Nullable Page awaitPage(int senderId) {
+    controller.getLock().lock();
+    try {
+      awaitedSenderId = senderId;
+      while (true) {
+        throwIfFailed();
+        Page page = pollPage(senderId);
+        if (page != null || hasEnded(senderId)) {
+          if (!pages.isEmpty() || page == null) {
+            pagesAvailable.signal();
+          }
+          return page;
+        }
+        if (senderId != ANY_SENDER) {
+          grantCredit(getInflow(senderId));
+        }
+        monitor.runWait(this::awaitChange);
+      }
+    } finally {
+      controller.getLock().unlock();
+    }
+  }
+
+  /** Rows that were counted, but neither offered nor delivered in time, were lost in transit. */
+  @SuppressWarnings("WaitNotInLoop") // The caller loops.
+  private void awaitChange() {
+    if (expectedRowCount <= receivedRowCount) {
+      pagesAvailable.awaitUninterruptibly();
+      return;
+    }
+    long previousRowCount = receivedRowCount;
+    try {
+      boolean isSignalled =
+          pagesAvailable.await(service.getLossTimeout().toNanos(), TimeUnit.NANOSECONDS);
+      if (!isSignalled
+          && receivedRowCount == previousRowCount
+          && (offeringInflows.isEmpty() || grantCount > 0)) {
+        abort(createLossError(expectedRowCount, receivedRowCount));
+      }
+    } catch (InterruptedException interrupt) {
+      throw new IllegalStateException("a driver was interrupted: id=" + id, interrupt);
+    }
+  }
+
+  private @Nullable Page pollPage(int senderId) {
+    for (Iterator<Page> iterator = pages.iterator(); iterator.hasNext(); ) {
+      Page page = iterator.next();
+      if (senderId == ANY_SENDER || senderId == page.inflow().senderId) {
         iterator.remove();
-        queuedBytes -= page.payload().length;
-        getInflow(page.senderId()).unconsumedPageCount--;
-        return page.payload();
+        if (page instanceof LocalPage) {
+          localInflow.unconsumedBytes -= page.byteCount();
+          localPageTaken.signal();
+        } else {
+          addBufferedBytes(page.inflow(), -page.byteCount());
+          grantCredit(page.inflow());
+        }
+        return page;
       }
     }
     return null;
   }
 
   private boolean hasEnded(int senderId) {
-    return senderId == ANY_SENDER ? endedSenderCount == senderCount : getInflow(senderId).hasEnded;
+    return senderId == ANY_SENDER
+        ? localInflow.hasEnded
+            && (endedSenderCount == expectedSenderCount || receivedRowCount == expectedRowCount)
+        : getInflow(senderId).hasEnded;
   }
 
   private Inflow getInflow(int senderId) {
-    return inflows.computeIfAbsent(senderId, _ -> new Inflow());
+    return inflows.computeIfAbsent(senderId, Inflow::new);
+  }
+
+  private DatabaseException createLossError(long sentRowCount, long arrivedRowCount) {
+    return new DatabaseException(
+        SqlState.CONNECTION_FAILURE,
+        "exchange lost rows: id=%s, nodeId=%d, sentRows=%d, receivedRows=%d"
+            .formatted(id, service.getNodeId(), sentRowCount, arrivedRowCount));
+  }
+
+  private void throwIfFailed() {
+    if (failure != null) {
+      throw failure;
+    }
   }
 
   /** Runs {@code action} under the node's exchange lock, unless this receiver has failed. */
@@ -200,5 +419,14 @@ final class ExchangeReceiver {
     } finally {
       controller.getLock().unlock();
     }
+  }
+
+  private static void swapRows(RowBatch source, RowBatch target) {
+    for (int index = 0; index < target.getColumnCount(); index++) {
+      ColumnVector previous = target.getColumn(index);
+      target.setColumn(index, source.getColumn(index));
+      source.setColumn(index, previous);
+    }
+    target.setRowCount(source.getRowCount());
   }
 }

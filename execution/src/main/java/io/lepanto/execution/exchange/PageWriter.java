@@ -5,39 +5,46 @@ import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.operator.BatchConsumer;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One driver's side of an exchange: it collects rows into pages and hands them to the sender. */
+/** One driver's side of an exchange: it collects rows into one page for each destination. */
 final class PageWriter implements BatchConsumer {
   private static final int MAX_PAGE_BYTES = 128 << 10;
-  private static final int MIN_PAGE_BYTES = 8 << 10;
 
-  /** The bytes of unfinished pages that one driver holds over all destinations. */
-  private static final int BUFFER_BYTES = 2 << 20;
+  /** Where the pages of an exchange go; one of its ends is null if no destination needs it. */
+  record Targets(
+      List<Integer> nodeIds,
+      int localNodeId,
+      @Nullable ExchangeSender sender,
+      @Nullable ExchangeReceiver localReceiver) {}
 
-  private final ExchangeSender sender;
-  private final List<Integer> receiverIds;
-  private final @Nullable SliceRouter router;
-  private final RowBatch[] pages;
+  private final Targets targets;
+  private final int[] nodeIds;
+  private final @Nullable RowRouter router;
+  private final List<Representation> representations;
+  private final @Nullable RowBatch[] pages;
   private final long[] pageBytes;
-  private final int targetPageBytes;
+  private final long targetPageBytes;
   private final BinaryWriter encoder = new BinaryWriter();
 
-  /** Creates a writer that sends each row where {@code router} says, or else to every receiver. */
+  /**
+   * Creates a writer that sends each row where {@code router} says, or else to every destination.
+   *
+   * @param bufferBytes the bytes of unfinished pages, over all destinations
+   */
   PageWriter(
-      ExchangeSender sender,
-      List<Integer> receiverIds,
-      @Nullable SliceRouter router,
-      List<Representation> representations) {
-    this.sender = sender;
-    this.receiverIds = receiverIds;
+      Targets targets,
+      @Nullable RowRouter router,
+      List<Representation> representations,
+      long bufferBytes) {
+    this.targets = targets;
     this.router = router;
-    pages = new RowBatch[router == null ? 1 : receiverIds.size()];
-    for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
-      pages[pageIndex] = RowBatch.create(representations);
-    }
+    this.representations = representations;
+    nodeIds = targets.nodeIds().stream().mapToInt(Integer::intValue).toArray();
+    pages = new RowBatch[router == null ? 1 : nodeIds.length];
     pageBytes = new long[pages.length];
-    targetPageBytes = Math.clamp(BUFFER_BYTES / pages.length, MIN_PAGE_BYTES, MAX_PAGE_BYTES);
+    targetPageBytes = Math.clamp(bufferBytes / pages.length, 1, MAX_PAGE_BYTES);
   }
 
   @Override
@@ -52,7 +59,7 @@ final class PageWriter implements BatchConsumer {
     }
     router.routeRows(batch);
     for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
-      int nodeId = receiverIds.get(pageIndex);
+      int nodeId = nodeIds[pageIndex];
       appendRows(pageIndex, batch, router.getStart(nodeId), router.getRowCount(nodeId), rowBytes);
     }
   }
@@ -60,16 +67,21 @@ final class PageWriter implements BatchConsumer {
   @Override
   public void finish() {
     for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
-      if (pages[pageIndex].getRowCount() > 0) {
-        flushPage(pageIndex);
+      RowBatch page = pages[pageIndex];
+      if (page != null && page.getRowCount() > 0) {
+        flushPage(pageIndex, page);
       }
     }
   }
 
   private void appendRows(int pageIndex, RowBatch batch, int start, int count, long rowBytes) {
-    RowBatch page = pages[pageIndex];
     int end = start + count;
     while (start < end) {
+      RowBatch page = pages[pageIndex];
+      if (page == null) {
+        page = RowBatch.create(representations);
+        pages[pageIndex] = page;
+      }
       long freeRows = (targetPageBytes - pageBytes[pageIndex]) / rowBytes + 1;
       int limit = Math.min(end - start, RowBatch.TARGET_ROW_COUNT - page.getRowCount());
       int appendedCount = (int) Math.min(freeRows, limit);
@@ -82,20 +94,34 @@ final class PageWriter implements BatchConsumer {
       pageBytes[pageIndex] += appendedCount * rowBytes;
       if (pageBytes[pageIndex] >= targetPageBytes
           || page.getRowCount() == RowBatch.TARGET_ROW_COUNT) {
-        flushPage(pageIndex);
+        flushPage(pageIndex, page);
       }
     }
   }
 
-  private void flushPage(int pageIndex) {
-    RowBatch page = pages[pageIndex];
+  private void flushPage(int pageIndex, RowBatch page) {
+    int endIndex = router == null ? nodeIds.length : pageIndex + 1;
+    boolean isLocal = false;
+    byte[] bytes = null;
+    for (int index = pageIndex; index < endIndex; index++) {
+      if (nodeIds[index] == targets.localNodeId()) {
+        isLocal = true;
+      } else {
+        bytes = bytes == null ? encodePage(page) : bytes;
+        Objects.requireNonNull(targets.sender()).addPage(nodeIds[index], page.getRowCount(), bytes);
+      }
+    }
+    pageBytes[pageIndex] = 0;
+    if (isLocal) {
+      pages[pageIndex] = Objects.requireNonNull(targets.localReceiver()).addLocalPage(page);
+    } else {
+      page.clear();
+    }
+  }
+
+  private byte[] encodePage(RowBatch page) {
     encoder.truncate(0);
     page.write(encoder);
-    byte[] payload = encoder.toByteArray();
-    for (int nodeId : router == null ? receiverIds : List.of(receiverIds.get(pageIndex))) {
-      sender.sendPage(nodeId, page.getRowCount(), payload);
-    }
-    page.clear();
-    pageBytes[pageIndex] = 0;
+    return encoder.toByteArray();
   }
 }

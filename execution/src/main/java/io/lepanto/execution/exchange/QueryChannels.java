@@ -1,74 +1,96 @@
 package io.lepanto.execution.exchange;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.execution.exchange.ExchangeMessage.Chunk;
 import io.lepanto.execution.exchange.ExchangeMessage.End;
 import io.lepanto.execution.exchange.ExchangeMessage.ExchangeId;
 import io.lepanto.execution.exchange.ExchangeMessage.Grant;
 import io.lepanto.execution.exchange.ExchangeMessage.Offer;
-import io.lepanto.execution.exchange.ExchangeMessage.Page;
-import io.lepanto.rpc.Rpc;
+import io.lepanto.execution.exchange.ExchangeMessage.Partial;
+import io.lepanto.execution.exchange.ExchangeMessage.Total;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The senders and receivers of one query on one node. Thread-safe. */
+/**
+ * The senders, receivers and reductions of one query on one node. A receiver or reduction is
+ * created on first use, because a faster node may send before this one gets there. Thread-safe.
+ */
 public final class QueryChannels {
   private static final long MAX_UNSOLICITED_BYTES = 64 << 10;
 
   private final long queryId;
-  private final int localNodeId;
-  private final List<Integer> nodeIds;
-  private final Rpc rpc;
-  private final CreditFlowController controller;
-  private final Runnable deregisterAction;
+  private final ExchangeService service;
+  private final NodeTree tree;
+  private final ExchangeOptions options;
+  private final ExchangeMonitor monitor;
   private final Map<ExchangeId, ExchangeSender> senders = new HashMap<>();
   private final Map<ExchangeId, ExchangeReceiver> receivers = new HashMap<>();
+  private final Map<ExchangeId, TreeReduction> reductions = new HashMap<>();
   private int nextSequenceNumber;
   private @Nullable DatabaseException failure;
 
   QueryChannels(
       long queryId,
-      int localNodeId,
-      List<Integer> nodeIds,
-      Rpc rpc,
-      CreditFlowController controller,
-      Runnable deregisterAction) {
+      ExchangeService service,
+      NodeTree tree,
+      ExchangeOptions options,
+      ExchangeMonitor monitor) {
     this.queryId = queryId;
-    this.localNodeId = localNodeId;
-    this.nodeIds = List.copyOf(nodeIds);
-    this.rpc = rpc;
-    this.controller = controller;
-    this.deregisterAction = deregisterAction;
+    this.service = service;
+    this.tree = tree;
+    this.options = options;
+    this.monitor = monitor;
+  }
+
+  /** Drops later messages, once every exchange is complete. */
+  public void deregister() {
+    service.removeChannels(queryId);
   }
 
   /** Drops later messages, and fails every current and later wait with {@code cause}. */
   public synchronized void close(DatabaseException cause) {
     if (failure == null) {
       failure = cause;
-      deregisterAction.run();
+      deregister();
       senders.values().forEach(sender -> sender.abort(cause));
       receivers.values().forEach(receiver -> receiver.abort(cause));
+      reductions.values().forEach(reduction -> reduction.abort(cause));
     }
   }
 
-  int getLocalNodeId() {
-    return localNodeId;
+  NodeTree getTree() {
+    return tree;
   }
 
-  List<Integer> getNodeIds() {
-    return nodeIds;
+  ExchangeOptions getOptions() {
+    return options;
+  }
+
+  ExchangeMonitor getMonitor() {
+    return monitor;
   }
 
   synchronized ExchangeId allocateExchangeId() {
     return new ExchangeId(queryId, nextSequenceNumber++);
   }
 
-  synchronized ExchangeSender openSender(ExchangeId id, List<Integer> receiverIds) {
+  /** Opens a sender to other nodes, each of which has at most {@code fanIn} senders. */
+  synchronized ExchangeSender openSender(ExchangeId id, List<Integer> receiverIds, int fanIn) {
     long unsolicitedBytes =
-        Math.min(MAX_UNSOLICITED_BYTES, controller.getBudgetBytes() / (2L * nodeIds.size()));
-    ExchangeSender sender = new ExchangeSender(id, receiverIds, rpc, unsolicitedBytes);
+        options.sharesCredit()
+            ? Math.min(MAX_UNSOLICITED_BYTES, service.getController().getBudgetBytes() / 4 / fanIn)
+            : MAX_UNSOLICITED_BYTES;
+    ExchangeSender sender =
+        new ExchangeSender(
+            id,
+            receiverIds,
+            service.getRpc(),
+            monitor,
+            unsolicitedBytes,
+            options.sendBufferBytes());
     senders.put(id, sender);
     if (failure != null) {
       sender.abort(failure);
@@ -76,30 +98,41 @@ public final class QueryChannels {
     return sender;
   }
 
-  ExchangeReceiver openReceiver(ExchangeId id) {
-    ExchangeReceiver receiver = getReceiver(id);
-    receiver.open();
+  synchronized ExchangeReceiver getReceiver(ExchangeId id) {
+    ExchangeReceiver receiver =
+        receivers.computeIfAbsent(
+            id, _ -> new ExchangeReceiver(id, service, monitor, options.sharesCredit()));
+    if (failure != null) {
+      receiver.abort(failure);
+    }
     return receiver;
+  }
+
+  synchronized TreeReduction getReduction(ExchangeId id) {
+    TreeReduction reduction =
+        reductions.computeIfAbsent(id, _ -> new TreeReduction(id, tree, service.getRpc()));
+    if (failure != null) {
+      reduction.abort(failure);
+    }
+    return reduction;
+  }
+
+  /** Forgets an exchange that is complete on this node. */
+  synchronized void removeExchange(ExchangeId id) {
+    senders.remove(id);
+    receivers.remove(id);
+    reductions.remove(id);
   }
 
   void handleMessage(int sourceNodeId, ExchangeMessage message) {
     switch (message) {
       case Offer offer -> getReceiver(offer.id()).handleOffer(sourceNodeId, offer);
-      case Page page -> getReceiver(page.id()).handlePage(sourceNodeId, page);
+      case Chunk chunk -> getReceiver(chunk.id()).handleChunk(sourceNodeId, chunk);
       case End end -> getReceiver(end.id()).handleEnd(sourceNodeId, end);
       case Grant grant -> getSender(grant.id()).handleGrant(sourceNodeId);
+      case Partial partial -> getReduction(partial.id()).addInput(partial.value());
+      case Total total -> getReduction(total.id()).distributeTotal(total.value());
     }
-  }
-
-  /** Creates the receiver on first use, because a faster node may send before it is opened. */
-  private synchronized ExchangeReceiver getReceiver(ExchangeId id) {
-    ExchangeReceiver receiver =
-        receivers.computeIfAbsent(
-            id, _ -> new ExchangeReceiver(id, nodeIds.size(), rpc, controller));
-    if (failure != null) {
-      receiver.abort(failure);
-    }
-    return receiver;
   }
 
   private synchronized ExchangeSender getSender(ExchangeId id) {

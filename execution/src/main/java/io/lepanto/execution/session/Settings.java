@@ -78,6 +78,9 @@ final class Settings {
         QueryOptions.JoinDistribution.valueOf(
             getValue(Setting.JOIN_DISTRIBUTION).toUpperCase(Locale.ROOT)),
         isOn(Setting.RUNTIME_FILTERS),
+        QueryOptions.SkewHandling.valueOf(getValue(Setting.SKEW_HANDLING).toUpperCase(Locale.ROOT)),
+        isOn(Setting.SHARED_EXCHANGE_CREDIT),
+        Integer.parseInt(getValue(Setting.RELAY_FAN_OUT)),
         isOn(Setting.LOAD_SPREADING),
         SettingValues.MEMORY.parseValue(memoryLimit.getKey(), getValue(memoryLimit)) << 10,
         collectsStatistics);

@@ -17,6 +17,7 @@ import io.lepanto.execution.copy.CopyFormat;
 import io.lepanto.execution.copy.CopyOptions;
 import io.lepanto.execution.copy.CopyReader;
 import io.lepanto.execution.copy.CopySource;
+import io.lepanto.execution.dataflow.QueryOrigin;
 import io.lepanto.execution.dataflow.QueryRequest;
 import io.lepanto.execution.dataflow.QueryResult;
 import io.lepanto.execution.function.StatementContext;
@@ -241,7 +242,9 @@ final class WorkerStatement {
             query.relations(),
             inputs.settings().createQueryOptions(collectsStatistics),
             returnsRows);
-    return services.coordinator().executeQuery(request, transaction, allSources, results);
+    QueryOrigin origin =
+        new QueryOrigin(inputs.processId(), inputs.portal().prepared().statement().getText());
+    return services.coordinator().executeQuery(request, origin, transaction, allSources, results);
   }
 
   private Map<String, String> collectSettings(PlanFeatures features) {

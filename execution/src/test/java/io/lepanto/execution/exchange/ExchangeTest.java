@@ -1,6 +1,5 @@
 package io.lepanto.execution.exchange;
 
-import static io.lepanto.common.table.Partitioning.SLICE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,135 +8,236 @@ import io.lepanto.common.table.Partitioning;
 import io.lepanto.common.type.Hashing;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
-import io.lepanto.execution.exchange.ExchangeMessage.Page;
+import io.lepanto.execution.exchange.ExchangeMessage.Chunk;
+import io.lepanto.execution.operator.BatchSink;
 import io.lepanto.execution.operator.RowSource;
 import io.lepanto.execution.operator.TestContext;
 import io.lepanto.execution.operator.sort.SortColumn;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class ExchangeTest {
-  private static final int NODE_COUNT = 12;
   private static final int ROWS_PER_NODE = 60_000;
   private static final List<Representation> ONE_LONG = List.of(Representation.LONG);
+  private static final List<SortColumn> ASCENDING = List.of(new SortColumn(0, false, false));
+  private static final int[] FIRST_COLUMN = {0};
 
-  /** Less than one full page, so that a receiver grants one at a time. */
-  private static final long CREDIT_BYTES = 100;
-
-  private final InMemoryNetwork network = new InMemoryNetwork();
+  private final ExchangeCluster cluster = new ExchangeCluster();
 
   @TempDir Path directory;
-
-  @AfterEach
-  void closeNetwork() {
-    network.close();
-  }
 
   @Test
   void repartitionsEveryRowToTheOwnerOfItsHashWithinTheCreditBudget() {
     List<List<Long>> received =
         runOnAllNodes(
             (nodeId, exchange) ->
-                exchange.repartition(createInput(nodeId), new int[] {0}, ExchangeTest::collect));
+                exchange.repartition(
+                    createInput(nodeId, ROWS_PER_NODE), FIRST_COLUMN, ExchangeTest::collect));
 
-    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+    for (int nodeId = 0; nodeId < cluster.nodeCount; nodeId++) {
       int ownerId = nodeId;
       assertThat(received.get(nodeId).stream().sorted().toList())
           .isEqualTo(
-              listAllValues().stream().filter(value -> findOwner(value) == ownerId).toList());
+              listValues(ROWS_PER_NODE).filter(value -> findOwner(value) == ownerId).toList());
+      assertThat(cluster.network.getTraffic(nodeId).peakGrantCount).hasValue(1);
     }
-    assertThat(network.getPeakGrantedPageCount()).isEqualTo(1);
   }
 
   @Test
-  void broadcastsEveryRowToEveryNode() {
-    List<Integer> rowCounts =
+  void grantsToManySendersAtOnceIfCreditIsNotShared() {
+    cluster.options = new ExchangeOptions(false, true, 2 << 20);
+
+    List<Long> rowCounts = repartitionAndCount(10 * ROWS_PER_NODE);
+
+    assertThat(rowCounts.stream().mapToLong(Long::longValue).sum())
+        .isEqualTo(10L * ROWS_PER_NODE * cluster.nodeCount);
+    assertThat(cluster.peaks.receiveBytes).hasValueGreaterThan(2 * cluster.creditBytes);
+  }
+
+  @ParameterizedTest(name = "nodeCount={0}")
+  @ValueSource(ints = {16, 256, 1000})
+  void keepsItsBuffersBoundedWhateverTheNodeCount(int nodeCount) {
+    int rowsPerNode = 40_000;
+    cluster.nodeCount = nodeCount;
+    cluster.fanOut = 16;
+    cluster.creditBytes = 4 << 10;
+    cluster.options = new ExchangeOptions(true, true, 64 << 10);
+
+    // Only a few nodes have rows, which keeps the number of messages small.
+    List<Long> rowCounts =
         runOnAllNodes(
             (nodeId, exchange) ->
-                exchange.broadcast(createInput(nodeId), rows -> collect(rows).size()));
-    assertThat(rowCounts).containsOnly(NODE_COUNT * ROWS_PER_NODE);
+                exchange.repartition(
+                    createInput(nodeId, nodeId < 8 ? rowsPerNode : 0),
+                    FIRST_COLUMN,
+                    ExchangeTest::countRows));
+
+    assertThat(rowCounts.stream().mapToLong(Long::longValue).sum()).isEqualTo(8L * rowsPerNode);
+    assertThat(cluster.peaks.sendBytes).hasValueLessThanOrEqualTo(64 << 10);
+    assertThat(cluster.peaks.receiveBytes).hasValueLessThanOrEqualTo(3 * cluster.creditBytes);
   }
 
   @Test
-  void mergesOrderedInputsOnTheGatewayWithLessCreditThanOnePageForEachSender() {
-    List<SortColumn> ordering = List.of(new SortColumn(0, false, false));
+  void receivesFromManySendersInMemoryThatOnlyTheBudgetDecides() {
+    cluster.nodeCount = 256;
+    cluster.creditBytes = 16 << 10;
+
+    List<Long> rowCounts =
+        runOnAllNodes(
+            (_, exchange) -> {
+              RowBatch rows = RowBatch.create(List.of(Representation.LONG, Representation.LONG));
+              LongStream.range(0, 4000).forEach(value -> rows.appendValues(List.of(7L, value)));
+              return exchange.repartition(
+                  new Exchange.Input(rows.getRepresentations(), RowSource.of(rows)),
+                  FIRST_COLUMN,
+                  ExchangeTest::countRows);
+            });
+
+    assertThat(rowCounts.get(findOwner(7))).isEqualTo(256 * 4000);
+    assertThat(cluster.peaks.receiveBytes).hasValueLessThanOrEqualTo(3 * cluster.creditBytes);
+  }
+
+  @ParameterizedTest(name = "rowsPerNode={0}")
+  @ValueSource(ints = {0, 3, ROWS_PER_NODE})
+  void broadcastsEveryRowToEveryNode(int rowsPerNode) {
     List<List<Long>> received =
         runOnAllNodes(
             (nodeId, exchange) ->
-                exchange.gather(createInput(nodeId), ordering, ExchangeTest::collect));
-    assertThat(received.getFirst()).isEqualTo(listAllValues());
-    assertThat(received.subList(1, NODE_COUNT)).allMatch(List::isEmpty);
+                exchange.broadcast(
+                    createInput(nodeId, rowsPerNode),
+                    rows -> collect(rows).stream().sorted().toList()));
+
+    List<Long> expectedValues = listValues(rowsPerNode).toList();
+    assertThat(received).allMatch(expectedValues::equals);
+  }
+
+  @ParameterizedTest(name = "relaysBroadcasts={0}")
+  @CsvSource({"true, 1, 3", "false, 10, 12"})
+  void relaysABroadcastFromOneNode(boolean relays, int minCopyCount, int maxCopyCount) {
+    cluster.options = new ExchangeOptions(true, relays, 2 << 20);
+
+    List<Long> rowCounts =
+        runOnAllNodes(
+            (nodeId, exchange) ->
+                exchange.broadcast(
+                    createInput(nodeId, nodeId == 5 ? ROWS_PER_NODE : 0), ExchangeTest::countRows));
+
+    assertThat(rowCounts).containsOnly((long) ROWS_PER_NODE);
+    assertThat(cluster.network.getTraffic(5).rowCount)
+        .hasValueBetween((long) minCopyCount * ROWS_PER_NODE, (long) maxCopyCount * ROWS_PER_NODE);
+  }
+
+  @ParameterizedTest(name = "fanOut={0}")
+  @ValueSource(ints = {0, 1, 3})
+  void mergesOrderedInputsOnTheGatewayWithLessCreditThanOnePageForEachSender(int fanOut) {
+    cluster.fanOut = fanOut;
+
+    List<List<Long>> received =
+        runOnAllNodes(
+            (nodeId, exchange) ->
+                exchange.gather(
+                    createInput(nodeId, ROWS_PER_NODE), ASCENDING, ExchangeTest::collect));
+
+    assertThat(received.getFirst()).isEqualTo(listValues(ROWS_PER_NODE).toList());
+    assertThat(received.subList(1, cluster.nodeCount)).allMatch(List::isEmpty);
   }
 
   @Test
-  void givesEveryNodeTheSameSums() {
-    List<long[]> sums = runOnAllNodes((nodeId, exchange) -> exchange.sumValues(1, nodeId));
-    assertThat(sums).containsOnly(new long[] {NODE_COUNT, NODE_COUNT * (NODE_COUNT - 1) / 2});
+  void usesOnlyTheTreeForSumsSmallBroadcastsAndTopRowsOnAThousandNodes() {
+    cluster.nodeCount = 1000;
+    cluster.fanOut = 16;
+
+    List<List<Long>> topRows =
+        runOnAllNodes(
+            (nodeId, exchange) -> {
+              assertThat(exchange.sumValues(1, nodeId)).containsExactly(1000, 1000 * 999 / 2);
+              assertThat(exchange.broadcast(createInput(nodeId, 2), ExchangeTest::countRows))
+                  .isEqualTo(2000);
+              return exchange.gather(createInput(nodeId, 50), ASCENDING, 50, ExchangeTest::collect);
+            });
+
+    assertThat(topRows.getFirst().subList(0, 50)).isEqualTo(listValues(1).limit(50).toList());
+    assertThat(topRows.getFirst()).hasSize(50 * (1 + 16));
+    for (int nodeId = 0; nodeId < cluster.nodeCount; nodeId++) {
+      assertThat(cluster.network.getTraffic(nodeId).peerIds).hasSizeLessThanOrEqualTo(1 + 16);
+    }
   }
 
   @Test
-  void failsInsteadOfReturningFewerRowsWhenAPageIsLost() {
-    network.dropMessages(message -> message instanceof Page);
-    RowBatch row = RowBatch.create(ONE_LONG);
-    row.appendValues(List.of(1L));
-    assertThatThrownBy(() -> runOnAllNodes((_, exchange) -> exchange.shareRows(row)))
+  void failsInsteadOfGatheringFewerRowsWhenAChunkIsLost() {
+    cluster.network.dropMessages(message -> message instanceof Chunk);
+    cluster.fanOut = NodeTree.UNLIMITED_FAN_OUT;
+    cluster.creditBytes = 1 << 20;
+
+    assertThatThrownBy(
+            () ->
+                runOnAllNodes(
+                    (nodeId, exchange) ->
+                        exchange.gather(createInput(nodeId, 1), List.of(), ExchangeTest::collect)))
         .rootCause()
         .isInstanceOf(DatabaseException.class)
         .hasMessageContaining("sentRows=1, receivedRows=0");
   }
 
-  private <T> List<T> runOnAllNodes(BiFunction<Integer, Exchange, T> operation) {
-    List<Integer> nodeIds = IntStream.range(0, NODE_COUNT).boxed().toList();
-    int[] sliceOwners =
-        IntStream.range(0, NODE_COUNT * SLICE_COUNT).map(index -> index / SLICE_COUNT).toArray();
-    List<Exchange> exchanges = new ArrayList<>();
-    try (TestContext context = new TestContext(directory, 3, TestContext.AMPLE_BYTES)) {
-      for (int nodeId : nodeIds) {
-        ExchangeService service =
-            new ExchangeService(nodeId, network.connectNode(nodeId), CREDIT_BYTES);
-        exchanges.add(new Exchange(service.openChannels(1, nodeIds), context, 0, sliceOwners));
-      }
-      List<CompletableFuture<T>> results =
-          nodeIds.stream()
-              .map(
-                  nodeId ->
-                      CompletableFuture.supplyAsync(
-                          () -> operation.apply(nodeId, exchanges.get(nodeId)),
-                          Thread::startVirtualThread))
-              .toList();
-      CompletableFuture.allOf(results.toArray(CompletableFuture[]::new)).join();
-      return results.stream().map(CompletableFuture::join).toList();
-    }
+  @Test
+  void failsInsteadOfWaitingForeverWhenAChunkOfARepartitionIsLost() {
+    cluster.network.dropMessages(message -> message instanceof Chunk);
+    cluster.creditBytes = 1 << 20;
+    cluster.lossTimeout = Duration.ofMillis(50);
+
+    assertThatThrownBy(() -> repartitionAndCount(100))
+        .rootCause()
+        .isInstanceOf(DatabaseException.class)
+        .hasMessageContaining("receivedRows=0");
   }
 
-  /** Returns the ascending values that are congruent to {@code nodeId}. */
-  private static Exchange.Input createInput(int nodeId) {
+  private <T> List<T> runOnAllNodes(BiFunction<Integer, Exchange, T> operation) {
+    return cluster.runOnAllNodes(directory, operation);
+  }
+
+  private List<Long> repartitionAndCount(int rowsPerNode) {
+    return runOnAllNodes(
+        (nodeId, exchange) ->
+            exchange.repartition(
+                createInput(nodeId, rowsPerNode), FIRST_COLUMN, ExchangeTest::countRows));
+  }
+
+  /** Returns ascending values that are congruent to {@code nodeId}. */
+  private Exchange.Input createInput(int nodeId, int rowCount) {
     RowBatch rows = RowBatch.create(ONE_LONG);
-    for (long index = 0; index < ROWS_PER_NODE; index++) {
-      rows.appendValues(List.of(index * NODE_COUNT + nodeId));
+    for (long index = 0; index < rowCount; index++) {
+      rows.appendValues(List.of(index * cluster.nodeCount + nodeId));
     }
     return new Exchange.Input(ONE_LONG, RowSource.of(rows));
   }
 
-  private static List<Long> listAllValues() {
-    return LongStream.range(0, NODE_COUNT * ROWS_PER_NODE).boxed().toList();
+  private Stream<Long> listValues(int rowsPerNode) {
+    return LongStream.range(0, (long) cluster.nodeCount * rowsPerNode).boxed();
   }
 
-  private static int findOwner(long value) {
-    return Partitioning.getFragment(Hashing.absorbValue(Hashing.SEED, value), NODE_COUNT);
+  private int findOwner(long value) {
+    return Partitioning.getFragment(Hashing.absorbValue(Hashing.SEED, value), cluster.nodeCount);
   }
 
   private static List<Long> collect(RowSource rows) {
     return TestContext.collectRows(rows).stream().map(row -> (Long) row.getFirst()).toList();
+  }
+
+  private static long countRows(RowSource rows) {
+    LongAdder rowCount = new LongAdder();
+    rows.produce(() -> new BatchSink(batch -> rowCount.add(batch.getRowCount())));
+    return rowCount.sum();
   }
 }

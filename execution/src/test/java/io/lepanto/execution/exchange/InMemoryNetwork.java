@@ -1,30 +1,42 @@
 package io.lepanto.execution.exchange;
 
+import io.lepanto.execution.exchange.ExchangeMessage.Chunk;
 import io.lepanto.execution.exchange.ExchangeMessage.Grant;
-import io.lepanto.execution.exchange.ExchangeMessage.Page;
 import io.lepanto.rpc.MessageType;
 import io.lepanto.rpc.RequestType;
 import io.lepanto.rpc.Rpc;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
-/** Delivers exchange messages in order on one thread, and watches the credit of node 0. */
+/** Delivers exchange messages in order on one thread, and counts what each node sends. */
 final class InMemoryNetwork implements AutoCloseable {
+  /** What one node has sent. */
+  static final class Traffic {
+    final Set<Integer> peerIds = ConcurrentHashMap.newKeySet();
+    final AtomicLong pageBytes = new AtomicLong();
+    final AtomicLong rowCount = new AtomicLong();
+
+    /** The most chunks that the node had granted and not yet received. */
+    final AtomicInteger peakGrantCount = new AtomicInteger();
+
+    private final AtomicInteger grantCount = new AtomicInteger();
+  }
+
   private final ExecutorService deliveryThread = Executors.newSingleThreadExecutor();
   private final Map<Integer, Rpc.MessageHandler<Object>> handlers = new ConcurrentHashMap<>();
-  private final AtomicInteger grantedPageCount = new AtomicInteger();
-  private final AtomicInteger peakGrantedPageCount = new AtomicInteger();
+  private final Map<Integer, Traffic> trafficByNode = new ConcurrentHashMap<>();
   private volatile Predicate<Object> dropRule = _ -> false;
 
-  /** Returns the most pages that node 0 had granted and not yet received. */
-  int getPeakGrantedPageCount() {
-    return peakGrantedPageCount.get();
+  Traffic getTraffic(int nodeId) {
+    return trafficByNode.computeIfAbsent(nodeId, _ -> new Traffic());
   }
 
   void dropMessages(Predicate<Object> rule) {
@@ -41,8 +53,13 @@ final class InMemoryNetwork implements AutoCloseable {
 
       @Override
       public <M> void sendMessage(int destinationNodeId, MessageType<M> type, M message) {
-        if (nodeId == 0 && message instanceof Grant) {
-          peakGrantedPageCount.accumulateAndGet(grantedPageCount.incrementAndGet(), Math::max);
+        Traffic traffic = getTraffic(nodeId);
+        traffic.peerIds.add(destinationNodeId);
+        if (message instanceof Grant) {
+          traffic.peakGrantCount.accumulateAndGet(traffic.grantCount.incrementAndGet(), Math::max);
+        } else if (message instanceof Chunk chunk) {
+          traffic.pageBytes.addAndGet(chunk.countBytes());
+          traffic.rowCount.addAndGet(chunk.rowCount());
         }
         if (!dropRule.test(message)) {
           deliveryThread.execute(() -> deliverMessage(nodeId, destinationNodeId, message));
@@ -74,8 +91,8 @@ final class InMemoryNetwork implements AutoCloseable {
   }
 
   private void deliverMessage(int sourceNodeId, int destinationNodeId, Object message) {
-    if (destinationNodeId == 0 && message instanceof Page page && page.usesCredit()) {
-      grantedPageCount.decrementAndGet();
+    if (message instanceof Chunk chunk && chunk.usesCredit()) {
+      getTraffic(destinationNodeId).grantCount.decrementAndGet();
     }
     handlers.get(destinationNodeId).handleMessage(sourceNodeId, message);
   }

@@ -1,0 +1,60 @@
+package io.lepanto.execution.exchange;
+
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.operator.Batches;
+import java.util.Arrays;
+
+/** Groups the rows of a batch by their destinations. One instance serves one driver. */
+public abstract class RowRouter {
+  /** The rows of destination d are {@code rowIndexes[offsets[d], offsets[d + 1])}. */
+  private final int[] offsets;
+
+  private int[] rowIndexes = new int[0];
+  private int[] destinations = new int[0];
+
+  /** Creates a router whose destinations are in {@code [0, destinationCount)}. */
+  protected RowRouter(int destinationCount) {
+    offsets = new int[destinationCount + 2];
+  }
+
+  /** Stores the destination of each row of {@code batch} in {@code rowDestinations}. */
+  protected abstract void assignDestinations(RowBatch batch, int[] rowDestinations);
+
+  /** Groups the rows of {@code batch}, keeping their order within each destination. */
+  public final void routeRows(RowBatch batch) {
+    int rowCount = batch.getRowCount();
+    destinations = Batches.ensureLength(destinations, rowCount);
+    rowIndexes = Batches.ensureLength(rowIndexes, rowCount);
+    assignDestinations(batch, destinations);
+    Arrays.fill(offsets, 0);
+    for (int row = 0; row < rowCount; row++) {
+      offsets[destinations[row] + 2]++;
+    }
+    // A counting sort, shifted by one so that placing the rows leaves each start in its own slot.
+    for (int index = 2; index < offsets.length; index++) {
+      offsets[index] += offsets[index - 1];
+    }
+    for (int row = 0; row < rowCount; row++) {
+      rowIndexes[offsets[destinations[row] + 1]++] = row;
+    }
+  }
+
+  public final int[] getRowIndexes() {
+    return rowIndexes;
+  }
+
+  /** Returns where the rows of {@code destination} start in {@link #getRowIndexes}. */
+  public final int getStart(int destination) {
+    return offsets[destination];
+  }
+
+  public final int getRowCount(int destination) {
+    return offsets[destination + 1] - offsets[destination];
+  }
+
+  /** Replaces the rows of {@code target} with those of {@code batch} for one destination. */
+  public final void copyRows(RowBatch batch, int destination, RowBatch target) {
+    target.clear();
+    target.appendSelected(batch, rowIndexes, getStart(destination), getRowCount(destination));
+  }
+}
