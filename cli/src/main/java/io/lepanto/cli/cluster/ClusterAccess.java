@@ -21,7 +21,9 @@ import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -38,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * It assumes that the three ports of every node are as far apart as those of that node.
  */
 public final class ClusterAccess {
+  private static final int METRICS_TIMEOUT_MILLIS = 30_000;
   private static final int STATUS_TIMEOUT_MILLIS = 2000;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -118,19 +121,28 @@ public final class ClusterAccess {
         .withProperty("password", Files.readString(configuration.passwordFile()).strip());
   }
 
+  /** Returns the sum of each metric over all nodes and labels, by name. */
+  public Map<String, Double> sumMetrics() throws IOException {
+    Map<String, Double> sums = new HashMap<>();
+    for (int nodeId = 0; nodeId < getNodeCount(); nodeId++) {
+      fetchPage(nodeId, "/metrics", METRICS_TIMEOUT_MILLIS)
+          .lines()
+          .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+          .forEach(
+              line ->
+                  sums.merge(
+                      line.split("[{ ]", 2)[0],
+                      Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)),
+                      Double::sum));
+    }
+    return sums;
+  }
+
   public Probe probeNode(int nodeId) {
     try {
-      URLConnection connection =
-          URI.create(getHttpUrl(nodeId) + "/status").toURL().openConnection(Proxy.NO_PROXY);
-      if (connection instanceof HttpsURLConnection secureConnection) {
-        secureConnection.setSSLSocketFactory(getSocketFactory());
-      }
-      connection.setConnectTimeout(STATUS_TIMEOUT_MILLIS);
-      connection.setReadTimeout(STATUS_TIMEOUT_MILLIS);
-      try (InputStream body = connection.getInputStream()) {
-        return new Probe(
-            Optional.of(NodeStatus.parseJson(new String(body.readAllBytes(), UTF_8))), "");
-      }
+      return new Probe(
+          Optional.of(NodeStatus.parseJson(fetchPage(nodeId, "/status", STATUS_TIMEOUT_MILLIS))),
+          "");
     } catch (IOException e) {
       return new Probe(Optional.empty(), e.getClass().getSimpleName() + ": " + e.getMessage());
     }
@@ -184,5 +196,18 @@ public final class ClusterAccess {
       socketFactory = ((JdkSslContext) context).context().getSocketFactory();
     }
     return socketFactory;
+  }
+
+  private String fetchPage(int nodeId, String path, int timeoutMillis) throws IOException {
+    URLConnection connection =
+        URI.create(getHttpUrl(nodeId) + path).toURL().openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection secureConnection) {
+      secureConnection.setSSLSocketFactory(getSocketFactory());
+    }
+    connection.setConnectTimeout(timeoutMillis);
+    connection.setReadTimeout(timeoutMillis);
+    try (InputStream body = connection.getInputStream()) {
+      return new String(body.readAllBytes(), UTF_8);
+    }
   }
 }

@@ -36,6 +36,7 @@ public final class NodeCommandLine {
     command.addAll(List.of("-XX:MaxInlineLevel=6", "-XX:InlineSmallCode=800"));
     command.add("-XX:+UseCompactObjectHeaders");
     command.add("-XX:ActiveProcessorCount=" + processorCount);
+    command.add("-Dio.netty.leakDetection.level=disabled");
     command.add("-XX:+ExitOnOutOfMemoryError");
     // Writes to the memory-mapped statistics file can stall a safepoint while the disk is busy.
     command.add("-XX:+PerfDisableSharedMem");
@@ -76,6 +77,12 @@ public final class NodeCommandLine {
     options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15"));
     // A heap that has shrunk is touched again when it grows, inside a pause.
     options.add("-XX:MaxHeapFreeRatio=100");
+    // What survives one collection is mostly memtables and cached blocks, so it is copied only once
+    // more.
+    options.add("-XX:MaxTenuringThreshold=1");
+    // Unloading classes takes tens of milliseconds of each remark pause, and a node has none to
+    // unload.
+    options.add("-XX:-ClassUnloadingWithConcurrentMark");
     options.addAll(List.of("-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch"));
     return options;
   }

@@ -44,7 +44,21 @@ public final class ColumnBlock {
     return block[0] == STRINGS_WITH_REFERENCES;
   }
 
-  static int getPageOffset(byte[] block, int page) {
+  public static boolean hasStrings(byte[] block) {
+    return block[0] != LONGS;
+  }
+
+  /** Returns the offset of the boundary at which the string numbered {@code code} starts. */
+  public static int getBoundaryOffset(byte[] block, int code) {
+    return LittleEndian.getInt(block, 1) + code * Integer.BYTES;
+  }
+
+  /** Returns the offset at which the string numbered {@code code} starts. */
+  public static int getBoundary(byte[] block, int code) {
+    return LittleEndian.getInt(block, getBoundaryOffset(block, code)) & Integer.MAX_VALUE;
+  }
+
+  public static int getPageOffset(byte[] block, int page) {
     return LittleEndian.getInt(block, getEntryOffset(page) + 2 * Long.BYTES);
   }
 

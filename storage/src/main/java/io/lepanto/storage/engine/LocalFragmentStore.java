@@ -26,7 +26,10 @@ import io.lepanto.storage.table.TableState;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,7 @@ final class LocalFragmentStore implements FragmentStore {
   private static final int MAX_MEMTABLE_COUNT = 32;
 
   private static final int MAX_LOAD_ROUNDS = 4;
+  private static final int MAX_IDLE_READER_COUNT = 4;
 
   private final StoreFiles files;
   private final StoreContents contents;
@@ -51,6 +55,10 @@ final class LocalFragmentStore implements FragmentStore {
   private final Manifest.Header recovered;
   private final long memtableLimitBytes;
   private final PointReader pointReader = new PointReader(BlockAccess.NON_BLOCKING);
+
+  /** Idle readers of cold blocks, whose buffers are worth reusing. */
+  private final Queue<PointReader> coldReaders = new ArrayBlockingQueue<>(MAX_IDLE_READER_COUNT);
+
   private final LongAdder scannedBytes = new LongAdder();
   private final NavigableMap<Long, Integer> pinCounts = new TreeMap<>();
   private long requestedHorizon;
@@ -281,10 +289,16 @@ final class LocalFragmentStore implements FragmentStore {
   private ReadResult.Rows loadBlocks(TableState table, PointReader.Request request) {
     long capacityBytes = files.getDirectory().blockCache().getCapacityBytes();
     for (int round = 1; ; round++) {
-      PointReader reader = new PointReader(BlockAccess.FOREGROUND);
+      PointReader reader =
+          Objects.requireNonNullElseGet(
+              coldReaders.poll(), () -> new PointReader(BlockAccess.FOREGROUND));
+      long startBytes = reader.getBytesRead();
       ReadResult.Rows rows = reader.readRows(table, request);
+      long requiredBytes = reader.getBytesRead() - startBytes;
+      reader.forgetBlocks();
+      coldReaders.offer(reader);
       try {
-        return reader.getBytesRead() < capacityBytes / 2
+        return requiredBytes < capacityBytes / 2
             ? rows
             : new PointReader(BlockAccess.NON_BLOCKING).readRows(table, request);
       } catch (ColdBlockException _) {
@@ -292,7 +306,7 @@ final class LocalFragmentStore implements FragmentStore {
           throw new DatabaseException(
               SqlState.PROGRAM_LIMIT_EXCEEDED,
               "a read by key does not fit the block cache: requiredBytes=%d, capacityBytes=%d"
-                  .formatted(reader.getBytesRead(), capacityBytes));
+                  .formatted(requiredBytes, capacityBytes));
         }
       }
     }

@@ -25,14 +25,18 @@ public final class BlockCache {
   private long missedBytes;
   private long usedBytes;
 
-  private record Key(DataFile file, long offset) {
+  /** The length tells a block from its first chunk. */
+  private record Key(DataFile file, long offset, int length) {
     long computeHash() {
       return Hashing.absorbWord(file.getFileId(), offset);
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-      return other instanceof Key that && file.equals(that.file) && offset == that.offset;
+      return other instanceof Key that
+          && file.equals(that.file)
+          && offset == that.offset
+          && length == that.length;
     }
 
     @Override
@@ -67,7 +71,7 @@ public final class BlockCache {
   }
 
   public byte @Nullable [] findBlock(DataFile file, Block block) {
-    Entry entry = entries.get(new Key(file, block.offset()));
+    Entry entry = entries.get(new Key(file, block.offset(), block.length()));
     if (entry == null) {
       return null;
     }
@@ -82,7 +86,7 @@ public final class BlockCache {
     if (usedBytes + block.length() + ENTRY_OVERHEAD_BYTES <= capacityBytes) {
       return true;
     }
-    long hash = new Key(file, block.offset()).computeHash();
+    long hash = new Key(file, block.offset(), block.length()).computeHash();
     int slot = (int) hash & (MISS_HISTORY_SIZE - 1);
     missedBytes += block.length();
     boolean isRecent =
@@ -94,7 +98,7 @@ public final class BlockCache {
 
   /** Adds a verified block and takes ownership of {@code data}. */
   public synchronized void addBlock(DataFile file, Block block, byte[] data) {
-    Entry added = new Entry(new Key(file, block.offset()), data);
+    Entry added = new Entry(new Key(file, block.offset(), block.length()), data);
     long addedBytes = (long) data.length + ENTRY_OVERHEAD_BYTES;
     if (addedBytes > capacityBytes || entries.putIfAbsent(added.key, added) != null) {
       return;

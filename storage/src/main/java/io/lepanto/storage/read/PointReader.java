@@ -84,6 +84,13 @@ public final class PointReader {
     return new ReadResult.Rows(rows, search.lastChangeTimestamp);
   }
 
+  /** Drops every block and row that it holds, so that the next read goes through the cache. */
+  public void forgetBlocks() {
+    reader.forgetBlocks();
+    tombstoneReader.forgetBlocks();
+    rowCache.clear();
+  }
+
   /** Returns the encoded bytes consumed so far. */
   public long getBytesRead() {
     return reader.getBytesRead() + tombstoneReader.getBytesRead();

@@ -5,6 +5,7 @@ import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Hashing;
 import io.lepanto.storage.StoredRow;
 import io.lepanto.storage.table.Run;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,10 @@ final class RowCache {
     if (rowBytes <= MAX_ROW_BYTES) {
       slots[computeSlot(entry.schema(), entry.stored().key())] = entry;
     }
+  }
+
+  void clear() {
+    Arrays.fill(slots, null);
   }
 
   private static int computeSlot(TableSchema schema, ByteString key) {

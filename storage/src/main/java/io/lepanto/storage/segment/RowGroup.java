@@ -14,9 +14,15 @@ import java.util.Arrays;
  * @param pageKeys the key of the first row of each page
  * @param blocks one for each column, then the commit timestamps, then the {@link KeyFilter}
  * @param zoneMaps one for each column, then the commit timestamps
+ * @param chunkChecksums likewise, for a {@link PartialBlock}
  */
 public record RowGroup(
-    int rowCount, ByteString[] pageKeys, ByteString lastKey, Block[] blocks, ZoneMap[] zoneMaps) {
+    int rowCount,
+    ByteString[] pageKeys,
+    ByteString lastKey,
+    Block[] blocks,
+    ZoneMap[] zoneMaps,
+    int[][] chunkChecksums) {
   public static final int MAX_ROW_COUNT = 16 * ColumnBlock.PAGE_ROWS;
 
   public int getSlice() {
@@ -36,7 +42,12 @@ public record RowGroup(
     Arrays.setAll(blocks, _ -> Block.read(reader));
     ZoneMap[] zoneMaps = new ZoneMap[columnCount + 1];
     Arrays.setAll(zoneMaps, _ -> ZoneMap.read(reader));
-    return new RowGroup(rowCount, pageKeys, lastKey, blocks, zoneMaps);
+    int[][] chunkChecksums = new int[columnCount + 1][];
+    for (int slot = 0; slot <= columnCount; slot++) {
+      chunkChecksums[slot] = PartialBlock.allocateChecksums(blocks[slot].length());
+      Arrays.setAll(chunkChecksums[slot], _ -> reader.readInt());
+    }
+    return new RowGroup(rowCount, pageKeys, lastKey, blocks, zoneMaps, chunkChecksums);
   }
 
   void write(BinaryWriter writer) {
@@ -50,6 +61,11 @@ public record RowGroup(
     }
     for (ZoneMap zoneMap : zoneMaps) {
       zoneMap.write(writer);
+    }
+    for (int[] checksums : chunkChecksums) {
+      for (int checksum : checksums) {
+        writer.writeInt(checksum);
+      }
     }
   }
 }

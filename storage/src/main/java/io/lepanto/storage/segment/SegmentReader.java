@@ -35,6 +35,7 @@ public final class SegmentReader {
   /** For a scan, the strings of each loaded block that qualifies. */
   private @Nullable PooledEntries[] pooledEntries = new PooledEntries[0];
 
+  private @Nullable PartialBlock[] partialBlocks = new PartialBlock[0];
   private @Nullable RowGroup currentGroup;
   private long bytesRead;
 
@@ -51,20 +52,21 @@ public final class SegmentReader {
     return keySeeker;
   }
 
-  /** Returns an array that starts with one of the {@link RowGroup#blocks} of a group. */
-  @SuppressWarnings("ReferenceEquality") // A group is identified by its one instance.
-  public byte[] loadBlock(Segment segment, int groupIndex, int slot) {
-    RowGroup group = segment.getGroup(groupIndex);
-    if (group != currentGroup) {
-      currentGroup = group;
-      keySeeker.forgetPage();
-      if (loadedBlocks.length < group.blocks().length) {
-        loadedBlocks = new byte[group.blocks().length][];
-        buffers = Arrays.copyOf(buffers, loadedBlocks.length);
-        pooledEntries = new PooledEntries[loadedBlocks.length];
+  /** Drops the blocks that it holds, so that the next read goes through the cache. */
+  public void forgetBlocks() {
+    currentGroup = null;
+    keySeeker.forgetPage();
+    Arrays.fill(loadedBlocks, null);
+    for (PartialBlock partial : partialBlocks) {
+      if (partial != null) {
+        partial.forgetChunks();
       }
-      Arrays.fill(loadedBlocks, null);
     }
+  }
+
+  /** Returns an array that starts with one of the {@link RowGroup#blocks} of a group. */
+  public byte[] loadBlock(Segment segment, int groupIndex, int slot) {
+    RowGroup group = selectGroup(segment, groupIndex);
     byte[] data = loadedBlocks[slot];
     if (data == null) {
       Block block = group.blocks()[slot];
@@ -98,7 +100,10 @@ public final class SegmentReader {
       output.fill(zoneMap.minimum(), rows.getCount());
       return;
     }
-    byte[] block = loadBlock(segment, groupIndex, column);
+    byte[] block =
+        access.isPointRead()
+            ? loadRows(segment, groupIndex, column, rows)
+            : loadBlock(segment, groupIndex, column);
     PooledEntries entries = pooledEntries[column];
     if (entries != null && output instanceof BytesVector strings) {
       decoder.decodePooled(block, group.rowCount(), rows, entries, strings);
@@ -144,6 +149,49 @@ public final class SegmentReader {
     readKeyColumns(segment, groupIndex, rows, keyColumns);
     segment.getKeyEncoder().encodeKeys(group.getSlice(), keyColumns, keys);
     return keyColumns;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A group is identified by its one instance.
+  private RowGroup selectGroup(Segment segment, int groupIndex) {
+    RowGroup group = segment.getGroup(groupIndex);
+    if (group != currentGroup) {
+      currentGroup = group;
+      keySeeker.forgetPage();
+      if (loadedBlocks.length < group.blocks().length) {
+        loadedBlocks = new byte[group.blocks().length][];
+        buffers = Arrays.copyOf(buffers, loadedBlocks.length);
+        partialBlocks = Arrays.copyOf(partialBlocks, loadedBlocks.length);
+        pooledEntries = new PooledEntries[loadedBlocks.length];
+      }
+      Arrays.fill(loadedBlocks, null);
+    }
+    return group;
+  }
+
+  /**
+   * Returns a column's block if it is small or cached, and otherwise only what {@code rows} need.
+   */
+  private byte[] loadRows(Segment segment, int groupIndex, int column, RowSelection rows) {
+    RowGroup group = selectGroup(segment, groupIndex);
+    DataFile file = segment.getFile();
+    if (loadedBlocks[column] != null
+        || group.chunkChecksums()[column].length == 0
+        || rows.getCount() == 0) {
+      return loadBlock(segment, groupIndex, column);
+    }
+    byte[] data = file.getBlockCache().findBlock(file, group.blocks()[column]);
+    if (data != null) {
+      loadedBlocks[column] = data;
+      return data;
+    }
+    PartialBlock partial = partialBlocks[column];
+    if (partial == null) {
+      partial = new PartialBlock(access);
+      partialBlocks[column] = partial;
+    }
+    data = partial.loadRows(file, group, column, rows);
+    bytesRead += partial.takeBytesRead();
+    return data;
   }
 
   private byte[] getBuffer(int slot, int length) {

@@ -209,6 +209,7 @@ public final class SegmentWriter {
     int columnCount = columns.getColumnCount();
     Block[] blocks = new Block[columnCount + 2];
     ZoneMap[] zoneMaps = new ZoneMap[columnCount + 1];
+    int[][] chunkChecksums = new int[columnCount + 1][];
     hashBuffer.reset(columns.getRowCount());
     for (int slot = 0; slot <= columnCount; slot++) {
       boolean isTimestamp = slot == columnCount;
@@ -216,6 +217,8 @@ public final class SegmentWriter {
       boolean[] flags = isTimestamp ? null : isReference[slot];
       int start = buffer.getSize();
       columnEncoder.encodeColumn(buffer, column, flags);
+      chunkChecksums[slot] =
+          PartialBlock.computeChecksums(buffer.getBuffer(), start, buffer.getSize() - start);
       blocks[slot] = finishBlock(start);
       zoneMaps[slot] = ZoneMap.summarizeColumn(column, flags != null);
       if (!isTimestamp) {
@@ -231,7 +234,12 @@ public final class SegmentWriter {
     ByteString[] keys = pageKeys.toArray(ByteString[]::new);
     groups.add(
         new RowGroup(
-            columns.getRowCount(), keys, KeyEncoder.copyKey(lastKey, 0), blocks, zoneMaps));
+            columns.getRowCount(),
+            keys,
+            KeyEncoder.copyKey(lastKey, 0),
+            blocks,
+            zoneMaps,
+            chunkChecksums));
     columns.clear();
     timestamps.clear();
     filterHashes.clear();

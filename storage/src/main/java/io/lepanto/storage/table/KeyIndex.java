@@ -25,6 +25,11 @@ final class KeyIndex {
   /** The range of each row's key. A row is stored here before any leaf refers to it. */
   private volatile long[] keyRanges = new long[0];
 
+  /**
+   * The greatest word of any key. A search above it, as for an ascending key, reads nothing else.
+   */
+  private long maximumWord = Long.MIN_VALUE;
+
   private volatile Root root = new Root(Leaf.EMPTY, new Leaf[] {Leaf.EMPTY});
 
   /**
@@ -106,8 +111,11 @@ final class KeyIndex {
 
   /** Returns the newest row of {@code key}, or {@link #NO_ROW}. */
   int findRow(ByteString key) {
-    Root tree = root;
     long word = Segment.computeKeyWord(key);
+    if (word > maximumWord) {
+      return NO_ROW;
+    }
+    Root tree = root;
     Leaf leaf = tree.getLeaf(findLeaf(tree, word, key));
     int position = searchLeaf(leaf, word, key);
     return position < 0 ? NO_ROW : leaf.rows()[position];
@@ -128,9 +136,11 @@ final class KeyIndex {
     ranges[row] = keys.appendBytes(key.getBytes(), 0, key.getLength());
     Root tree = root;
     long word = Segment.computeKeyWord(key);
-    int leafIndex = findLeaf(tree, word, key);
+    boolean isLast = word > maximumWord;
+    maximumWord = Math.max(maximumWord, word);
+    int leafIndex = isLast ? tree.leaves().length - 1 : findLeaf(tree, word, key);
     Leaf leaf = tree.getLeaf(leafIndex);
-    int position = searchLeaf(leaf, word, key);
+    int position = isLast ? ~leaf.size() : searchLeaf(leaf, word, key);
     previousRows[row] = position < 0 ? NO_ROW : leaf.rows()[position];
     if (position < 0) {
       leaf = leaf.insertEntry(~position, word, row);

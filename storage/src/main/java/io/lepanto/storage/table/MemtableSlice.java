@@ -14,17 +14,18 @@ import io.lepanto.storage.segment.ValueReference;
 import io.lepanto.storage.segment.ZoneMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The row versions of one slice of a {@link Memtable}, by column and in order of arrival.
+ * The row versions of one slice of a {@link Memtable}, in order of arrival. A row is consecutive
+ * words of one array, so adding it touches few cache lines and creates no object.
  *
  * <p>One thread writes while others read without locks. The writer fills a row before it publishes
  * the row count, and replaces full arrays with larger copies. Only deletion timestamps and bounds
  * change afterwards, and a reader that depends on such a change is created after it.
  */
 final class MemtableSlice {
-
   private static final int INITIAL_CAPACITY = 4;
   private static final int OBJECT_OVERHEAD_BYTES = 48;
   private static final int DECIMAL_BYTES = 112;
@@ -34,65 +35,62 @@ final class MemtableSlice {
 
   private static final int COLUMN_BYTES = 12;
 
+  /** The word of a value that is in {@code objects}. Any other string's is a range in the arena. */
+  private static final long OBJECT_WORD = Long.MAX_VALUE;
+
   /** Set in the range of a byte string that is an encoded {@link ValueReference}. */
   private static final long REFERENCE_FLAG = Long.MIN_VALUE;
 
   private final List<ColumnSchema> columns;
 
-  private final KeyIndex index = new KeyIndex();
+  // A row has a word for each column, and then these two.
+  private final int commitSlot;
+  private final int deleteSlot;
+  private final int rowWords;
 
-  private final long[] minimums;
-  private final long[] maximums;
-  private final int[] nullCounts;
-  private final boolean[] hasReferences;
+  private final KeyIndex index = new KeyIndex();
   private final ByteArena strings = new ByteArena();
   private final BinaryWriter referenceWriter = new BinaryWriter(0);
 
-  /** The heap bytes of the row that is being added. */
-  private long addedBytes;
+  /** The minimum and the maximum of each column, adjacent. */
+  private final long[] bounds;
 
+  private final int[] nullCounts;
+  private final boolean[] hasReferences;
+  private final AtomicInteger rowCount = new AtomicInteger();
   private long maximumTimestamp = Long.MIN_VALUE;
   private volatile Storage storage;
-  private volatile int rowCount;
   private volatile int deletedCount;
 
+  // The row that is being added.
+  private int firstWord;
+  private long addedBytes;
+
   /**
-   * For each column, {@code longs} holds a LONG or the range of a short byte string in the arena.
-   * Only decimals and wide values are {@code objects}, so that a row adds no work to a young
-   * collection.
+   * {@code nulls} and {@code objects} are indexed like {@code words}. Only decimals and wide values
+   * are objects, and that array is empty until the first one.
    */
   private record Storage(
-      long[][] longs,
-      boolean[][] nulls,
-      @Nullable Object[][] objects,
-      long[] commitTimestamps,
-      long[] deleteTimestamps,
-      int[] previousVersions) {}
+      long[] words, boolean[] nulls, @Nullable Object[] objects, int[] previousVersions) {}
 
   MemtableSlice(TableSchema schema) {
     columns = schema.columns();
-    int count = columns.size();
-    minimums = new long[count];
-    maximums = new long[count];
-    nullCounts = new int[count];
-    hasReferences = new boolean[count];
-    Arrays.fill(minimums, Long.MAX_VALUE);
-    Arrays.fill(maximums, Long.MIN_VALUE);
-    storage =
-        new Storage(
-            new long[count][0],
-            new boolean[count][0],
-            new Object[count][0],
-            new long[0],
-            new long[0],
-            new int[0]);
+    commitSlot = columns.size();
+    deleteSlot = commitSlot + 1;
+    rowWords = deleteSlot + 1;
+    bounds = new long[2 * columns.size()];
+    Arrays.setAll(bounds, slot -> slot % 2 == 0 ? Long.MAX_VALUE : Long.MIN_VALUE);
+    nullCounts = new int[columns.size()];
+    hasReferences = new boolean[columns.size()];
+    storage = new Storage(new long[0], new boolean[0], new Object[0], new int[0]);
   }
 
   /** Starts a row. The caller then sets every column once, and calls {@link #finishRow}. */
   void beginRow() {
-    int row = rowCount;
-    if (row == storage.commitTimestamps().length) {
-      storage = copyStorage(Math.max(INITIAL_CAPACITY, row + row / 2));
+    int row = rowCount.getPlain();
+    firstWord = row * rowWords;
+    if (firstWord == storage.words().length) {
+      resizeStorage(Math.max(INITIAL_CAPACITY, row + row / 2), storage.objects().length > 0);
     }
     addedBytes = ROW_OVERHEAD_BYTES + (long) COLUMN_BYTES * columns.size();
   }
@@ -101,25 +99,21 @@ final class MemtableSlice {
     switch (value) {
       case null -> {
         nullCounts[column]++;
-        storage.nulls()[column][rowCount] = true;
+        storage.nulls()[firstWord + column] = true;
       }
       case Long number -> setLong(column, number);
       case ByteString string when string.getLength() <= ValueReference.MAX_INLINE_BYTES ->
           setBytes(column, string.getBytes(), 0, string.getLength());
-      default -> {
-        storage.objects()[column][rowCount] = value;
-        addedBytes +=
-            value instanceof ByteString string
-                ? OBJECT_OVERHEAD_BYTES + string.getLength()
-                : DECIMAL_BYTES;
-      }
+      case ByteString string ->
+          setObject(column, string, OBJECT_OVERHEAD_BYTES + string.getLength());
+      default -> setObject(column, value, DECIMAL_BYTES);
     }
   }
 
   void setLong(int column, long value) {
-    storage.longs()[column][rowCount] = value;
-    minimums[column] = Math.min(minimums[column], value);
-    maximums[column] = Math.max(maximums[column], value);
+    storage.words()[firstWord + column] = value;
+    bounds[2 * column] = Math.min(bounds[2 * column], value);
+    bounds[2 * column + 1] = Math.max(bounds[2 * column + 1], value);
   }
 
   /** Sets a column to a copy of {@code source[offset, offset + length)}. */
@@ -127,7 +121,7 @@ final class MemtableSlice {
     if (length > ValueReference.MAX_INLINE_BYTES) {
       setValue(column, ByteString.copyOf(source, offset, length));
     } else {
-      storage.longs()[column][rowCount] = strings.appendBytes(source, offset, length);
+      storage.words()[firstWord + column] = strings.appendBytes(source, offset, length);
       addedBytes += length + length / 4;
     }
   }
@@ -136,19 +130,19 @@ final class MemtableSlice {
     referenceWriter.clear();
     reference.write(referenceWriter);
     setBytes(column, referenceWriter.getBuffer(), 0, referenceWriter.getSize());
-    storage.longs()[column][rowCount] |= REFERENCE_FLAG;
+    storage.words()[firstWord + column] |= REFERENCE_FLAG;
     hasReferences[column] = true;
   }
 
   /** Publishes the row as the newest version of {@code key}, and returns its heap bytes. */
   long finishRow(ByteString key, long timestamp) {
-    int row = rowCount;
+    int row = rowCount.getPlain();
     Storage arrays = storage;
-    arrays.commitTimestamps()[row] = timestamp;
-    arrays.deleteTimestamps()[row] = GroupDeletes.NEVER;
+    arrays.words()[firstWord + commitSlot] = timestamp;
+    arrays.words()[firstWord + deleteSlot] = GroupDeletes.NEVER;
     maximumTimestamp = Math.max(maximumTimestamp, timestamp);
     index.putRow(key, row, arrays.previousVersions());
-    rowCount = row + 1;
+    rowCount.setRelease(row + 1);
     return addedBytes + key.getLength();
   }
 
@@ -157,7 +151,7 @@ final class MemtableSlice {
   boolean deleteRow(ByteString key, long timestamp) {
     int row = index.findRow(key);
     if (row != KeyIndex.NO_ROW && getDeleteTimestamp(row) == GroupDeletes.NEVER) {
-      storage.deleteTimestamps()[row] = timestamp;
+      storage.words()[row * rowWords + deleteSlot] = timestamp;
       deletedCount++;
     }
     return row != KeyIndex.NO_ROW;
@@ -174,14 +168,14 @@ final class MemtableSlice {
   /** Returns {@code newestRow} or the newest earlier version that is not after the timestamp. */
   int findVersionAt(int newestRow, long timestamp) {
     int row = newestRow;
-    while (row != KeyIndex.NO_ROW && storage.commitTimestamps()[row] > timestamp) {
+    while (row != KeyIndex.NO_ROW && storage.words()[row * rowWords + commitSlot] > timestamp) {
       row = getPreviousVersion(row);
     }
     return row;
   }
 
   int getRowCount() {
-    return rowCount;
+    return rowCount.get();
   }
 
   int getDeletedCount() {
@@ -193,35 +187,36 @@ final class MemtableSlice {
   }
 
   long getDeleteTimestamp(int row) {
-    return storage.deleteTimestamps()[row];
+    return storage.words()[row * rowWords + deleteSlot];
   }
 
   GroupDeletes collectDeletes() {
     if (deletedCount == 0) {
       return GroupDeletes.NONE;
     }
-    int[] rows = new int[rowCount];
-    long[] timestamps = Arrays.copyOf(storage.deleteTimestamps(), rows.length);
+    int[] rows = new int[getRowCount()];
+    long[] timestamps = new long[rows.length];
     int count = 0;
     for (int row = 0; row < rows.length; row++) {
-      if (timestamps[row] != GroupDeletes.NEVER) {
+      long timestamp = getDeleteTimestamp(row);
+      if (timestamp != GroupDeletes.NEVER) {
         rows[count] = row;
-        timestamps[count++] = timestamps[row];
+        timestamps[count++] = timestamp;
       }
     }
     return GroupDeletes.copyOf(rows, timestamps, count);
   }
 
   ZoneMap getZoneMap(int column) {
-    long minimum = minimums[column];
-    long maximum = maximums[column];
+    long minimum = bounds[2 * column];
+    long maximum = bounds[2 * column + 1];
     return minimum <= maximum
         ? new ZoneMap(minimum, maximum, nullCounts[column], true)
         : new ZoneMap(null, null, nullCounts[column], !isLong(column));
   }
 
   void readTimestamps(RowSelection rows, LongVector output) {
-    copyLongs(storage.commitTimestamps(), rows, output);
+    copyWords(commitSlot, rows, output);
   }
 
   boolean hasReferences(int column) {
@@ -230,36 +225,37 @@ final class MemtableSlice {
 
   /** Returns whether a value of a column of byte strings is a reference. */
   boolean isReference(int column, int row) {
-    return (storage.longs()[column][row] & REFERENCE_FLAG) != 0;
+    return (storage.words()[row * rowWords + column] & REFERENCE_FLAG) != 0;
   }
 
   /** Reads rows of a column. A value that is in the log yields its encoded reference. */
   void readColumn(int column, RowSelection rows, ColumnVector output) {
     Storage arrays = storage;
     if (output instanceof LongVector longs) {
-      copyLongs(arrays.longs()[column], rows, longs);
+      copyWords(column, rows, longs);
       if (nullCounts[column] > 0) {
         boolean[] nulls = output.getWritableNulls();
         for (int position = 0; position < rows.getCount(); position++) {
-          nulls[position] = arrays.nulls()[column][rows.getRow(position)];
+          nulls[position] = arrays.nulls()[rows.getRow(position) * rowWords + column];
         }
       }
-    } else {
-      output.reset(rows.getCount());
-      for (int position = 0; position < rows.getCount(); position++) {
-        int row = rows.getRow(position);
-        Object object = arrays.objects()[column][row];
-        if (object != null || arrays.nulls()[column][row]) {
-          output.setValue(position, object);
-        } else {
-          long range = arrays.longs()[column][row] & ~REFERENCE_FLAG;
-          ((BytesVector) output)
-              .setBytes(
-                  position,
-                  strings.getBytes(),
-                  ByteArena.getOffset(range),
-                  ByteArena.getLength(range));
-        }
+      return;
+    }
+    output.reset(rows.getCount());
+    for (int position = 0; position < rows.getCount(); position++) {
+      int slot = rows.getRow(position) * rowWords + column;
+      long range = arrays.words()[slot] & ~REFERENCE_FLAG;
+      if (arrays.nulls()[slot]) {
+        output.setNull(position);
+      } else if (range == OBJECT_WORD) {
+        output.setValue(position, arrays.objects()[slot]);
+      } else {
+        ((BytesVector) output)
+            .setBytes(
+                position,
+                strings.getBytes(),
+                ByteArena.getOffset(range),
+                ByteArena.getLength(range));
       }
     }
   }
@@ -267,16 +263,14 @@ final class MemtableSlice {
   /** Returns one scalar, or the {@link ValueReference} of a value that is in the log. */
   @Nullable Object getValue(int column, int row) {
     Storage arrays = storage;
-    if (arrays.nulls()[column][row]) {
+    int slot = row * rowWords + column;
+    long word = arrays.words()[slot];
+    if (arrays.nulls()[slot]) {
       return null;
-    }
-    long word = arrays.longs()[column][row];
-    if (isLong(column)) {
+    } else if (isLong(column)) {
       return word;
-    }
-    Object object = arrays.objects()[column][row];
-    if (object != null) {
-      return object;
+    } else if (word == OBJECT_WORD) {
+      return arrays.objects()[slot];
     }
     ByteString string = strings.copyRange(word & ~REFERENCE_FLAG);
     return (word & REFERENCE_FLAG) == 0
@@ -284,16 +278,21 @@ final class MemtableSlice {
         : ValueReference.read(new BinaryReader(string.getBytes()));
   }
 
-  private static void copyLongs(long[] source, RowSelection rows, LongVector output) {
+  private void setObject(int column, Object value, int byteCount) {
+    if (storage.objects().length == 0) {
+      resizeStorage(storage.previousVersions().length, true);
+    }
+    storage.words()[firstWord + column] = OBJECT_WORD;
+    storage.objects()[firstWord + column] = value;
+    addedBytes += byteCount + (long) Integer.BYTES * rowWords;
+  }
+
+  private void copyWords(int slot, RowSelection rows, LongVector output) {
     output.reset(rows.getCount());
+    long[] words = storage.words();
     long[] values = output.getValues();
-    int[] indexes = rows.getIndexes();
-    if (indexes == null) {
-      System.arraycopy(source, rows.getRow(0), values, 0, rows.getCount());
-    } else {
-      for (int position = 0; position < rows.getCount(); position++) {
-        values[position] = source[indexes[position]];
-      }
+    for (int position = 0; position < rows.getCount(); position++) {
+      values[position] = words[rows.getRow(position) * rowWords + slot];
     }
   }
 
@@ -301,24 +300,14 @@ final class MemtableSlice {
     return columns.get(column).representation() == Representation.LONG;
   }
 
-  private Storage copyStorage(int capacity) {
+  private void resizeStorage(int capacity, boolean hasObjects) {
     Storage old = storage;
-    long[][] longs = old.longs().clone();
-    boolean[][] nulls = old.nulls().clone();
-    @Nullable Object[][] objects = old.objects().clone();
-    for (int column = 0; column < columns.size(); column++) {
-      longs[column] = Arrays.copyOf(longs[column], capacity);
-      nulls[column] = Arrays.copyOf(nulls[column], capacity);
-      if (!isLong(column)) {
-        objects[column] = Arrays.copyOf(objects[column], capacity);
-      }
-    }
-    return new Storage(
-        longs,
-        nulls,
-        objects,
-        Arrays.copyOf(old.commitTimestamps(), capacity),
-        Arrays.copyOf(old.deleteTimestamps(), capacity),
-        Arrays.copyOf(old.previousVersions(), capacity));
+    int wordCount = Math.multiplyExact(capacity, rowWords);
+    storage =
+        new Storage(
+            Arrays.copyOf(old.words(), wordCount),
+            Arrays.copyOf(old.nulls(), wordCount),
+            Arrays.copyOf(old.objects(), hasObjects ? wordCount : 0),
+            Arrays.copyOf(old.previousVersions(), capacity));
   }
 }

@@ -225,7 +225,11 @@ final class CommitService {
       afterConfirmation(
           () -> {
             sendAnswer(NO_TIMESTAMP);
-            participants.abortParticipant(participant, term.createConflict("a failed statement"));
+            if (participant.operations.isEmpty() && participant.stagedIds.isEmpty()) {
+              participants.endParticipant(participant); // This spares the common case an exception.
+            } else {
+              participants.abortParticipant(participant, term.createConflict("a failed statement"));
+            }
           });
     }
 

@@ -1,0 +1,135 @@
+package io.lepanto.storage.segment;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lepanto.common.vector.LongVector;
+import io.lepanto.storage.encoding.ColumnBlock;
+import io.lepanto.storage.encoding.ColumnDecoder;
+import io.lepanto.storage.encoding.RowSelection;
+import io.lepanto.storage.file.Block;
+import io.lepanto.storage.file.BlockAccess;
+import io.lepanto.storage.file.DataFile;
+import io.lepanto.storage.file.FileFormat;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of one large column block that a point read needs. It fills only their chunks of a
+ * buffer as long as the block, so the ordinary decoder can read those rows from it. A read by key
+ * then costs a few chunks for each column instead of 16,384 rows. It belongs to one thread.
+ */
+final class PartialBlock {
+  /** The unit of checksums and caching within a block. */
+  private static final int CHUNK_BYTES = 8 << 10;
+
+  /** A smaller block is always read whole, and has no chunks. */
+  private static final int MIN_BLOCK_BYTES = 3 * CHUNK_BYTES;
+
+  private static final int[] NO_CHECKSUMS = new int[0];
+
+  private final BlockAccess access;
+  private final ColumnDecoder decoder = new ColumnDecoder();
+  private final LongVector codes = new LongVector();
+  private final BitSet loadedChunks = new BitSet();
+  private byte[] buffer = new byte[0];
+  private @Nullable Source source;
+  private long bytesRead;
+
+  /** A block, and the checksum of each of its chunks. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Source(DataFile file, Block block, int[] checksums) {}
+
+  PartialBlock(BlockAccess access) {
+    this.access = access;
+  }
+
+  /** Returns the checksums of the chunks of the block {@code data[offset, offset + length)}. */
+  static int[] computeChecksums(byte[] data, int offset, int length) {
+    int[] checksums = allocateChecksums(length);
+    for (int chunk = 0; chunk < checksums.length; chunk++) {
+      int start = chunk * CHUNK_BYTES;
+      checksums[chunk] =
+          FileFormat.computeChecksum(data, offset + start, Math.min(CHUNK_BYTES, length - start));
+    }
+    return checksums;
+  }
+
+  /** Returns an array with an element for each chunk of a block of {@code length} bytes. */
+  static int[] allocateChecksums(int length) {
+    return length < MIN_BLOCK_BYTES ? NO_CHECKSUMS : new int[Math.ceilDiv(length, CHUNK_BYTES)];
+  }
+
+  /** Returns the bytes loaded since the last call. */
+  long takeBytesRead() {
+    long byteCount = bytesRead;
+    bytesRead = 0;
+    return byteCount;
+  }
+
+  /** Makes the next load go through the cache again. */
+  void forgetChunks() {
+    source = null;
+  }
+
+  /** Returns a buffer from which {@code rows}, of which there is at least one, can be decoded. */
+  @SuppressWarnings("ReferenceEquality") // A block is identified by its one instance.
+  byte[] loadRows(DataFile file, RowGroup group, int column, RowSelection rows) {
+    Block block = group.blocks()[column];
+    if (source == null || source.block() != block) {
+      source = new Source(file, block, group.chunkChecksums()[column]);
+      loadedChunks.clear();
+      if (buffer.length < block.length()) {
+        buffer = new byte[block.length() + block.length() / 8];
+      }
+    }
+    int pageCount = Math.ceilDiv(group.rowCount(), ColumnBlock.PAGE_ROWS);
+    loadRange(0, 1);
+    boolean hasStrings = ColumnBlock.hasStrings(buffer);
+    int nextPage = rows.getRow(rows.getCount() - 1) / ColumnBlock.PAGE_ROWS + 1;
+    int pagesEnd = hasStrings ? ColumnBlock.getBoundaryOffset(buffer, 0) : block.length();
+    loadRange(
+        ColumnBlock.getPageOffset(buffer, rows.getRow(0) / ColumnBlock.PAGE_ROWS),
+        nextPage < pageCount ? ColumnBlock.getPageOffset(buffer, nextPage) : pagesEnd);
+    if (hasStrings) {
+      loadStrings(group.rowCount(), rows);
+    }
+    return buffer;
+  }
+
+  private void loadStrings(int rowCount, RowSelection rows) {
+    decoder.decodeColumn(buffer, rowCount, rows, codes);
+    int firstCode = Integer.MAX_VALUE;
+    int lastCode = -1;
+    for (int index = 0; index < rows.getCount(); index++) {
+      if (!codes.isNull(index)) {
+        firstCode = Math.min(firstCode, (int) codes.getValues()[index]);
+        lastCode = Math.max(lastCode, (int) codes.getValues()[index]);
+      }
+    }
+    if (lastCode >= 0) {
+      loadRange(
+          ColumnBlock.getBoundaryOffset(buffer, firstCode),
+          ColumnBlock.getBoundaryOffset(buffer, lastCode + 2));
+      loadRange(
+          ColumnBlock.getBoundary(buffer, firstCode),
+          ColumnBlock.getBoundary(buffer, lastCode + 1));
+    }
+  }
+
+  /** A decoder may read a few bytes past {@code end}, but ignores their content. */
+  private void loadRange(int start, int end) {
+    Source current = requireNonNull(source);
+    for (int chunk = loadedChunks.nextClearBit(start / CHUNK_BYTES);
+        chunk * CHUNK_BYTES < end;
+        chunk = loadedChunks.nextClearBit(chunk)) {
+      int offset = chunk * CHUNK_BYTES;
+      int length = Math.min(CHUNK_BYTES, current.block().length() - offset);
+      Block block =
+          new Block(current.block().offset() + offset, length, current.checksums()[chunk]);
+      System.arraycopy(
+          access.loadBlock(current.file(), block, byte[]::new), 0, buffer, offset, length);
+      loadedChunks.set(chunk);
+      bytesRead += length;
+    }
+  }
+}
