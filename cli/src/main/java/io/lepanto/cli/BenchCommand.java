@@ -14,7 +14,12 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench",
     description = "Run the reference workload or TPC-H, or export data.",
-    subcommands = {DrawNightCommand.class, CapacityCommand.class, TpchCommand.class})
+    subcommands = {
+      DrawNightCommand.class,
+      CapacityCommand.class,
+      TerminalsCommand.class,
+      TpchCommand.class
+    })
 final class BenchCommand {
   @Command(name = "export-csv", description = "Write the rows that draw-night loads as CSV files.")
   void exportCsv(

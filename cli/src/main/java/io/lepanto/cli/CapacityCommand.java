@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -25,7 +26,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code lepanto bench capacity}. It exits with 1 if no rate was sustained. */
+/** {@code lepanto bench capacity}. It exits with 1 if a search sustains no rate. */
 @Command(
     name = "capacity",
     description = "Find the highest purchase rate whose p99 latency stays under a limit.",
@@ -52,6 +53,13 @@ final class CapacityCommand implements Callable<Integer> {
       paramLabel = "R",
       description = "The highest rate to try. Default: ${DEFAULT-VALUE}.")
   int maxRate = 1_000_000;
+
+  @Option(
+      names = "--rates",
+      paramLabel = "R",
+      split = ",",
+      description = "Try these rates in turn instead of searching, for example to overload.")
+  List<Integer> fixedRates = new ArrayList<>();
 
   @Option(
       names = "--connections",
@@ -110,20 +118,28 @@ final class CapacityCommand implements Callable<Integer> {
       if (warmUpSeconds > 0) {
         runTrial(servers, firstRate, warmUpSeconds, processes);
       }
-      System.out.println("  Offered/s  Achieved/s   p50 ms   p99 ms   Max ms  Server CPU us");
-      for (int rate = search.chooseRate(); rate > 0; rate = search.chooseRate()) {
+      System.out.println(
+          "  Offered/s  Achieved/s   p50 ms   p99 ms   Max ms  Server CPU us  Refused/s  Refusal p99 ms");
+      Iterator<Integer> rates =
+          fixedRates.isEmpty()
+              ? Stream.generate(search::chooseRate).takeWhile(rate -> rate > 0).iterator()
+              : fixedRates.iterator();
+      while (rates.hasNext()) {
+        int rate = rates.next();
         CapacityTrial trial = runTrial(servers, rate, trialSeconds, processes);
         trials.add(trial);
         search.recordTrial(rate, trial.isSustained(limitMillis));
         System.out.printf(
             Locale.ROOT,
-            "%11d %11.0f %8.1f %8.1f %8.1f %14.0f%n",
+            "%11d %11.0f %8.1f %8.1f %8.1f %14.0f %10.0f %15.1f%n",
             rate,
             trial.achievedRate(),
             trial.p50Millis(),
             trial.p99Millis(),
             trial.maxMillis(),
-            trial.cpuMicros());
+            trial.cpuMicros(),
+            trial.refusedRate(),
+            trial.refusalP99Millis());
       }
     }
     System.out.printf(
@@ -132,7 +148,9 @@ final class CapacityCommand implements Callable<Integer> {
     if (jsonFile != null) {
       Json.writeFile(jsonFile, new Figures(search.getHighestSustainedRate(), trials));
     }
-    return search.getHighestSustainedRate() > 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+    return search.getHighestSustainedRate() > 0 || !fixedRates.isEmpty()
+        ? ExitCode.OK
+        : ExitCode.SOFTWARE;
   }
 
   private CapacityTrial runTrial(

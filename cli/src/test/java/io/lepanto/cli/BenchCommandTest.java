@@ -62,6 +62,31 @@ class BenchCommandTest {
   }
 
   @Test
+  void findsCapacityAndCountsServerCpuTime() throws IOException {
+    Path jsonFile = directory.resolve("capacity.json");
+    runCommand(
+        ("bench capacity --dialect postgresql --url %s --tickets 50000 --rates 100 --seconds 1"
+                + " --warm-up-seconds 0 --connections 4 --server-pid %d --json %s")
+            .formatted(
+                PostgresServer.buildUrl(server.getPort()),
+                ProcessHandle.current().pid(),
+                jsonFile));
+    JsonObject trial =
+        Json.readFile(jsonFile, JsonObject.class).getAsJsonArray("trials").get(0).getAsJsonObject();
+    assertThat(trial.get("offered_rate").getAsInt()).isEqualTo(100);
+    assertThat(trial.get("refused_rate").getAsDouble()).isZero();
+    assertThat(trial.get("cpu_micros").getAsDouble()).isPositive();
+  }
+
+  @Test
+  void sellsWhileTerminalsReconnect() {
+    runCommand(
+        "bench terminals --dialect postgresql --terminals 8 --steady-terminals 2 --rate 100"
+            + " --warm-up-seconds 0 --seconds 1 --url "
+            + PostgresServer.buildUrl(server.getPort()));
+  }
+
+  @Test
   void mergesPhasesThatRunSeparately() throws Exception {
     String common = benchmark + " --rate 200 --terminals 8 --run-dir " + directory + " --phases ";
     String load = common + "load --load-batch-tickets 5000 --parts 2 --part ";

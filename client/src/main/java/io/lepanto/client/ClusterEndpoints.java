@@ -22,9 +22,10 @@ public final class ClusterEndpoints {
   private final List<String> nodeUrls;
   private final Map<String, String> properties;
 
-  private ClusterEndpoints(List<String> nodeUrls, Map<String, String> properties) {
-    this.nodeUrls = nodeUrls;
-    this.properties = properties;
+  /** Creates the endpoints that {@link #getNodeUrls} and {@link #getProperties} describe. */
+  public ClusterEndpoints(List<String> nodeUrls, Map<String, String> properties) {
+    this.nodeUrls = List.copyOf(nodeUrls);
+    this.properties = Map.copyOf(properties);
   }
 
   /**
@@ -52,6 +53,15 @@ public final class ClusterEndpoints {
     Map<String, String> newProperties = new HashMap<>(properties);
     newProperties.put(name, value);
     return new ClusterEndpoints(nodeUrls, Map.copyOf(newProperties));
+  }
+
+  public List<String> getNodeUrls() {
+    return nodeUrls;
+  }
+
+  /** Returns the pgjdbc properties, which may include a password. */
+  public Map<String, String> getProperties() {
+    return properties;
   }
 
   public int getNodeCount() {

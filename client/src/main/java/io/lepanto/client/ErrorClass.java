@@ -1,6 +1,8 @@
 package io.lepanto.client;
 
 import java.sql.SQLException;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** What a SQLSTATE says about the transaction that failed with it. */
 public enum ErrorClass {
@@ -12,6 +14,15 @@ public enum ErrorClass {
   OUTCOME_UNKNOWN,
   /** Not applied, and a retry would fail in the same way. */
   REJECTION;
+
+  private static final Pattern OVERLOAD = Pattern.compile("fragment \\d+ is overloaded");
+
+  /** Returns whether {@code error} refuses load, which another node would refuse as well. */
+  static boolean isOverload(@Nullable SQLException error) {
+    return error != null
+        && classifyError(error) == UNAVAILABLE
+        && OVERLOAD.matcher(String.valueOf(error.getMessage())).find();
+  }
 
   public static ErrorClass classifyError(SQLException error) {
     String sqlState = error.getSQLState();

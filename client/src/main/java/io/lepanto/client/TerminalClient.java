@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class TerminalClient implements AutoCloseable {
   private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long FIRST_OVERLOAD_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
+  private static final int MAX_DOUBLINGS = 6;
   private static final long BUSY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** Keeps logins out of the failover that closed the connection. */
@@ -186,7 +188,10 @@ public final class TerminalClient implements AutoCloseable {
       if (!isSent && errorClass == ErrorClass.OUTCOME_UNKNOWN) {
         errorClass = ErrorClass.UNAVAILABLE;
       }
-      boolean isOnlyRoute = errorClass == ErrorClass.UNAVAILABLE && slots.size() == 1;
+      boolean isOnlyRoute =
+          errorClass == ErrorClass.UNAVAILABLE
+              && slots.size() == 1
+              && !ErrorClass.isOverload(error);
       if (!isSent || isOnlyRoute || errorClass == ErrorClass.OUTCOME_UNKNOWN) {
         replaceConnection(slot);
       }
@@ -269,6 +274,7 @@ public final class TerminalClient implements AutoCloseable {
     private @Nullable SQLException lastError;
     private final long startNanos = System.nanoTime();
     private int refusalCount;
+    private int overloadCount;
     private @Nullable NodeFinder nodeFinder;
 
     HedgedCall(ConnectionTask<Boolean> task, long deadlineNanos) {
@@ -309,6 +315,10 @@ public final class TerminalClient implements AutoCloseable {
           return response;
         }
         hasUnknownOutcome |= response.errorClass() == ErrorClass.OUTCOME_UNKNOWN;
+        if (ErrorClass.isOverload(lastError)) {
+          nextAttemptNanos = System.nanoTime() + chooseOverloadBackoffNanos();
+          continue;
+        }
         if (response.errorClass() != ErrorClass.CONFLICT) {
           firstSlotIndex++;
         }
@@ -342,6 +352,12 @@ public final class TerminalClient implements AutoCloseable {
       pendingCount++;
       Thread.startVirtualThread(() -> responses.add(runAttempt(slot, task)));
       return true;
+    }
+
+    /** Doubles, since every refused attempt takes CPU time from the admitted ones. */
+    private long chooseOverloadBackoffNanos() {
+      long limitNanos = FIRST_OVERLOAD_BACKOFF_NANOS << Math.min(overloadCount++, MAX_DOUBLINGS);
+      return ThreadLocalRandom.current().nextLong(limitNanos / 2, limitNanos);
     }
 
     /** Grows linearly, so that the retries stay dense through a failover of about 100 ms. */

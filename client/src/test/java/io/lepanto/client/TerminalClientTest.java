@@ -63,6 +63,20 @@ class TerminalClientTest extends ProxiedServerTest {
   }
 
   @Test
+  void retriesOnTheSameConnectionAfterOverload() throws Exception {
+    String refusal = "DO $$ BEGIN RAISE 'fragment 3 is overloaded' USING ERRCODE = '57P03'; END $$";
+    ConnectionTask<Long> readPid =
+        connection -> PostgresServer.queryLong(connection, "SELECT pg_backend_pid()");
+    try (TerminalClient client =
+        TerminalClient.openClient(endpoints, 0, RetryPolicy.createUnhedged(LONG_TIME))) {
+      long expectedPid = client.runQuery(readPid);
+      assertThat(client.runTransaction(new Order(attempt -> attempt < 3 ? refusal : VALID_INSERT)))
+          .isEqualTo(new Outcome(Status.COMMITTED, null, 3));
+      assertThat(client.runQuery(readPid)).isEqualTo(expectedPid);
+    }
+  }
+
+  @Test
   void reportsDuplicateKeyAsRejectionWhenNoAttemptIsInDoubt() throws Exception {
     server.executeSql(VALID_INSERT);
     try (TerminalClient client = TerminalClient.openClient(endpoints, 0, NEVER_HEDGING)) {

@@ -4,7 +4,6 @@ import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.transaction.ProcedureCall;
 import io.lepanto.transaction.ProcedureResult;
-import io.lepanto.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -71,11 +70,6 @@ final class CallBatch {
   CompletableFuture<KeyedOutcome> runCalls(Sender sender) {
     sendCalls(calls, false, sender);
     return outcome;
-  }
-
-  /** Registers what a finished batch read from the snapshot. */
-  void recordReads(Transaction transaction) {
-    calls.forEach(call -> call.recordReads(transaction));
   }
 
   private FragmentCall getCall(int fragmentId) {

@@ -5,7 +5,6 @@ import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.transaction.ProcedureCall;
 import io.lepanto.transaction.ProcedureResult;
-import io.lepanto.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -88,13 +87,5 @@ final class FragmentCall {
     return status == Messages.Status.FAILED
         ? new DatabaseException(Messages.ERROR_CODEC.read(response))
         : null;
-  }
-
-  /** Registers the snapshot reads that follow the results for validation at commit. */
-  void recordReads(Transaction transaction) {
-    while (response.getRemainingBytes() > 0) {
-      Messages.Read read = Messages.READ_CODEC.read(response);
-      transaction.recordScan(read.tableId(), read.constraint(), List.of(fragmentId));
-    }
   }
 }

@@ -1,8 +1,6 @@
 package io.lepanto.execution.keyed;
 
-import io.lepanto.common.table.ColumnConstraint;
 import io.lepanto.common.table.RowKeys;
-import io.lepanto.common.table.ScanConstraint;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.table.ValueRange;
 import io.lepanto.common.type.ByteString;
@@ -13,10 +11,7 @@ import io.lepanto.storage.KeyRange;
 import io.lepanto.transaction.LockMode;
 import io.lepanto.transaction.ProcedureContext;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a procedure: its access to the fragment, and its current statement's state. */
@@ -36,7 +31,6 @@ final class FragmentRun {
 
   private final ProcedureContext fragment;
   private final Messages.Mode mode;
-  private final Set<Messages.Read> reads = new LinkedHashSet<>();
   private StatementContext context = StatementContext.DEFAULT;
   private int remainingRowCount;
   private long remainingBytes = MAX_READ_BYTES;
@@ -54,10 +48,6 @@ final class FragmentRun {
     return context;
   }
 
-  Set<Messages.Read> getReads() {
-    return reads;
-  }
-
   void startStatement(StatementContext newContext) {
     context = newContext;
     remainingRowCount = Program.MAX_ROW_COUNT;
@@ -68,9 +58,6 @@ final class FragmentRun {
     List<@Nullable Object> row =
         fragment.getRow(CatalogTable.SCHEMA.tableId(), relation.key(), LockMode.SHARED);
     relation.checkVersion(row == null ? null : row.get(CatalogTable.VERSION_COLUMN));
-    if (mode == Messages.Mode.SNAPSHOT) {
-      recordRead(CatalogTable.SCHEMA, List.of(ByteString.encodeUtf8(relation.name())), null);
-    }
   }
 
   /**
@@ -80,9 +67,6 @@ final class FragmentRun {
   List<List<@Nullable Object>> readRows(
       Program.Lookup lookup, List<Object> prefix, @Nullable ValueRange range) {
     TableSchema schema = lookup.schema();
-    if (mode == Messages.Mode.SNAPSHOT) {
-      recordRead(schema, prefix, range);
-    }
     if (range == null) {
       List<@Nullable Object> row =
           fragment.getRow(schema.tableId(), RowKeys.encodeKey(schema, prefix), lookup.lockMode());
@@ -128,16 +112,5 @@ final class FragmentRun {
     }
     ByteString key = RowKeys.encodeKey(schema, values);
     return isAfter ? KeyRange.computeSuccessor(key) : key;
-  }
-
-  private void recordRead(TableSchema schema, List<Object> prefix, @Nullable ValueRange lastRange) {
-    List<ColumnConstraint> columns = new ArrayList<>();
-    Stream.concat(prefix.stream().map(ValueRange::createPoint), Stream.ofNullable(lastRange))
-        .forEachOrdered(
-            range ->
-                columns.add(
-                    new ColumnConstraint(
-                        schema.keyColumns().get(columns.size()), List.of(range), false)));
-    reads.add(new Messages.Read(schema.tableId(), new ScanConstraint(columns)));
   }
 }

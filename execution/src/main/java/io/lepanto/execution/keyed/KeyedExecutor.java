@@ -114,16 +114,8 @@ public final class KeyedExecutor {
       return new CallBatch(statements, Messages.Mode.LOCKED, defaultFragment, scratch)
           .runCalls(transaction::execute);
     }
-    CallBatch batch = new CallBatch(statements, Messages.Mode.SNAPSHOT, defaultFragment, scratch);
-    return batch
-        .runCalls(transaction::readSnapshot)
-        .thenApply(
-            outcome -> {
-              if (outcome.error() == null) {
-                batch.recordReads(transaction);
-              }
-              return outcome;
-            });
+    return new CallBatch(statements, Messages.Mode.SNAPSHOT, defaultFragment, scratch)
+        .runCalls(transaction::readSnapshot);
   }
 
   /**

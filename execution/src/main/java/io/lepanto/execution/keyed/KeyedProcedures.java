@@ -40,7 +40,6 @@ public final class KeyedProcedures implements ProcedureHandler {
             ? Messages.Status.UNKNOWN_PROGRAM
             : runStatements(statements, request, run, response);
     response.getBuffer()[0] = (byte) status.ordinal();
-    run.getReads().forEach(read -> Messages.READ_CODEC.write(response, read));
     boolean isFailed =
         mode == Messages.Mode.AUTOCOMMIT
             ? status != Messages.Status.COMPLETE

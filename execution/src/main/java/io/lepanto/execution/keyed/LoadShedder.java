@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * first condition, so they do not cause the refusal of others.
  */
 final class LoadShedder {
-  /** The error's routine field, which tells a client to back off rather than to change nodes. */
-  static final String ROUTINE = "ShedLoad";
-
   /** How many transactions all gateways together may always have outstanding at one fragment. */
   static final int FRAGMENT_WINDOW = 512;
 
@@ -82,6 +79,7 @@ final class LoadShedder {
     outstandingBytes -= permit.byteCount();
   }
 
+  /** Clients recognize the start of the message, and back off instead of changing nodes. */
   DatabaseException createRefusal(int fragmentId) {
     String message =
         "fragment "
@@ -92,9 +90,7 @@ final class LoadShedder {
             + outstandingBytes;
     return new DatabaseException(
         new ErrorReport(
-            SqlState.CANNOT_CONNECT_NOW,
-            message,
-            Map.of(ErrorField.HINT, "Retry after a delay.", ErrorField.ROUTINE, ROUTINE)));
+            SqlState.CANNOT_CONNECT_NOW, message, Map.of(ErrorField.HINT, "Retry after a delay.")));
   }
 
   private boolean isBehind(Backlog backlog, long nanos) {

@@ -3,7 +3,6 @@ package io.lepanto.execution.keyed;
 import io.lepanto.common.codec.Codec;
 import io.lepanto.common.codec.RecordCodec;
 import io.lepanto.common.error.ErrorReport;
-import io.lepanto.common.table.ScanConstraint;
 import java.util.List;
 
 /**
@@ -11,7 +10,7 @@ import java.util.List;
  *
  * <pre>
  * request  = mode:u8 count (programId hasProgram program?)* arguments*
- * response = status:u8 resultCount:i32 result* error? read*
+ * response = status:u8 resultCount:i32 result* error?
  * result   = rowCount (ordinal value*)*, without the rows if the statement has no outputs
  * </pre>
  */
@@ -22,7 +21,7 @@ final class Messages {
     AUTOCOMMIT,
     /** Under locks in an open transaction, which only an error aborts. */
     LOCKED,
-    /** On the snapshot of an open transaction. The response lists what was read. */
+    /** On the snapshot of an open transaction. The transaction layer records the keys. */
     SNAPSHOT
   }
 
@@ -37,13 +36,9 @@ final class Messages {
     UNKNOWN_PROGRAM
   }
 
-  /** The keys that a statement read from a snapshot. */
-  record Read(long tableId, ScanConstraint constraint) {}
-
   static final List<Mode> MODES = List.of(Mode.values());
   static final List<Status> STATUSES = List.of(Status.values());
   static final Codec<ErrorReport> ERROR_CODEC = RecordCodec.of(ErrorReport.class);
-  static final Codec<Read> READ_CODEC = RecordCodec.of(Read.class);
 
   private Messages() {}
 }

@@ -195,16 +195,15 @@ class KeyedExecutorTest {
   }
 
   @Test
-  void readsSeveralFragmentsOnlyFromASnapshotAndRecordsTheKeys() {
+  void readsSeveralFragmentsOnlyFromASnapshotAndRecordsNoScan() {
     long otherId = findOtherKey(1);
     String query = "SELECT total FROM orders WHERE id IN (1, %d)".formatted(otherId);
     assertThat(run(query)).isEqualTo("declined");
     assertThat(describe(executor.execute(cluster.beginTransaction(), createBatch(query))))
         .isEqualTo("1 [[10]]");
     assertThat(cluster.calls).singleElement().asString().startsWith("snapshot");
-    assertThat(cluster.recordedScans.get(orders.schema().tableId()))
-        .extracting(constraint -> constraint.columns().getFirst().ranges().getFirst().getPoint())
-        .containsExactlyInAnyOrder(1L, otherId);
+    // The transaction layer validates the keys themselves, which is far cheaper than a scan.
+    assertThat(cluster.recordedScans).isEmpty();
   }
 
   @Test

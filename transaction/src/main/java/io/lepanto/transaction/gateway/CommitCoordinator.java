@@ -43,6 +43,10 @@ final class CommitCoordinator {
   private final TransactionId id;
   private final long priority;
   private final long snapshotTimestamp;
+
+  /** Whether the participants may have scans or staged segments to validate. */
+  private final boolean hasSlowValidation;
+
   private final List<Part> parts;
   private final long commitSequence;
   private final List<ProcedureResult> results = new ArrayList<>();
@@ -57,12 +61,14 @@ final class CommitCoordinator {
       TransactionId id,
       long priority,
       long snapshotTimestamp,
+      boolean hasSlowValidation,
       List<Part> parts) {
     this.node = node;
     this.state = state;
     this.id = id;
     this.priority = priority;
     this.snapshotTimestamp = snapshotTimestamp;
+    this.hasSlowValidation = hasSlowValidation;
     this.parts = parts;
     decider = parts.getLast();
     commitSequence = state.startCommit(id);
@@ -98,7 +104,7 @@ final class CommitCoordinator {
       answers.add(send(part, step));
       preparedFragmentIds.add(part.fragmentId());
     }
-    if (snapshotTimestamp != Messages.NO_TIMESTAMP) {
+    if (hasSlowValidation) {
       answers.add(send(decider, new Step.Validate()));
       decider = new Part(decider.fragmentId(), false, null, ReadSet.EMPTY);
     }

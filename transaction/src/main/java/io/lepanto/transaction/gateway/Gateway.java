@@ -100,7 +100,13 @@ public final class Gateway implements TransactionManager {
       }
       CommitCoordinator coordinator =
           new CommitCoordinator(
-              node, state, state.createTransactionId(), priority, Messages.NO_TIMESTAMP, parts);
+              node,
+              state,
+              state.createTransactionId(),
+              priority,
+              Messages.NO_TIMESTAMP,
+              false,
+              parts);
       cancellation.setAction(coordinator::requestAbort);
       scheduler.addCallbacks(coordinator.commit(), result::complete, this::handleFailure);
     }

@@ -57,6 +57,9 @@ final class OpenTransaction implements Transaction {
   private @Nullable Snapshot snapshot;
   private boolean isExported;
 
+  /** Whether other nodes may have scanned or written for this transaction. */
+  private boolean hasHandle;
+
   /** The error of every further operation; null while the transaction is open. */
   private @Nullable DatabaseException endError;
 
@@ -129,6 +132,7 @@ final class OpenTransaction implements Transaction {
     List<Integer> copiedIds = List.copyOf(fragmentIds);
     return runWithSnapshot(
         current -> {
+          hasHandle = true;
           List<CompletableFuture<Executed>> answers = new ArrayList<>();
           for (int fragmentId : copiedIds) {
             if (!participantFragmentIds.contains(fragmentId)) {
@@ -170,7 +174,8 @@ final class OpenTransaction implements Transaction {
       return CompletableFuture.allOf();
     }
     CommitCoordinator coordinator =
-        new CommitCoordinator(node, state, id, priority, getSnapshotTimestamp(), createParts());
+        new CommitCoordinator(
+            node, state, id, priority, getSnapshotTimestamp(), hasHandle, createParts());
     return coordinator.commit().whenComplete((_, _) -> releaseSnapshot()).thenRun(() -> {});
   }
 

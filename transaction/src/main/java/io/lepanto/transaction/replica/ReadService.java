@@ -33,9 +33,34 @@ record ReadService(
           .thenCompose(_ -> result)
           .thenApply(value -> new ReadAnswer(value, List.of()));
     }
+    if (term.state().getClock() >= snapshot.timestamp()
+        && snapshot.skippedFragmentIds().isEmpty()) {
+      // Later records lie above the snapshot, so only a prepared write can still change its rows.
+      CompletableFuture<ReadAnswer> answer = repeatRun(() -> readWithoutBarrier(request, snapshot));
+      return answer.exceptionallyCompose(_ -> readAfterBarrier(request, snapshot));
+    }
+    return readAfterBarrier(request, snapshot);
+  }
+
+  /** Fails if the read meets a prepared write. Any failure is decided again after a barrier. */
+  private ReadAnswer readWithoutBarrier(Read request, Snapshot snapshot) {
+    return readSnapshot(
+        request,
+        snapshot,
+        span -> {
+          for (Prepared prepared : term.state().getPrepared()) {
+            if (WriteSets.mayWriteKey(prepared.transaction().writes(), span)) {
+              throw term.createConflict("a prepared write");
+            }
+          }
+        });
+  }
+
+  private CompletableFuture<ReadAnswer> readAfterBarrier(Read request, Snapshot snapshot) {
     return snapshots
         .awaitSnapshot(snapshot)
-        .thenCompose(inDoubt -> repeatRun(() -> readSnapshot(request, snapshot, inDoubt)));
+        .thenCompose(
+            inDoubt -> repeatRun(() -> readSnapshot(request, snapshot, inDoubt::checkKeys)));
   }
 
   /** Returns the writes of a participant that must still exist, or null for no participant. */
@@ -43,11 +68,11 @@ record ReadService(
     return writerId == null ? null : participants.getOpenParticipant(writerId).writes;
   }
 
-  private ReadAnswer readSnapshot(Read request, Snapshot snapshot, InDoubtWrites inDoubt) {
+  private ReadAnswer readSnapshot(Read request, Snapshot snapshot, Consumer<KeySpan> check) {
     List<KeySpan> keyReads = new ArrayList<>();
     Consumer<KeySpan> listener =
         span -> {
-          inDoubt.checkKeys(span);
+          check.accept(span);
           keyReads.add(span);
         };
     return new ReadAnswer(runProcedure(request, snapshot.timestamp(), listener), keyReads);

@@ -39,7 +39,7 @@ public final class CapacitySearch {
 
   public void recordTrial(int rate, boolean isSustained) {
     if (isSustained) {
-      highestSustainedRate = rate;
+      highestSustainedRate = Math.max(highestSustainedRate, rate);
     } else {
       lowestFailedRate = rate;
     }

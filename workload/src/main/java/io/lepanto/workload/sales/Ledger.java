@@ -22,6 +22,7 @@ import java.util.zip.GZIPOutputStream;
 public record Ledger(
     List<Sale> sales, List<Claim> claims, long droppedPurchaseCount, List<String> errors) {
   private static final String FILE_HEADER = "lepanto-ledger-1";
+  private static final int MAX_ERROR_COUNT = 5;
   private static final List<Result> RESULTS = List.of(Result.values());
 
   /** A purchase and its end. Times are microseconds since the Unix epoch. */
@@ -42,6 +43,18 @@ public record Ledger(
    * @param paidCents the amount that the database returned, or the ticket's prize if none arrived
    */
   public record Claim(WinningTicket ticket, long claimedAtMicros, Result result, long paidCents) {}
+
+  static Ledger mergeLedgers(List<Ledger> ledgers) {
+    return new Ledger(
+        ledgers.stream().flatMap(ledger -> ledger.sales().stream()).toList(),
+        ledgers.stream().flatMap(ledger -> ledger.claims().stream()).toList(),
+        ledgers.stream().mapToLong(Ledger::droppedPurchaseCount).sum(),
+        ledgers.stream()
+            .flatMap(ledger -> ledger.errors().stream())
+            .distinct()
+            .limit(MAX_ERROR_COUNT)
+            .toList());
+  }
 
   public void writeFile(Path file) throws IOException {
     try (DataOutputStream output =

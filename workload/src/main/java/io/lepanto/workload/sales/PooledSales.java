@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sells for the open draw as an application server would: any idle pgjdbc connection of a pool
- * takes the next arrival, whichever node holds its key. Conflicts and refusals are retried, and a
- * lost connection ends the run. Latency counts from the scheduled time.
+ * takes the next arrival, whichever node holds its key. Conflicts are retried, a refusal is
+ * recorded as {@link Result#FAILED}, and any other unexpected error ends the run. Latency counts
+ * from the scheduled time.
  */
 final class PooledSales {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
@@ -125,7 +126,13 @@ final class PooledSales {
         sales.add(sellPurchase(connection, purchaseIds, purchaseRequest));
       } else if (request instanceof ClaimRequest claim) {
         waitUntil(claim.claimedAtMicros());
-        runTransaction(connection, SalesTransactions.createClaim(claim, _ -> {}));
+        try {
+          runTransaction(connection, SalesTransactions.createClaim(claim, _ -> {}));
+        } catch (SQLException error) {
+          if (!isRefusal(error)) {
+            throw error;
+          }
+        }
       }
     }
     return sales;
@@ -146,7 +153,7 @@ final class PooledSales {
       runTransaction(connection, transaction);
     } catch (SQLException error) {
       result = Terminal.classifyRejection(purchase, error);
-      if (result.isFailure()) {
+      if (result.isFailure() && !isRefusal(error)) {
         throw error;
       }
     }
@@ -161,14 +168,17 @@ final class PooledSales {
         transaction.applyChanges(connection);
         return;
       } catch (SQLException error) {
-        ErrorClass errorClass = ErrorClass.classifyError(error);
-        if ((errorClass != ErrorClass.CONFLICT && errorClass != ErrorClass.UNAVAILABLE)
+        if (ErrorClass.classifyError(error) != ErrorClass.CONFLICT
             || System.nanoTime() - deadlineNanos > 0) {
           throw error;
         }
         waitUntil(Timestamps.getCurrentMicros() + Math.min(backoffMicros, MAX_BACKOFF_MICROS));
       }
     }
+  }
+
+  private static boolean isRefusal(SQLException error) {
+    return ErrorClass.classifyError(error) == ErrorClass.UNAVAILABLE;
   }
 
   private static void waitUntil(long epochMicros) {

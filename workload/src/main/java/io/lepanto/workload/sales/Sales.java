@@ -1,164 +1,125 @@
 package io.lepanto.workload.sales;
 
-import io.lepanto.client.TerminalClient;
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.lepanto.workload.data.Dataset;
 import io.lepanto.workload.data.DatasetParameters;
 import io.lepanto.workload.data.Part;
-import io.lepanto.workload.data.Timestamps;
 import io.lepanto.workload.sql.ServerDatabase;
+import java.lang.management.ManagementFactory;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 
-/** The terminals of one process, and the thread that hands them their customers on schedule. */
+/**
+ * The sales of one {@link Part}. If its connections exceed what one process may open, child
+ * processes divide its terminals among themselves.
+ */
 public final class Sales implements AutoCloseable {
-  /** Every fourth terminal sells for draw 40 until it closes. */
-  private static final int CLOSING_DRAW_PERIOD = 4;
-
-  private static final int MAX_ERROR_COUNT = 5;
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(60);
 
-  private final List<Terminal> terminals;
-  private final List<Future<Ledger>> terminalLedgers = new ArrayList<>();
-  private final Thread dispatcher;
-  private volatile boolean isStopping;
+  /** Keeps the heap of a process, and so its collector's pauses, small. */
+  private static final int MAX_PROCESS_CONNECTIONS = 16_000;
 
-  private Sales(List<Terminal> terminals, ArrivalSchedule schedule) {
-    this.terminals = terminals;
-    for (Terminal terminal : terminals) {
-      FutureTask<Ledger> task = new FutureTask<>(terminal::serveRequests);
-      terminalLedgers.add(task);
-      Thread.startVirtualThread(task);
-    }
-    dispatcher =
-        Thread.ofPlatform().name("arrivals").daemon().unstarted(() -> dispatchArrivals(schedule));
+  @FunctionalInterface
+  private interface GroupTask<T> {
+    T runTask(TerminalGroup group) throws SQLException, InterruptedException;
   }
+
+  private final List<TerminalGroup> groups = new CopyOnWriteArrayList<>();
+
+  private Sales() {}
 
   /** Connects the terminals of {@code part}, and returns once they have started to sell. */
   public static Sales startSales(
       ServerDatabase database, Dataset dataset, SalesOptions options, Part part)
-      throws SQLException {
+      throws SQLException, InterruptedException {
     DatasetParameters.checkRange("parts", part.count(), 1, options.terminalCount());
-    List<WinningTicket> winners = WinningTicket.findWinners(dataset, part);
-    List<Terminal> terminals = connectTerminals(database, dataset, options, part);
-    long seed = dataset.getParameters().seed();
-    Sales sales =
-        new Sales(terminals, new ArrivalSchedule(seed, options, part, terminals.size(), winners));
-    sales.dispatcher.start();
-    return sales;
+    int connectionCount =
+        Math.ceilDiv(options.terminalCount(), part.count())
+            * (options.retryPolicy().hasStandby() ? 2 : 1);
+    return startSales(
+        database, dataset, options, part, Math.ceilDiv(connectionCount, getConnectionLimit()));
+  }
+
+  static Sales startSales(
+      ServerDatabase database, Dataset dataset, SalesOptions options, Part part, int processCount)
+      throws SQLException, InterruptedException {
+    Sales sales = new Sales();
+    try {
+      for (int index = 0; index < processCount; index++) {
+        Part share = new Part(part.index() + index * part.count(), processCount * part.count());
+        sales.groups.add(
+            processCount == 1
+                ? new LocalTerminals(database, dataset, options, share)
+                : new TerminalProcess(database, dataset, options, share, processCount));
+      }
+      sales.reconnectTerminals(options.terminalCount());
+      for (TerminalGroup group : sales.groups) {
+        group.startArrivals();
+      }
+      return sales;
+    } catch (SQLException | InterruptedException | RuntimeException error) {
+      sales.close();
+      throw error;
+    }
+  }
+
+  /**
+   * Closes the connections of the first {@code terminalCount} terminals at once, and returns when
+   * all have logged in again. Meanwhile their customers go to connected terminals.
+   */
+  public void reconnectTerminals(int terminalCount) throws SQLException, InterruptedException {
+    runInParallel(
+        group -> {
+          group.connectTerminals(terminalCount);
+          return true;
+        });
+  }
+
+  /** Returns what the terminals have recorded so far, which no later ledger contains. */
+  public Ledger takeLedger() throws SQLException, InterruptedException {
+    return Ledger.mergeLedgers(runInParallel(TerminalGroup::takeLedger));
   }
 
   /** Ends the arrivals, and waits until the terminals have served their backlog or timed out. */
-  public Ledger stopSales() throws InterruptedException {
-    stopArrivals();
-    CompletableFuture<Void> abortion =
-        CompletableFuture.runAsync(
-            this::close,
-            CompletableFuture.delayedExecutor(DRAIN_TIMEOUT.toSeconds(), TimeUnit.SECONDS));
-    List<Ledger> ledgers = new ArrayList<>();
-    try {
-      for (Future<Ledger> ledger : terminalLedgers) {
-        ledgers.add(ledger.get());
-      }
-    } catch (ExecutionException error) {
-      throw new IllegalStateException("a terminal failed", error);
-    } finally {
-      abortion.cancel(false);
-    }
-    return new Ledger(
-        ledgers.stream().flatMap(ledger -> ledger.sales().stream()).toList(),
-        ledgers.stream().flatMap(ledger -> ledger.claims().stream()).toList(),
-        ledgers.stream().mapToLong(Ledger::droppedPurchaseCount).sum(),
-        ledgers.stream()
-            .flatMap(ledger -> ledger.errors().stream())
-            .distinct()
-            .limit(MAX_ERROR_COUNT)
-            .toList());
+  public Ledger stopSales() throws SQLException, InterruptedException {
+    return Ledger.mergeLedgers(runInParallel(group -> group.stopSales(DRAIN_TIMEOUT)));
   }
 
   /** Ends the sales at once, without waiting for answers. */
   @Override
   public void close() {
-    stopArrivals();
-    terminals.forEach(Terminal::abortRequests);
+    groups.forEach(TerminalGroup::close);
   }
 
-  private void stopArrivals() {
-    isStopping = true;
-    LockSupport.unpark(dispatcher);
-  }
-
-  private void dispatchArrivals(ArrivalSchedule schedule) {
+  private <T> List<T> runInParallel(GroupTask<T> task) throws SQLException, InterruptedException {
+    List<FutureTask<T>> futures = new ArrayList<>();
+    for (TerminalGroup group : groups) {
+      futures.add(new FutureTask<>(() -> task.runTask(group)));
+      Thread.ofPlatform().name("terminal-group").daemon().start(futures.getLast());
+    }
+    List<T> results = new ArrayList<>();
     try {
-      long startMicros = Timestamps.getCurrentMicros();
-      long scheduledMicros = startMicros + schedule.advanceMicros();
-      while (!isStopping) {
-        long waitMicros = scheduledMicros - Timestamps.getCurrentMicros();
-        if (waitMicros > 0) {
-          LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(waitMicros));
-        } else {
-          schedule.emitRequests(
-              scheduledMicros, (request, index) -> terminals.get(index).submitRequest(request));
-          scheduledMicros = startMicros + schedule.advanceMicros();
-        }
+      for (FutureTask<T> future : futures) {
+        results.add(future.get());
       }
-    } finally {
-      terminals.forEach(terminal -> terminal.submitRequest(new Request.EndOfSales()));
+    } catch (ExecutionException error) {
+      if (error.getCause() instanceof SQLException cause) {
+        throw cause;
+      }
+      throw new IllegalStateException("a group of terminals failed", error);
     }
+    return results;
   }
 
-  private static List<Terminal> connectTerminals(
-      ServerDatabase database, Dataset dataset, SalesOptions options, Part part)
-      throws SQLException {
-    SalesTransactions transactions =
-        new SalesTransactions(database.getDialect(), dataset, options.receiptBytes());
-    Queue<Terminal> terminals = new ConcurrentLinkedQueue<>();
-    AtomicReference<@Nullable SQLException> failure = new AtomicReference<>();
-    int threadCount = 2 * Runtime.getRuntime().availableProcessors();
-    try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
-      for (int index = part.index(); index < options.terminalCount(); index += part.count()) {
-        int terminalIndex = index;
-        // Whole rounds of nodes, so that the race reaches every node.
-        boolean sellsClosingDraw =
-            database.getDialect().isSerializable()
-                && terminalIndex / database.getNodeCount() % CLOSING_DRAW_PERIOD == 0;
-        executor.execute(
-            () -> {
-              try {
-                if (failure.get() == null) {
-                  TerminalClient client =
-                      TerminalClient.openClient(
-                          database.getEndpoints(), terminalIndex, options.retryPolicy());
-                  terminals.add(
-                      new Terminal(terminalIndex + 1, client, transactions, sellsClosingDraw));
-                }
-              } catch (SQLException error) {
-                failure.compareAndSet(null, error);
-              }
-            });
-      }
-    }
-    SQLException error = failure.get();
-    if (error != null) {
-      terminals.forEach(Terminal::abortRequests);
-      throw new SQLException(
-          "only %d terminals could connect: %s".formatted(terminals.size(), error.getMessage()),
-          error.getSQLState(),
-          error);
-    }
-    return List.copyOf(terminals);
+  /** Leaves a fifth of the file descriptors for logins in progress and for everything else. */
+  private static int getConnectionLimit() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+        ? Math.clamp(system.getMaxFileDescriptorCount() * 4 / 5, 2, MAX_PROCESS_CONNECTIONS)
+        : MAX_PROCESS_CONNECTIONS;
   }
 }

@@ -30,68 +30,132 @@ final class Terminal {
   private static final int MAX_BACKLOG = 4096;
   private static final int MAX_ERROR_LENGTH = 300;
 
-  private final TerminalClient client;
+  private final int terminalId;
   private final SalesTransactions transactions;
   private final PurchaseIds purchaseIds;
   private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
-  private final List<Sale> sales = new ArrayList<>();
-  private final List<Claim> claims = new ArrayList<>();
-  private final AtomicLong droppedPurchaseCount = new AtomicLong();
-  private @Nullable String firstError;
   private boolean sellsClosingDraw;
+  private volatile @Nullable TerminalClient client;
   private volatile boolean isAborted;
 
+  // Guarded by this.
+  private final List<Sale> sales = new ArrayList<>();
+  private final List<Claim> claims = new ArrayList<>();
+  private long droppedPurchaseCount;
+  private @Nullable String firstError;
+  private boolean isConnected;
+  private int unfinishedCount;
+
   /**
-   * Creates a terminal, which owns {@code client}.
+   * Creates a terminal.
    *
+   * @param client which the terminal owns, or null if it is not connected yet
    * @param sellsClosingDraw whether to sell for draw 40 until a purchase finds it closed
    */
   Terminal(
       int terminalId,
-      TerminalClient client,
+      @Nullable TerminalClient client,
       SalesTransactions transactions,
       boolean sellsClosingDraw) {
+    this.terminalId = terminalId;
     this.client = client;
     this.transactions = transactions;
     this.sellsClosingDraw = sellsClosingDraw;
+    isConnected = client != null;
     purchaseIds = new PurchaseIds(terminalId);
   }
 
-  /** Never blocks. Drops the request if the terminal is too far behind. */
-  void submitRequest(Request request) {
-    if (request instanceof EndOfSales || requests.size() < MAX_BACKLOG) {
+  int getIndex() {
+    return terminalId - 1;
+  }
+
+  synchronized void connect(TerminalClient newClient) {
+    client = newClient;
+    isConnected = true;
+  }
+
+  /** Takes no more requests, waits until it has served the others, and closes its connections. */
+  void disconnect() {
+    synchronized (this) {
+      isConnected = false;
+      try {
+        while (unfinishedCount > 0) {
+          wait();
+        }
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+    }
+    closeClient();
+  }
+
+  /**
+   * Never blocks. Returns false if the terminal is disconnected, and drops the request if it is too
+   * far behind.
+   */
+  synchronized boolean submitRequest(Request request) {
+    if (request instanceof EndOfSales || (isConnected && unfinishedCount < MAX_BACKLOG)) {
+      unfinishedCount++;
       requests.add(request);
-    } else {
+    } else if (isConnected) {
       dropRequest(request);
     }
+    return isConnected;
   }
 
   /** Serves requests up to {@link EndOfSales}, then disconnects and returns the record. */
   Ledger serveRequests() throws InterruptedException {
-    try (client) {
+    try {
       while (true) {
         switch (requests.take()) {
           case EndOfSales _ -> {
-            List<String> errors = firstError == null ? List.of() : List.of(firstError);
-            return new Ledger(sales, claims, droppedPurchaseCount.get(), errors);
+            return takeLedger();
           }
           case Request request when isAborted -> dropRequest(request);
           case PurchaseRequest request -> sellPurchase(request);
           case ClaimRequest request -> claimPrize(request);
         }
+        finishRequest();
       }
+    } finally {
+      closeClient();
     }
+  }
+
+  /** Returns and forgets what has been recorded so far. */
+  synchronized Ledger takeLedger() {
+    List<String> errors = firstError == null ? List.of() : List.of(firstError);
+    Ledger ledger =
+        new Ledger(List.copyOf(sales), List.copyOf(claims), droppedPurchaseCount, errors);
+    sales.clear();
+    claims.clear();
+    droppedPurchaseCount = 0;
+    firstError = null;
+    return ledger;
   }
 
   /** Fails the request in progress and drops the waiting ones. */
   void abortRequests() {
     isAborted = true;
-    client.close();
+    closeClient();
   }
 
-  private void dropRequest(Request request) {
+  private void closeClient() {
+    TerminalClient current = client;
+    if (current != null) {
+      current.close();
+    }
+  }
+
+  private synchronized void finishRequest() {
+    if (--unfinishedCount == 0 && !isConnected) {
+      notifyAll();
+    }
+  }
+
+  private synchronized void dropRequest(Request request) {
     if (request instanceof PurchaseRequest) {
-      droppedPurchaseCount.incrementAndGet();
+      droppedPurchaseCount++;
     }
   }
 
@@ -105,24 +169,31 @@ final class Terminal {
             isForClosingDraw ? Draws.CLOSING_DRAW : Draws.OPEN_DRAW,
             request.usesAccount(),
             request.serialNumber());
-    Outcome outcome = client.runTransaction(transactions.createPurchase(purchase));
+    Outcome outcome =
+        Objects.requireNonNull(client).runTransaction(transactions.createPurchase(purchase));
     long answeredMicros = Timestamps.getCurrentMicros();
     Result result = recordResult(outcome, classifyRejection(purchase, outcome.error()));
     sellsClosingDraw &= result != Result.DRAW_CLOSED;
-    sales.add(
-        new Sale(
-            purchase, result, request.scheduledMicros(), answeredMicros, outcome.attemptCount()));
+    synchronized (this) {
+      sales.add(
+          new Sale(
+              purchase, result, request.scheduledMicros(), answeredMicros, outcome.attemptCount()));
+    }
   }
 
   private void claimPrize(ClaimRequest request) throws InterruptedException {
     AtomicLong paidCents = new AtomicLong(request.ticket().prizeCents());
-    Outcome outcome = client.runTransaction(SalesTransactions.createClaim(request, paidCents::set));
+    Outcome outcome =
+        Objects.requireNonNull(client)
+            .runTransaction(SalesTransactions.createClaim(request, paidCents::set));
     Result result =
         recordResult(outcome, outcome.error() == null ? Result.ALREADY_CLAIMED : Result.FAILED);
-    claims.add(new Claim(request.ticket(), request.claimedAtMicros(), result, paidCents.get()));
+    synchronized (this) {
+      claims.add(new Claim(request.ticket(), request.claimedAtMicros(), result, paidCents.get()));
+    }
   }
 
-  private Result recordResult(Outcome outcome, Result resultIfRejected) {
+  private synchronized Result recordResult(Outcome outcome, Result resultIfRejected) {
     Result result =
         switch (outcome.status()) {
           case COMMITTED -> Result.COMMITTED;

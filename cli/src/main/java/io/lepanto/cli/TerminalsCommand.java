@@ -1,0 +1,155 @@
+package io.lepanto.cli;
+
+import io.lepanto.cli.cluster.LocalCluster;
+import io.lepanto.client.RetryPolicy;
+import io.lepanto.workload.data.Dataset;
+import io.lepanto.workload.data.DatasetParameters;
+import io.lepanto.workload.data.Part;
+import io.lepanto.workload.data.Timestamps;
+import io.lepanto.workload.sales.Ledger;
+import io.lepanto.workload.sales.Sales;
+import io.lepanto.workload.sales.SalesFigures;
+import io.lepanto.workload.sales.SalesOptions;
+import io.lepanto.workload.sales.SalesTables;
+import io.lepanto.workload.sql.Database;
+import io.lepanto.workload.sql.ServerDatabase;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code lepanto bench terminals}. It exits with 1 if a purchase failed. */
+@Command(
+    name = "terminals",
+    description = "Sell through many terminals, and let them all reconnect at once.",
+    sortOptions = false)
+final class TerminalsCommand implements Callable<Integer> {
+  private static final long HISTORY_TICKETS = 1_000_000;
+
+  @Mixin TargetOptions target = new TargetOptions();
+
+  @Option(
+      names = "--terminals",
+      paramLabel = "C",
+      description = "Terminals that reconnect. Default: ${DEFAULT-VALUE}.")
+  int terminalCount = 30_000;
+
+  @Option(
+      names = "--steady-terminals",
+      paramLabel = "C",
+      description = "Further terminals, which stay connected. Default: ${DEFAULT-VALUE}.")
+  int steadyCount = 2000;
+
+  @Option(names = "--no-standby", description = "One connection for each terminal; no hedging.")
+  boolean omitsStandby;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "R",
+      description = "Purchases per second. Default: ${DEFAULT-VALUE}.")
+  int rate = 15_000;
+
+  @Option(
+      names = "--receipt-bytes",
+      paramLabel = "B",
+      description = "Receipt width of live tickets. Default: ${DEFAULT-VALUE}.")
+  int receiptBytes = SalesOptions.FULL_RECEIPT_BYTES;
+
+  @Option(
+      names = "--warm-up-seconds",
+      paramLabel = "S",
+      description = "Unmeasured sales at the start. Default: ${DEFAULT-VALUE}.")
+  int warmUpSeconds = 20;
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "S",
+      description = "Measured sales before and after the reconnection. Default: ${DEFAULT-VALUE}.")
+  int phaseSeconds = 5;
+
+  @Override
+  public Integer call() throws IOException, SQLException, InterruptedException {
+    target.checkOptions();
+    DatasetParameters.checkRange("rate", rate, 1, Integer.MAX_VALUE);
+    DatasetParameters.checkRange("seconds", phaseSeconds, 1, Integer.MAX_VALUE);
+    DatasetParameters.checkRange("terminals", terminalCount, 0, Integer.MAX_VALUE);
+    DatasetParameters.checkRange("steady-terminals", steadyCount, 1, Integer.MAX_VALUE);
+    RetryPolicy defaults = RetryPolicy.DEFAULT;
+    SalesOptions options =
+        new SalesOptions(
+            rate,
+            terminalCount + steadyCount,
+            receiptBytes,
+            Duration.ofSeconds(warmUpSeconds),
+            new RetryPolicy(
+                !omitsStandby,
+                defaults.hedgeDelay(),
+                defaults.attemptTimeout(),
+                defaults.transactionTimeout()));
+    Dataset dataset =
+        new Dataset(
+            new DatasetParameters(HISTORY_TICKETS, 1, DatasetParameters.DEFAULT_HOT_SHARE, 0));
+    try (LocalCluster cluster = target.openCluster();
+        Database database = target.openDatabase(cluster)) {
+      if (!(database instanceof ServerDatabase servers)) {
+        throw new IllegalArgumentException("--dialect %s takes no sales".formatted(target.dialect));
+      }
+      SalesTables.loadTables(servers, dataset);
+      Ledger ledger = runSales(servers, dataset, options);
+      if (!ledger.errors().isEmpty() || ledger.droppedPurchaseCount() > 0) {
+        System.err.printf(
+            "Requests failed: dropped=%d, errors=%s%n",
+            ledger.droppedPurchaseCount(), ledger.errors());
+        return ExitCode.SOFTWARE;
+      }
+      SalesTables.checkTotals(servers, dataset, ledger.sales());
+      return ExitCode.OK;
+    }
+  }
+
+  private Ledger runSales(ServerDatabase database, Dataset dataset, SalesOptions options)
+      throws SQLException, InterruptedException {
+    System.err.printf("Connecting %d terminals%n", options.terminalCount());
+    try (Sales sales = Sales.startSales(database, dataset, options, Part.WHOLE)) {
+      System.err.printf("Selling at %d purchases/s%n", rate);
+      Thread.sleep(options.warmUp());
+      long startMicros = Timestamps.getCurrentMicros();
+      Thread.sleep(Duration.ofSeconds(phaseSeconds));
+      long disconnectedMicros = Timestamps.getCurrentMicros();
+      sales.reconnectTerminals(terminalCount);
+      long reconnectedMicros = Timestamps.getCurrentMicros();
+      Thread.sleep(Duration.ofSeconds(phaseSeconds));
+      long endMicros = Timestamps.getCurrentMicros();
+      // Closing all connections must not delay the last measured purchases.
+      Thread.sleep(Duration.ofMillis(500));
+      Ledger ledger = sales.stopSales();
+      System.out.println(
+          "Phase         Seconds  Achieved/s   p50 ms   p99 ms   Max ms  Over 200 ms");
+      printPhase("Connected", ledger, startMicros, disconnectedMicros);
+      printPhase("Reconnecting", ledger, disconnectedMicros, reconnectedMicros);
+      printPhase("Reconnected", ledger, reconnectedMicros, endMicros);
+      return ledger;
+    }
+  }
+
+  private static void printPhase(String name, Ledger ledger, long startMicros, long endMicros) {
+    SalesFigures figures = SalesFigures.measureInterval(List.of(ledger), startMicros, endMicros);
+    double seconds = (endMicros - startMicros) / 1e6;
+    System.out.printf(
+        Locale.ROOT,
+        "%-12s %8.1f %11.0f %8.1f %8.1f %8.1f %12d%n",
+        name,
+        seconds,
+        figures.answeredCount() / seconds,
+        figures.getLatencyMillis(50),
+        figures.getLatencyMillis(99),
+        figures.getLatencyMillis(100),
+        figures.slowCount());
+  }
+}
