@@ -113,7 +113,8 @@ public final class Node implements AutoCloseable {
             memory.getDriverCount());
     sessionManager = createSessionManager(rpc, transactions, coordinator, memory);
     Authenticator authenticator =
-        new Authenticator(credentials.password(), credentials.clusterSecret());
+        new Authenticator(
+            credentials.password(), credentials.clusterSecret(), sessionManager.getCatalogCache());
     rpc.start();
     replication.start();
 

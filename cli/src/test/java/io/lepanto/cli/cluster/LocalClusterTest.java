@@ -66,7 +66,9 @@ class LocalClusterTest {
     int port = settings.basePort() + 1;
     try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       assertThatThrownBy(() -> LocalCluster.startCluster(directory, settings))
-          .hasMessage("node 1 cannot start: port %d is in use".formatted(port));
+          .hasMessage(
+              "node 1 cannot start: cannot listen on 127.0.0.1:%1$d (listen_address and client_port):"
+                  + " port %1$d is in use".formatted(port));
     }
     assertThat(LocalCluster.openCluster(directory).findProcess(0)).isEmpty();
   }

@@ -11,6 +11,7 @@ import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.security.AccessPrinter;
 import io.lepanto.storage.ReadView;
 import io.lepanto.storage.TableStatistics;
 import io.lepanto.transaction.FragmentAccess;
@@ -52,14 +53,21 @@ public final class BackupService {
   public List<List<String>> runProcedure(Statement.Call call, Caller caller) {
     return switch (BackupProcedure.resolveCall(call)) {
       case DESCRIBE_NODE -> List.of(createRow(environment.nodeId(), environment.nodeCount()));
-      case LIST_DEFINITIONS ->
-          DefinitionPrinter.formatDefinitions(caller.readSnapshotCatalog()).stream()
-              .map(statement -> createRow("pre-data", statement))
-              .toList();
+      case LIST_DEFINITIONS -> listDefinitions(caller.readSnapshotCatalog());
       case LIST_TABLES -> listTables(caller.readSnapshotCatalog());
       case EXPORT_ROWS -> List.of(exportRows(call.arguments(), caller));
       case IMPORT_ROWS -> List.of(importRows(call.arguments(), caller));
     };
+  }
+
+  private static List<List<String>> listDefinitions(CatalogSnapshot catalog) {
+    return Stream.concat(
+            DefinitionPrinter.formatDefinitions(catalog).stream()
+                .map(statement -> createRow("pre-data", statement)),
+            new AccessPrinter(catalog.getPolicy())
+                .formatStatements(catalog.listUserRelations()).stream()
+                    .map(statement -> createRow("post-data", statement)))
+        .toList();
   }
 
   private List<List<String>> listTables(CatalogSnapshot catalog) {

@@ -8,14 +8,20 @@ import io.lepanto.execution.catalog.CatalogRequest.Rows;
 import io.lepanto.rpc.RequestType;
 import io.lepanto.rpc.Rpc;
 import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.security.AccessPolicy;
+import io.lepanto.sql.security.SecurityEntry;
 import io.lepanto.transaction.ProcedureCall;
+import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionManager;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +82,37 @@ public final class CatalogCache {
     return getCatalog();
   }
 
+  /**
+   * Returns a catalog in which the {@link SecurityEntry} with {@code key} is current. Unless it has
+   * changed, that costs one point read.
+   */
+  public CompletableFuture<CatalogSnapshot> confirmEntry(String key) {
+    return readLatest(new CatalogRequest.ReadVersion(key))
+        .thenApply(RecordCodec.of(CatalogRequest.Version.class)::decode)
+        .thenCompose(
+            version ->
+                getCatalog()
+                    .thenCompose(
+                        catalog -> {
+                          SecurityEntry entry = catalog.getPolicy().findEntry(key);
+                          return Objects.equals(
+                                  version.value(), entry == null ? null : entry.version())
+                              ? CompletableFuture.completedFuture(catalog)
+                              : refreshCatalog();
+                        }));
+  }
+
+  /** Returns the cached catalog, or null while it is being loaded. */
+  public @Nullable CatalogSnapshot findCatalog() {
+    CompletableFuture<CatalogSnapshot> catalog = getCatalog();
+    return catalog.state() == Future.State.SUCCESS ? catalog.resultNow() : null;
+  }
+
+  /** Returns the policy of the catalog that was read last, without waiting for a newer one. */
+  public AccessPolicy getLastPolicy() {
+    return lastCatalog.getPolicy();
+  }
+
   public void invalidateCatalog() {
     generation.incrementAndGet();
   }
@@ -109,29 +146,38 @@ public final class CatalogCache {
     Load load = lastLoad;
     if (load == null || !isUsable(load)) {
       long currentGeneration = generation.get();
-      byte[] request = CatalogProcedures.encodeRequest(new CatalogRequest.ReadRows());
       load =
           new Load(
               currentGeneration,
-              copies
-                  .readAnyFragment(
-                      fragmentId -> transactions.readLatest(new ProcedureCall(fragmentId, request)))
-                  .thenApply(result -> decodeCatalog(result.response())));
+              readLatest(new CatalogRequest.ReadRows())
+                  .thenApply(response -> lastCatalog = decodeCatalog(response)));
       lastLoad = load;
     }
     return load.catalog();
   }
 
+  private CompletableFuture<byte[]> readLatest(CatalogRequest request) {
+    byte[] bytes = CatalogProcedures.encodeRequest(request);
+    return copies
+        .readAnyFragment(
+            fragmentId -> transactions.readLatest(new ProcedureCall(fragmentId, bytes)))
+        .thenApply(ProcedureResult::response);
+  }
+
   private CatalogSnapshot decodeCatalog(byte[] response) {
     Map<String, Relation> relations = new LinkedHashMap<>();
+    Map<String, SecurityEntry> entries = new HashMap<>();
     for (Row row : RecordCodec.of(Rows.class).decode(response).rows()) {
+      if (row.name().startsWith(SecurityEntry.KEY_PREFIX)) {
+        entries.put(row.name(), RelationCodec.decodeEntry(row.definition()));
+        continue;
+      }
       Relation unchanged = lastCatalog.findVersion(row.name(), row.version());
       relations.put(
           row.name(),
           unchanged == null ? RelationCodec.decodeRelation(row.definition()) : unchanged);
     }
-    CatalogSnapshot catalog = new CatalogSnapshot(relations);
-    lastCatalog = catalog;
+    CatalogSnapshot catalog = new CatalogSnapshot(relations, new AccessPolicy(entries));
     return catalog;
   }
 }

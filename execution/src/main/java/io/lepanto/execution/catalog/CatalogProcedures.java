@@ -59,6 +59,11 @@ public final class CatalogProcedures implements ProcedureHandler {
     }
     return switch (REQUEST_CODEC.read(new BinaryReader(request, 1, request.length - 1))) {
       case CatalogRequest.ReadRows _ -> createResult(Rows.class, readRows(context));
+      case CatalogRequest.ReadVersion(String name) ->
+          createResult(
+              CatalogRequest.Version.class,
+              new CatalogRequest.Version(
+                  readVersion(context, CatalogTable.encodeKey(name), LockMode.SHARED)));
       case CatalogRequest.AllocateIds(int count) ->
           createResult(FirstId.class, allocateIds(context, count));
       case CatalogRequest.LockRelations(List<RelationVersion> relations) -> {
@@ -112,7 +117,9 @@ public final class CatalogProcedures implements ProcedureHandler {
     }
     Row row = change.newRow();
     if (row == null) {
-      context.deleteRow(TABLE_ID, key);
+      if (change.expectedVersion() != null) {
+        context.deleteRow(TABLE_ID, key);
+      }
       return;
     }
     List<@Nullable Object> values =

@@ -10,6 +10,9 @@ public sealed interface CatalogRequest {
   /** Returns every row as {@link Rows}. */
   record ReadRows() implements CatalogRequest {}
 
+  /** Returns the version of one row as {@link Version}. */
+  record ReadVersion(String name) implements CatalogRequest {}
+
   /** Advances the id counter, and returns its previous value as {@link FirstId}. */
   record AllocateIds(int count) implements CatalogRequest {}
 
@@ -33,6 +36,9 @@ public sealed interface CatalogRequest {
   record Row(String name, long version, ByteString definition) {}
 
   record Rows(List<Row> rows) {}
+
+  /** {@code value} is null if the row is absent. */
+  record Version(@Nullable Long value) {}
 
   record FirstId(long id) {}
 }

@@ -4,6 +4,8 @@ import io.lepanto.execution.catalog.system.SystemTables;
 import io.lepanto.sql.analyzer.AnalyzedDefinition.CatalogChange;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.security.AccessPolicy;
+import io.lepanto.sql.security.SecurityEntry;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -13,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable state of the catalog. */
 public final class CatalogSnapshot implements Catalog {
-  static final CatalogSnapshot EMPTY = new CatalogSnapshot(Map.of());
+  static final CatalogSnapshot EMPTY = new CatalogSnapshot(Map.of(), AccessPolicy.EMPTY);
 
   private final Map<String, Relation> relationsByName;
+  private final AccessPolicy policy;
 
-  CatalogSnapshot(Map<String, Relation> relationsByName) {
+  CatalogSnapshot(Map<String, Relation> relationsByName, AccessPolicy policy) {
+    this.policy = policy;
     this.relationsByName = Collections.unmodifiableMap(relationsByName);
   }
 
@@ -66,7 +70,17 @@ public final class CatalogSnapshot implements Catalog {
     for (CatalogChange change : changes) {
       relations.compute(change.name(), (_, _) -> change.after());
     }
-    return new CatalogSnapshot(relations);
+    return new CatalogSnapshot(relations, policy);
+  }
+
+  public CatalogSnapshot applySecurityChanges(List<SecurityEntry.Change> changes) {
+    return changes.isEmpty()
+        ? this
+        : new CatalogSnapshot(relationsByName, policy.applyChanges(changes));
+  }
+
+  public AccessPolicy getPolicy() {
+    return policy;
   }
 
   @Nullable Relation findVersion(String name, long version) {

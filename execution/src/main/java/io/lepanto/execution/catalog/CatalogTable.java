@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * The layout of the catalog: a replicated table that every fragment holds from its creation, with
- * one row (name, version, definition) for each table and view.
+ * one row (name, version, definition) for each table, view, role and access list.
  */
 public final class CatalogTable {
   public static final int VERSION_COLUMN = 1;

@@ -11,6 +11,7 @@ import io.lepanto.sql.analyzer.AnalyzedDefinition;
 import io.lepanto.sql.analyzer.AnalyzedDefinition.CatalogChange;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.ViewDescriptor;
+import io.lepanto.sql.security.SecurityEntry;
 import io.lepanto.transaction.ProcedureCall;
 import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.Transaction;
@@ -23,6 +24,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +78,10 @@ public final class CatalogWriter {
     Set<String> changedNames = collectChangedNames(definition);
     CatalogRequest request =
         new CatalogRequest.Define(
-            definition.changes().stream().map(CatalogWriter::convertChange).toList(),
+            Stream.concat(
+                    definition.changes().stream().map(CatalogWriter::convertChange),
+                    definition.securityChanges().stream().map(CatalogWriter::convertSecurityChange))
+                .toList(),
             RelationVersion.listVersions(definition.dependencies()).stream()
                 .filter(dependency -> !changedNames.contains(dependency.name()))
                 .toList(),
@@ -140,6 +145,17 @@ public final class CatalogWriter {
       }
     }
     return schemasById;
+  }
+
+  private static RowChange convertSecurityChange(SecurityEntry.Change change) {
+    SecurityEntry before = change.before();
+    SecurityEntry after = change.after();
+    return new RowChange(
+        change.key(),
+        before == null ? null : before.version(),
+        after == null
+            ? null
+            : new Row(change.key(), after.version(), RelationCodec.encodeEntry(after)));
   }
 
   private static RowChange convertChange(CatalogChange change) {

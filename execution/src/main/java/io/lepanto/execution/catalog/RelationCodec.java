@@ -8,6 +8,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.security.SecurityEntry;
 
 /**
  * The stored form of a definition: a format version, then the {@link RecordCodec} encoding. A test
@@ -16,17 +17,34 @@ import io.lepanto.sql.catalog.Relation;
 final class RelationCodec {
   private static final int FORMAT_VERSION = 1;
   private static final Codec<Relation> CODEC = RecordCodec.of(Relation.class);
+  private static final Codec<SecurityEntry> SECURITY_CODEC = RecordCodec.of(SecurityEntry.class);
 
   private RelationCodec() {}
 
   static ByteString encodeRelation(Relation relation) {
-    BinaryWriter writer = new BinaryWriter();
-    writer.writeByte(FORMAT_VERSION);
-    CODEC.write(writer, relation);
-    return ByteString.wrap(writer.toByteArray());
+    return encodeDefinition(CODEC, relation);
   }
 
   static Relation decodeRelation(ByteString definition) {
+    return decodeDefinition(CODEC, definition);
+  }
+
+  static ByteString encodeEntry(SecurityEntry entry) {
+    return encodeDefinition(SECURITY_CODEC, entry);
+  }
+
+  static SecurityEntry decodeEntry(ByteString definition) {
+    return decodeDefinition(SECURITY_CODEC, definition);
+  }
+
+  private static <T> ByteString encodeDefinition(Codec<T> codec, T value) {
+    BinaryWriter writer = new BinaryWriter();
+    writer.writeByte(FORMAT_VERSION);
+    codec.write(writer, value);
+    return ByteString.wrap(writer.toByteArray());
+  }
+
+  private static <T> T decodeDefinition(Codec<T> codec, ByteString definition) {
     BinaryReader reader = new BinaryReader(definition.getBytes());
     int formatVersion = reader.readByte();
     if (formatVersion != FORMAT_VERSION) {
@@ -35,6 +53,6 @@ final class RelationCodec {
           "catalog format is not supported: formatVersion=%d, expectedVersion=%d"
               .formatted(formatVersion, FORMAT_VERSION));
     }
-    return CODEC.read(reader);
+    return codec.read(reader);
   }
 }

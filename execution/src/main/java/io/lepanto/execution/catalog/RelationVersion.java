@@ -7,6 +7,7 @@ import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.SystemTable;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.ViewDescriptor;
+import io.lepanto.sql.security.SecurityEntry;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,10 @@ public record RelationVersion(String name, ByteString key, long version) {
   static DatabaseException createStaleError(String relationName) {
     return new DatabaseException(
         SqlState.STALE_PLAN,
-        "could not serialize access due to a concurrent change of relation \"%s\""
-            .formatted(relationName));
+        "could not serialize access due to a concurrent change of %s"
+            .formatted(
+                relationName.startsWith(SecurityEntry.KEY_PREFIX)
+                    ? relationName.substring(SecurityEntry.KEY_PREFIX.length())
+                    : "relation \"" + relationName + "\""));
   }
 }

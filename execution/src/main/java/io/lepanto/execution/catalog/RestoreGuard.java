@@ -3,7 +3,9 @@ package io.lepanto.execution.catalog;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.sql.analyzer.AnalyzedDefinition;
 import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.security.Principal;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -26,11 +28,19 @@ public final class RestoreGuard {
     }
   }
 
+  /** Fails with 42501 if {@code definition} would let an ordinary role block every relation. */
+  public static void checkDefinition(AnalyzedDefinition definition, Principal principal) {
+    if (definition.changes().stream()
+        .anyMatch(change -> change.name().equals(PROGRESS_TABLE_NAME))) {
+      principal.checkSuperuser("define the relation " + PROGRESS_TABLE_NAME);
+    }
+  }
+
   /** Returns the view of {@code catalog} through which a restore loads rows. */
   public static CatalogSnapshot removeGuard(CatalogSnapshot catalog) {
     Map<String, Relation> relationsByName = new LinkedHashMap<>();
     catalog.listUserRelations().forEach(relation -> relationsByName.put(relation.name(), relation));
     relationsByName.remove(PROGRESS_TABLE_NAME);
-    return new CatalogSnapshot(relationsByName);
+    return new CatalogSnapshot(relationsByName, catalog.getPolicy());
   }
 }

@@ -20,6 +20,7 @@ public final class CatalogFunctions {
           "lepanto_object_name",
           "pg_get_constraintdef",
           "pg_get_indexdef",
+          "pg_get_userbyid",
           "pg_get_viewdef",
           "pg_table_is_visible",
           "to_regclass");
@@ -41,7 +42,12 @@ public final class CatalogFunctions {
     functions.define("pg_table_is_visible(int8) bool stable", CatalogFunctions::isClassVisible);
     functions.define("pg_type_is_visible(int8) bool", _ -> true);
     functions.define("pg_relation_is_publishable(int8) bool", _ -> false);
-    functions.define("pg_get_userbyid(int8) text", _ -> "lepanto");
+    functions.define(
+        "pg_get_userbyid(int8) text stable",
+        call ->
+            Objects.requireNonNullElse(
+                findText(call, "role." + call.getLong(0)),
+                "unknown (OID=" + call.getLong(0) + ")"));
     functions.define("pg_encoding_to_char(int4) text", _ -> "UTF8");
     functions.define("pg_is_in_recovery() bool", _ -> false);
     functions.define(

@@ -17,10 +17,14 @@ public final class QueryTexts {
    * text, so that it also covers statements with syntax errors.
    */
   public static String redactSecrets(String text) {
+    int secretStart = findSecretStart(text);
+    return secretStart < 0 ? text : text.substring(0, secretStart) + " <redacted>";
+  }
+
+  /** Returns the index from which {@code text} may hold a password, or -1. */
+  static int findSecretStart(String text) {
     Matcher role = ROLE_KEYWORD.matcher(text);
     Matcher password = PASSWORD_KEYWORD.matcher(text);
-    return role.find() && password.find(role.end())
-        ? text.substring(0, password.end()) + " <redacted>"
-        : text;
+    return role.find() && password.find(role.end()) ? password.end() : -1;
   }
 }

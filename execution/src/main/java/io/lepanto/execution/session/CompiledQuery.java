@@ -2,6 +2,7 @@ package io.lepanto.execution.session;
 
 import io.lepanto.execution.catalog.RelationVersion;
 import io.lepanto.execution.keyed.KeyedStatement;
+import io.lepanto.execution.security.PlanPermits;
 import io.lepanto.sql.analyzer.AnalyzedStatement.Command;
 import io.lepanto.sql.plan.Plan;
 import java.util.List;
@@ -22,6 +23,7 @@ record CompiledQuery(
     Plan plan,
     PlanFeatures features,
     List<RelationVersion> relations,
+    PlanPermits permits,
     @Nullable KeyedStatement keyed,
     long compiledNanos) {
   boolean isWrite() {

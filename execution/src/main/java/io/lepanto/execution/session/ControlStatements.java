@@ -53,8 +53,13 @@ final class ControlStatements {
         }
         yield CompletableFuture.completedFuture("SET");
       }
-      case TransactionStatement.SetSnapshot(String snapshotId) ->
-          transaction.openTransaction().importSnapshot(snapshotId).thenApply(_ -> "SET");
+      case TransactionStatement.SetSnapshot(String snapshotId) -> {
+        if (!transaction.getRole().isAdministrator()) {
+          // Version checks at an old snapshot cannot reveal a revocation that the cache has missed.
+          state.services.catalogCache().invalidateCatalog();
+        }
+        yield transaction.openTransaction().importSnapshot(snapshotId).thenApply(_ -> "SET");
+      }
     };
   }
 

@@ -1,6 +1,7 @@
 package io.lepanto.execution.session;
 
 import io.lepanto.execution.backup.BackupProcedure;
+import io.lepanto.sql.ast.AccessStatement;
 import io.lepanto.sql.ast.DataStatement;
 import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.ast.Query;
@@ -112,6 +113,10 @@ final class PortalRunner {
       case DefinitionStatement definition -> {
         state.getTransaction().beginStatement("DDL", true);
         yield startWorker(portal, true, statement -> statement.runDefinition(definition));
+      }
+      case AccessStatement access -> {
+        state.getTransaction().beginStatement("DDL", true);
+        yield startWorker(portal, true, statement -> statement.runAccessChange(access));
       }
       case Statement.Call call -> {
         boolean isWrite = BackupProcedure.resolveCall(call).isWrite();

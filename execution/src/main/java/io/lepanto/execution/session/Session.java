@@ -407,7 +407,7 @@ public final class Session {
     if (isAtSync) {
       state.responses.removeLastCompletion();
     }
-    state.responses.addResponse(new Response.Diagnostic(Severity.ERROR, error.getReport()));
+    state.responses.addResponse(new Response.Diagnostic(Severity.ERROR, state.filterError(error)));
     if (state.getTransaction().getState() == State.IMPLICIT) {
       state.rollbackTransaction();
     } else {

@@ -10,6 +10,7 @@ import io.lepanto.execution.catalog.CatalogWriter;
 import io.lepanto.execution.catalog.CopySelector;
 import io.lepanto.execution.dataflow.QueryCoordinator;
 import io.lepanto.execution.keyed.KeyedExecutor;
+import io.lepanto.execution.security.SessionRole;
 import io.lepanto.rpc.RequestType;
 import io.lepanto.rpc.Rpc;
 import io.lepanto.sql.optimizer.StatisticsProvider;
@@ -26,7 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * the getters. It refuses sessions until {@link #startServing}.
  */
 public final class SessionManager {
-  public static final String USER_NAME = "lepanto";
+  public static final String USER_NAME = SessionRole.ADMINISTRATOR.name();
   static final String DATABASE_NAME = "lepanto";
 
   private static final RequestType<CancelKey, CancelKey> CANCEL =
@@ -101,6 +102,10 @@ public final class SessionManager {
     return sessionsByProcessId.size();
   }
 
+  public CatalogCache getCatalogCache() {
+    return services.catalogCache();
+  }
+
   public SessionMetrics getMetrics() {
     return services.metrics();
   }
@@ -110,7 +115,8 @@ public final class SessionManager {
    *
    * @throws DatabaseException if the node refuses the session
    */
-  public Session openSession(Map<String, String> startupParameters, ClientConnection connection) {
+  public Session openSession(
+      SessionRole role, Map<String, String> startupParameters, ClientConnection connection) {
     if (!isServing) {
       throw new DatabaseException(
           SqlState.CANNOT_CONNECT_NOW,
@@ -121,7 +127,7 @@ public final class SessionManager {
           SqlState.TOO_MANY_CONNECTIONS,
           "sorry, too many clients already: max_connections is " + maxSessionCount);
     }
-    Settings settings = StartupParameters.readSettings(startupParameters);
+    Settings settings = StartupParameters.readSettings(role, startupParameters);
     int processId = allocateProcessId();
     Session session =
         new Session(

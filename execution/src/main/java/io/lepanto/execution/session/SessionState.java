@@ -1,8 +1,11 @@
 package io.lepanto.execution.session;
 
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.ErrorReport;
 import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.type.DateTimes;
 import io.lepanto.execution.function.StatementContext;
+import io.lepanto.execution.security.ErrorFilter;
 import io.lepanto.transaction.Cancellation;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -64,6 +67,12 @@ final class SessionState {
 
   Settings getSettings() {
     return transaction.getSettings();
+  }
+
+  /** Returns what the session's role may see of {@code error}. */
+  ErrorReport filterError(DatabaseException error) {
+    return ErrorFilter.hideRowValues(
+        error.getReport(), transaction.getRole(), services.catalogCache().getLastPolicy());
   }
 
   void sendResponses() {

@@ -3,7 +3,10 @@ package io.lepanto.execution.session;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.execution.catalog.CatalogSnapshot;
+import io.lepanto.execution.security.SessionRole;
+import io.lepanto.sql.analyzer.AnalyzedDefinition;
 import io.lepanto.sql.analyzer.AnalyzedDefinition.CatalogChange;
+import io.lepanto.sql.security.SecurityEntry;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionManager;
 import java.util.List;
@@ -43,6 +46,7 @@ final class SessionTransaction {
   private @Nullable Transaction abortedAttempt;
   private @Nullable Transaction transaction;
   private volatile List<CatalogChange> catalogChanges = List.of();
+  private volatile List<SecurityEntry.Change> securityChanges = List.of();
 
   SessionTransaction(TransactionManager manager, Settings settings) {
     this.manager = manager;
@@ -145,6 +149,11 @@ final class SessionTransaction {
     isReadOnly = newIsReadOnly;
   }
 
+  /** May be called from any thread. */
+  SessionRole getRole() {
+    return initialSettings.getRole();
+  }
+
   Settings getSettings() {
     return currentSettings;
   }
@@ -174,16 +183,18 @@ final class SessionTransaction {
     currentSettings = settings;
   }
 
-  void addCatalogChanges(List<CatalogChange> changes) {
-    catalogChanges = Stream.concat(catalogChanges.stream(), changes.stream()).toList();
+  void addCatalogChanges(AnalyzedDefinition definition) {
+    securityChanges =
+        Stream.concat(securityChanges.stream(), definition.securityChanges().stream()).toList();
+    catalogChanges = Stream.concat(catalogChanges.stream(), definition.changes().stream()).toList();
   }
 
   boolean hasCatalogChanges() {
-    return !catalogChanges.isEmpty();
+    return !catalogChanges.isEmpty() || !securityChanges.isEmpty();
   }
 
   /** Returns {@code committedCatalog} together with this transaction's own DDL. */
   CatalogSnapshot viewCatalog(CatalogSnapshot committedCatalog) {
-    return committedCatalog.applyChanges(catalogChanges);
+    return committedCatalog.applyChanges(catalogChanges).applySecurityChanges(securityChanges);
   }
 }

@@ -40,6 +40,7 @@ enum Setting {
   LOCK_TIMEOUT("0", acceptOnly("0")),
   MAX_IDENTIFIER_LENGTH(Integer.toString(SyntaxLimits.MAX_IDENTIFIER_BYTES), null),
   MAX_INDEX_KEYS("32", null),
+  PASSWORD_ENCRYPTION("scram-sha-256", acceptOnly("scram-sha-256")),
   QUERY_MEMORY_LIMIT("0", SettingValues.MEMORY::normalizeValue),
   RELAY_FAN_OUT("16", acceptChoice("0", "1", "2", "4", "8", "16", "32", "64")),
   RUNTIME_FILTERS("on", acceptBoolean()),

@@ -2,6 +2,7 @@ package io.lepanto.execution.session;
 
 import io.lepanto.common.type.DateTimes;
 import io.lepanto.execution.dataflow.QueryOptions;
+import io.lepanto.execution.security.SessionRole;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.EnumMap;
@@ -11,15 +12,15 @@ import java.util.TreeMap;
 
 /** A value for every {@link Setting}. Immutable, so a rollback only restores a reference. */
 final class Settings {
-  static final Settings DEFAULT = new Settings(new EnumMap<>(Setting.class));
-
   private final EnumMap<Setting, String> changedValues;
+  private final SessionRole role;
   private final String timeZoneName;
   private final ZoneId timeZone;
   private final Duration statementTimeout;
   private final Duration idleTimeout;
 
-  private Settings(EnumMap<Setting, String> changedValues) {
+  private Settings(EnumMap<Setting, String> changedValues, SessionRole role) {
+    this.role = role;
     this.changedValues = changedValues;
     timeZoneName = getValue(Setting.TIMEZONE);
     timeZone = DateTimes.parseTimeZone(timeZoneName);
@@ -35,7 +36,19 @@ final class Settings {
     }
     EnumMap<Setting, String> values = new EnumMap<>(changedValues);
     values.put(setting, normalizedValue);
-    return new Settings(values);
+    return new Settings(values, role);
+  }
+
+  /** Returns the default settings of a session of {@code role}. */
+  static Settings createForRole(SessionRole role) {
+    EnumMap<Setting, String> values = new EnumMap<>(Setting.class);
+    values.put(Setting.SESSION_AUTHORIZATION, role.name());
+    values.put(Setting.IS_SUPERUSER, role.wasSuperuser() ? "on" : "off");
+    return new Settings(values, role);
+  }
+
+  SessionRole getRole() {
+    return role;
   }
 
   String getValue(Setting setting) {

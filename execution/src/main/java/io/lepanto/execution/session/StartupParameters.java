@@ -2,6 +2,7 @@ package io.lepanto.execution.session;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.execution.security.SessionRole;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,8 +16,9 @@ final class StartupParameters {
   private StartupParameters() {}
 
   /** Returns the session's initial settings, or throws if the node must refuse the connection. */
-  static Settings readSettings(Map<String, String> parameters) {
-    Settings settings = applyOptions(Settings.DEFAULT, parameters.getOrDefault("options", ""));
+  static Settings readSettings(SessionRole role, Map<String, String> parameters) {
+    Settings settings =
+        applyOptions(Settings.createForRole(role), parameters.getOrDefault("options", ""));
     for (Map.Entry<String, String> parameter : parameters.entrySet()) {
       String value = parameter.getValue();
       switch (parameter.getKey()) {

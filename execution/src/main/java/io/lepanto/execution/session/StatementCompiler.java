@@ -16,6 +16,9 @@ import io.lepanto.execution.function.FunctionRegistry;
 import io.lepanto.execution.function.StatementContext;
 import io.lepanto.execution.keyed.KeyedStatement;
 import io.lepanto.execution.operator.OperatorFunctions;
+import io.lepanto.execution.security.ErrorFilter;
+import io.lepanto.execution.security.PlanPermits;
+import io.lepanto.execution.security.SessionRole;
 import io.lepanto.sql.analyzer.AnalyzedStatement;
 import io.lepanto.sql.analyzer.Analyzer;
 import io.lepanto.sql.ast.Statement;
@@ -32,7 +35,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -118,16 +120,20 @@ final class StatementCompiler {
         : null;
   }
 
-  /** Returns the cached plan if the cached catalog agrees with it, without waiting. */
+  /** Returns the cached plan if the cached catalog agrees with it and permits it. Does not wait. */
   @Nullable CompiledQuery findCurrentQuery(
       ParsedStatement statement, SessionTransaction transaction) {
     CompiledQuery query = statement.getLastQuery();
     if (query == null || query.relations().isEmpty()) {
       return query;
     }
-    CompletableFuture<CatalogSnapshot> catalog = catalogCache.getCatalog();
-    return catalog.state() == Future.State.SUCCESS
-            && isCurrent(query, transaction.viewCatalog(catalog.resultNow()))
+    CatalogSnapshot committed = catalogCache.findCatalog();
+    if (committed == null) {
+      return null;
+    }
+    CatalogSnapshot catalog = transaction.viewCatalog(committed);
+    return isCurrent(query, catalog)
+            && query.permits().isPermitted(catalog.getPolicy(), transaction.getRole())
         ? query
         : null;
   }
@@ -140,10 +146,11 @@ final class StatementCompiler {
         () -> {
           CatalogSnapshot cached = Futures.awaitResult(catalogCache.getCatalog());
           try {
-            return getOrCompile(statement, transaction.viewCatalog(cached));
+            return getPermittedQuery(
+                statement, transaction.viewCatalog(cached), transaction.getRole());
           } catch (DatabaseException _) {
             // An error has no version check, so it must not rest on a cache that missed DDL.
-            return getOrCompile(statement, readCatalog(transaction));
+            return getPermittedQuery(statement, readCatalog(transaction), transaction.getRole());
           }
         });
   }
@@ -156,6 +163,13 @@ final class StatementCompiler {
   /** Optimizes a statement for a dataflow that checks the versions of {@code relations}. Blocks. */
   CompiledQuery optimizeStatement(AnalyzedStatement analyzed, List<Relation> relations) {
     return createQuery(analyzed, relations, describeShape(analyzed), false);
+  }
+
+  private CompiledQuery getPermittedQuery(
+      ParsedStatement statement, CatalogSnapshot catalog, SessionRole role) {
+    CompiledQuery query = getOrCompile(statement, catalog);
+    query.permits().checkPermitted(catalog.getPolicy(), role);
+    return query;
   }
 
   private CompiledQuery getOrCompile(ParsedStatement statement, CatalogSnapshot catalog) {
@@ -198,6 +212,7 @@ final class StatementCompiler {
         plan,
         features,
         relations,
+        new PlanPermits(analyzed.requirements()),
         keyed,
         environment.clock().getNanos());
   }
@@ -213,7 +228,12 @@ final class StatementCompiler {
   private List<ParsedStatement> parseStatements(CacheKey key) {
     List<DataType> declaredTypes =
         Arrays.stream(key.typeOids().array()).mapToObj(StatementCompiler::getType).toList();
-    List<Statement> syntaxTrees = Parser.parseStatements(key.text());
+    List<Statement> syntaxTrees;
+    try {
+      syntaxTrees = Parser.parseStatements(key.text());
+    } catch (DatabaseException e) {
+      throw ErrorFilter.hidePassword(e, key.text());
+    }
     List<ParsedStatement> statements =
         syntaxTrees.isEmpty()
             ? List.of(new ParsedStatement(key.text(), null, declaredTypes))

@@ -22,9 +22,12 @@ import io.lepanto.execution.dataflow.QueryRequest;
 import io.lepanto.execution.dataflow.QueryResult;
 import io.lepanto.execution.function.StatementContext;
 import io.lepanto.execution.operator.RowSource;
+import io.lepanto.execution.security.ScramVerifier;
+import io.lepanto.sql.analyzer.AccessAnalyzer;
 import io.lepanto.sql.analyzer.AnalyzedCopy;
 import io.lepanto.sql.analyzer.AnalyzedDefinition;
 import io.lepanto.sql.analyzer.AnalyzedStatement;
+import io.lepanto.sql.ast.AccessStatement;
 import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.ast.RelationName;
 import io.lepanto.sql.ast.Statement;
@@ -32,6 +35,7 @@ import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.explain.PlanPrinter;
 import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.security.Principal;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.protocol.Futures;
 import java.util.ArrayList;
@@ -131,6 +135,7 @@ final class WorkerStatement {
   }
 
   String runCall(Statement.Call call) {
+    readPrincipal().checkSuperuser("call " + call.name());
     RowChunkBuilder rows = inputs.portal().createRowBuilder(inputs.settings(), sink);
     services.backup().runProcedure(call, new ProcedureCaller()).forEach(rows::addTextRow);
     rows.finishRows();
@@ -141,7 +146,7 @@ final class WorkerStatement {
       Statement.Copy copy,
       CatalogSnapshot catalog,
       Function<CopyFormat, CopySource> sourceFactory) {
-    AnalyzedCopy analyzed = compiler.getAnalyzer().analyzeCopy(copy, catalog);
+    AnalyzedCopy analyzed = analyzeCopy(copy, catalog);
     CopyFormat format = createFormat(copy, analyzed);
     RowSource reader =
         new CopyReader(
@@ -155,7 +160,7 @@ final class WorkerStatement {
   }
 
   String copyToClient(Statement.Copy copy) {
-    AnalyzedCopy analyzed = compiler.getAnalyzer().analyzeCopy(copy, readCatalog());
+    AnalyzedCopy analyzed = analyzeCopy(copy, readCatalog());
     CopyFormat format = createFormat(copy, analyzed);
     CompiledQuery query =
         compiler.optimizeStatement(analyzed.statement(), analyzed.statement().relations());
@@ -171,21 +176,46 @@ final class WorkerStatement {
     return "COPY " + rowCount;
   }
 
+  private AnalyzedCopy analyzeCopy(Statement.Copy copy, CatalogSnapshot catalog) {
+    AnalyzedCopy analyzed = compiler.getAnalyzer().analyzeCopy(copy, catalog);
+    catalog.getPolicy().checkRequirements(getRoleId(), analyzed.statement().requirements());
+    return analyzed;
+  }
+
+  String runAccessChange(AccessStatement statement) {
+    CatalogSnapshot catalog = readCatalog();
+    return applyDefinition(
+        createAccessAnalyzer(catalog).analyzeStatement(statement, ScramVerifier::encodePassword),
+        catalog);
+  }
+
   String runDefinition(DefinitionStatement statement) {
     CatalogWriter writer = services.catalogWriter();
     CatalogSnapshot catalog = readCatalog();
     AnalyzedDefinition definition =
         compiler.getAnalyzer().analyzeDefinition(statement, catalog, writer::allocateId);
+    RestoreGuard.checkDefinition(definition, catalog.getPolicy().resolvePrincipal(getRoleId()));
+    return applyDefinition(
+        createAccessAnalyzer(catalog).authorizeDefinition(statement, definition), catalog);
+  }
+
+  private AccessAnalyzer createAccessAnalyzer(CatalogSnapshot catalog) {
+    return new AccessAnalyzer(
+        catalog, catalog.getPolicy(), getRoleId(), services.catalogWriter()::allocateId);
+  }
+
+  private String applyDefinition(AnalyzedDefinition definition, CatalogSnapshot catalog) {
+    CatalogWriter writer = services.catalogWriter();
     for (String notice : definition.notices()) {
       ErrorReport report = new ErrorReport(SqlState.SUCCESSFUL_COMPLETION, notice, Map.of());
       sink.accept(new Response.Diagnostic(Response.Severity.NOTICE, report));
     }
-    if (definition.changes().isEmpty()) {
+    if (definition.changes().isEmpty() && definition.securityChanges().isEmpty()) {
       return definition.commandTag();
     }
     writer.beginDefinition(transaction, definition);
     CatalogWriter.checkDefinition(definition, catalog, readCatalog());
-    inputs.session().addCatalogChanges(definition.changes());
+    inputs.session().addCatalogChanges(definition);
     AnalyzedStatement load = definition.load();
     // The load needs no version check: its relations are locked, and some already replaced.
     long rowCount = load == null ? 0 : runWrite(load, List.of(), Map.of());
@@ -229,10 +259,12 @@ final class WorkerStatement {
       CatalogSnapshot catalog = readCatalog();
       for (String name : query.features().getSystemTableNames()) {
         allSources.put(
-            name, SystemTables.createSource(name, catalog, inputs.settings().collectValues()));
+            name,
+            SystemTables.createSource(
+                name, catalog, catalog.getPolicy(), inputs.settings().collectValues()));
       }
       if (query.features().readsDescriptions()) {
-        settings.putAll(ObjectDescriptions.describeObjects(catalog));
+        settings.putAll(ObjectDescriptions.describeObjects(catalog, catalog.getPolicy()));
       }
     }
     QueryRequest request =
@@ -268,6 +300,17 @@ final class WorkerStatement {
         context.timeZone(),
         context.fragmentCount(),
         settings);
+  }
+
+  private long getRoleId() {
+    return inputs.session().getRole().id();
+  }
+
+  /** Returns the session's role with its current rights. */
+  private Principal readPrincipal() {
+    return inputs.session().getRole().isAdministrator()
+        ? Principal.ADMINISTRATOR
+        : readCatalog().getPolicy().resolvePrincipal(getRoleId());
   }
 
   private CatalogSnapshot readCatalog() {

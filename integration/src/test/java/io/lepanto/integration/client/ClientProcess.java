@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** A client program whose environment points at node 0 of a cluster. */
-final class ClientProcess implements AutoCloseable {
+public final class ClientProcess implements AutoCloseable {
   private static final long TIMEOUT_SECONDS = 300;
 
   private final Process process;
@@ -41,7 +41,7 @@ final class ClientProcess implements AutoCloseable {
   }
 
   /** Runs {@code command}, expects it to succeed, and returns its output. */
-  static String runCommand(LocalCluster cluster, String... command)
+  public static String runCommand(LocalCluster cluster, String... command)
       throws IOException, InterruptedException {
     try (ClientProcess client = new ClientProcess(cluster, List.of(command))) {
       String output = client.awaitOutput();

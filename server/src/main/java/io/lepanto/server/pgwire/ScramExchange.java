@@ -5,11 +5,14 @@ import com.ongres.scram.common.ScramMechanism;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.execution.security.ScramVerifier;
+import io.lepanto.execution.security.SessionRole;
+import io.lepanto.server.security.Authenticator;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The server side of one SCRAM-SHA-256 exchange (RFC 5802), without channel binding. */
 final class ScramExchange {
@@ -22,12 +25,14 @@ final class ScramExchange {
       Pattern.compile("(?<signed>.*),p=(?<proof>[A-Za-z0-9+/]{43}=)");
 
   private final ScramVerifier verifier;
+  private final @Nullable SessionRole role;
   private final String clientFirstBare;
   private final String serverFirst;
   private final String expectedFinalPrefix;
 
-  ScramExchange(ScramVerifier verifier, String clientFirst) {
-    this.verifier = verifier;
+  ScramExchange(Authenticator.Account account, String clientFirst) {
+    verifier = account.verifier();
+    role = account.role();
     Matcher matcher = matchMessage(CLIENT_FIRST, clientFirst);
     byte[] serverNonce = new byte[NONCE_BYTES];
     RANDOM.nextBytes(serverNonce);
@@ -43,21 +48,28 @@ final class ScramExchange {
     return serverFirst;
   }
 
-  /** Returns the server-final message. An unknown user and a wrong password fail alike. */
-  String verifyProof(String userName, String clientFinal) {
+  /** {@code serverFinal} goes to the client. */
+  record Login(SessionRole role, String serverFinal) {}
+
+  /** An unknown user and a wrong password fail alike. */
+  Login verifyProof(String userName, String clientFinal) {
     Matcher matcher = matchMessage(CLIENT_FINAL, clientFinal);
     if (!clientFinal.startsWith(expectedFinalPrefix)) {
       throw MessageReader.createViolation("SCRAM channel binding or nonce does not match");
     }
     String transcript = clientFirstBare + "," + serverFirst + "," + matcher.group("signed");
     byte[] proof = Base64.getDecoder().decode(matcher.group("proof"));
-    if (!ScramFunctions.verifyClientProof(MECHANISM, proof, verifier.storedKey(), transcript)) {
+    if (!ScramFunctions.verifyClientProof(MECHANISM, proof, verifier.storedKey(), transcript)
+        || role == null) {
       throw new DatabaseException(
           SqlState.INVALID_PASSWORD,
           "password authentication failed for user \"%s\"".formatted(userName));
     }
-    return "v="
-        + encodeBase64(ScramFunctions.serverSignature(MECHANISM, verifier.serverKey(), transcript));
+    return new Login(
+        role,
+        "v="
+            + encodeBase64(
+                ScramFunctions.serverSignature(MECHANISM, verifier.serverKey(), transcript)));
   }
 
   private static Matcher matchMessage(Pattern pattern, String message) {

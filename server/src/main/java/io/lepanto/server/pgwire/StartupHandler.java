@@ -7,6 +7,7 @@ import io.lepanto.execution.security.ScramVerifier;
 import io.lepanto.execution.session.CancelKey;
 import io.lepanto.rpc.security.LoginGate;
 import io.lepanto.rpc.security.TlsContexts;
+import io.lepanto.server.security.Authenticator;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -196,12 +197,12 @@ final class StartupHandler extends ByteToMessageDecoder {
     String clientFirst = reader.readText(reader.readInt());
     reader.checkFullyRead();
     isSuspended = true;
-    CompletableFuture<ScramVerifier> verifier = services.authenticator().findVerifier(user);
-    verifier.whenCompleteAsync(
+    CompletableFuture<Authenticator.Account> account = services.authenticator().findAccount(user);
+    account.whenCompleteAsync(
         (_, _) ->
             runStep(
                 context,
-                () -> sendChallenge(context, new ScramExchange(verifier.join(), clientFirst))),
+                () -> sendChallenge(context, new ScramExchange(account.join(), clientFirst))),
         context.executor());
   }
 
@@ -214,14 +215,14 @@ final class StartupHandler extends ByteToMessageDecoder {
             writer.writeAuthentication(AUTHENTICATION_SASL_CONTINUE, newExchange.getServerFirst()));
   }
 
-  private void moveToEventLoop(ChannelHandlerContext context, String serverFinal) {
+  private void moveToEventLoop(ChannelHandlerContext context, ScramExchange.Login login) {
     isSuspended = true;
     Channel channel = context.channel();
     LoginGate.markAuthenticated(channel);
     ChannelFutureListener startSession =
         registration -> {
           if (registration.isSuccess()) {
-            runStep(context, () -> startSession(context, serverFinal));
+            runStep(context, () -> startSession(context, login));
           }
         };
     EventLoopGroup socketLoop = services.socketLoops().get();
@@ -231,15 +232,16 @@ final class StartupHandler extends ByteToMessageDecoder {
             _ -> socketLoop.execute(() -> socketLoop.register(channel).addListener(startSession)));
   }
 
-  private void startSession(ChannelHandlerContext context, String serverFinal) {
+  private void startSession(ChannelHandlerContext context, ScramExchange.Login login) {
     sendMessages(
         context,
         writer -> {
-          writer.writeAuthentication(AUTHENTICATION_SASL_FINAL, serverFinal);
+          writer.writeAuthentication(AUTHENTICATION_SASL_FINAL, login.serverFinal());
           writer.writeAuthentication(AUTHENTICATION_OK, "");
         });
     SessionLink link = new SessionLink(context.channel(), services.sessionLoop().next());
-    link.openSession(connection -> services.sessionManager().openSession(parameters, connection));
+    link.openSession(
+        connection -> services.sessionManager().openSession(login.role(), parameters, connection));
     SessionHandler handler = new SessionHandler(context.channel(), link, services.limits());
     context.pipeline().addLast(handler).remove(this);
   }

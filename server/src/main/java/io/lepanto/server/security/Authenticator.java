@@ -3,50 +3,79 @@ package io.lepanto.server.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
+import io.lepanto.execution.catalog.CatalogCache;
 import io.lepanto.execution.security.ScramVerifier;
+import io.lepanto.execution.security.SessionRole;
 import io.lepanto.sql.security.Principal;
+import io.lepanto.sql.security.RoleDescriptor;
 import io.lepanto.transaction.protocol.Futures;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the verifier against which a login is checked. Thread-safe.
  *
- * <p>An unknown user gets a verifier that no password matches, with a salt that is equal on all
- * nodes, so a client cannot tell it from a known user.
+ * <p>The built-in superuser needs no catalog, and any other role needs any one fragment. A name
+ * that cannot log in gets a verifier that no password matches, with a salt that is equal on all
+ * nodes, so a client cannot tell it from one that can.
  */
 public final class Authenticator {
-  private final byte[] clusterSecret;
-  private final ScramVerifier administratorVerifier;
+  /** {@code role} is null if no password matches {@code verifier}. */
+  public record Account(ScramVerifier verifier, @Nullable SessionRole role) {}
 
-  public Authenticator(String administratorPassword, byte[] clusterSecret) {
+  private final byte[] clusterSecret;
+  private final CatalogCache catalogCache;
+  private final Account administrator;
+
+  public Authenticator(
+      String administratorPassword, byte[] clusterSecret, CatalogCache catalogCache) {
     this.clusterSecret = clusterSecret;
-    administratorVerifier =
-        ScramVerifier.deriveVerifier(
-            administratorPassword,
-            deriveSalt(Principal.ADMINISTRATOR.name()),
-            ScramVerifier.DEFAULT_ITERATION_COUNT);
+    this.catalogCache = catalogCache;
+    byte[] salt = deriveSalt(SessionRole.ADMINISTRATOR.name());
+    administrator =
+        new Account(
+            ScramVerifier.deriveVerifier(
+                administratorPassword, salt, ScramVerifier.DEFAULT_ITERATION_COUNT),
+            SessionRole.ADMINISTRATOR);
   }
 
-  public CompletableFuture<ScramVerifier> findVerifier(String userName) {
-    return CompletableFuture.completedFuture(
-        userName.equals(Principal.ADMINISTRATOR.name())
-            ? administratorVerifier
-            : createUnmatchableVerifier(userName));
+  /** The result reflects every change of the role that was acknowledged before this call. */
+  public CompletableFuture<Account> findAccount(String userName) {
+    if (userName.equals(SessionRole.ADMINISTRATOR.name())) {
+      return CompletableFuture.completedFuture(administrator);
+    }
+    return catalogCache
+        .confirmEntry(RoleDescriptor.formatKey(userName))
+        .thenApply(catalog -> createAccount(userName, catalog.getPolicy().findRole(userName)));
   }
 
   /** Returns the user if it may log in with {@code password}. Blocks. */
   public Optional<Principal> verifyPassword(String userName, String password) {
-    return Futures.awaitResult(findVerifier(userName)).matchesPassword(password)
-        ? Optional.of(Principal.ADMINISTRATOR)
-        : Optional.empty();
+    Account account = Futures.awaitResult(findAccount(userName));
+    SessionRole role = account.role();
+    if (!account.verifier().matchesPassword(password) || role == null) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        role.isAdministrator()
+            ? Principal.ADMINISTRATOR
+            : Futures.awaitResult(catalogCache.getCatalog())
+                .getPolicy()
+                .resolvePrincipal(role.id()));
   }
 
-  private ScramVerifier createUnmatchableVerifier(String userName) {
-    byte[] zeroKey = new byte[administratorVerifier.storedKey().length];
-    return new ScramVerifier(
-        ScramVerifier.DEFAULT_ITERATION_COUNT, deriveSalt(userName), zeroKey, zeroKey);
+  private Account createAccount(String userName, @Nullable RoleDescriptor role) {
+    if (role != null && role.canLogin() && role.verifier() != null) {
+      return new Account(
+          ScramVerifier.parseVerifier(role.verifier()), SessionRole.describeRole(role));
+    }
+    byte[] zeroKey = new byte[administrator.verifier().storedKey().length];
+    return new Account(
+        new ScramVerifier(
+            ScramVerifier.DEFAULT_ITERATION_COUNT, deriveSalt(userName), zeroKey, zeroKey),
+        null);
   }
 
   private byte[] deriveSalt(String userName) {

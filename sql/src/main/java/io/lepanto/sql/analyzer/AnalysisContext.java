@@ -34,6 +34,7 @@ final class AnalysisContext {
   private final Set<Relation> relations = new LinkedHashSet<>();
   private final DependencyTracker dependencies = new DependencyTracker();
   private final OriginTracker origins = new OriginTracker();
+  private final PrivilegeTracker privileges = new PrivilegeTracker();
   private int nextId;
   private int nodeCount;
   private int depth;
@@ -63,6 +64,10 @@ final class AnalysisContext {
 
   OriginTracker getOrigins() {
     return origins;
+  }
+
+  PrivilegeTracker getPrivileges() {
+    return privileges;
   }
 
   int allocateId() {
@@ -165,6 +170,7 @@ final class AnalysisContext {
         origins.traceOutputs(root),
         coercer.getParameterTypes(),
         getRelations(),
+        privileges.listRequirements(locksRows),
         locksRows,
         nextId);
   }

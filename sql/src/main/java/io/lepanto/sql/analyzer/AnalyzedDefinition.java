@@ -1,6 +1,7 @@
 package io.lepanto.sql.analyzer;
 
 import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.security.SecurityEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +19,15 @@ import org.jspecify.annotations.Nullable;
  * @param load a statement that fills or validates the new tables
  * @param dependencies the relations that must still be as they were analyzed when this commits
  * @param notices messages for the client, such as that IF EXISTS skipped a table
+ * @param securityChanges the roles and access lists that are written together with {@code changes}
  */
 public record AnalyzedDefinition(
     String commandTag,
     List<CatalogChange> changes,
     @Nullable AnalyzedStatement load,
     List<Relation> dependencies,
-    List<String> notices) {
+    List<String> notices,
+    List<SecurityEntry.Change> securityChanges) {
 
   /** The old and new content of one catalog row. Null means that the row is absent. */
   public record CatalogChange(String name, @Nullable Relation before, @Nullable Relation after) {}

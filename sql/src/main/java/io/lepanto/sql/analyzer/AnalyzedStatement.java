@@ -3,6 +3,7 @@ package io.lepanto.sql.analyzer;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.security.Requirement;
 import java.util.List;
 
 /**
@@ -12,6 +13,7 @@ import java.util.List;
  *     RETURNING columns or with no columns.
  * @param columnNames the name of each output of {@code root}
  * @param relations every relation that the plan depends on; it is stale once one of them changes
+ * @param requirements the privileges that it needs
  * @param locksRows whether a query has FOR UPDATE or a similar clause
  * @param nextId the lowest id that no column or WITH query of {@code root} has
  */
@@ -22,6 +24,7 @@ public record AnalyzedStatement(
     List<ColumnOrigin> columnOrigins,
     List<DataType> parameterTypes,
     List<Relation> relations,
+    List<Requirement> requirements,
     boolean locksRows,
     int nextId) {
 

@@ -21,6 +21,7 @@ import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.security.Privilege;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -123,6 +124,7 @@ public final class Analyzer {
     }
     List<Column> inputColumns = new ArrayList<>(columns);
     inputColumns.add(context.createColumn("line_number", DataType.BIGINT));
+    writes.requirePrivilege(Privilege.INSERT, values.keySet());
     PlanNode input = new PlanNode.GatewayInput(AnalyzedCopy.INPUT_NAME, List.copyOf(inputColumns));
     return new AnalyzedCopy(
         writes.createCopyInsert(input, values),

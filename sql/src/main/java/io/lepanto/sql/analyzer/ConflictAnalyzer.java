@@ -20,6 +20,7 @@ import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.SortKey;
+import io.lepanto.sql.security.Privilege;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +87,9 @@ final class ConflictAnalyzer {
 
   PlanNode.Write analyzeOnConflict(DataStatement.OnConflict clause, String targetName) {
     List<Arbiter> arbiters = resolveArbiters(clause);
+    if (clause.constraint() != null || !clause.columns().isEmpty()) {
+      writes.requirePrivilege(Privilege.SELECT, arbiters.getFirst().columns());
+    }
     return clause.assignments().isEmpty()
         ? planDoNothing(arbiters)
         : planDoUpdate(clause, arbiters.getFirst(), targetName);
@@ -198,8 +202,8 @@ final class ConflictAnalyzer {
     Scope updateScope =
         scope.withVariables(
             RangeVariable.concatenate(
-                List.of(RangeVariable.createForRelation(targetName, table, oldRow)),
-                List.of(RangeVariable.createForRelation("excluded", table, proposedRow))));
+                List.of(writes.createTarget(targetName, oldRow)),
+                List.of(writes.createTarget("excluded", proposedRow))));
     List<Expression> updatedRow =
         writes.analyzeAssignments(updateScope, clause.assignments(), oldRow);
     Expression isNew = new IsNull(new ColumnReference(oldRow.get(arbiter.columns().getFirst())));

@@ -75,7 +75,8 @@ final class DefinitionAnalyzer {
         List.copyOf(changes.values()),
         load,
         context.getRelations(),
-        List.copyOf(notices));
+        List.copyOf(notices),
+        List.of());
   }
 
   private void addChange(String name, @Nullable Relation before, @Nullable Relation after) {

@@ -90,7 +90,7 @@ final class FromClauseAnalyzer {
     return new RowSource(plan, List.of(new RangeVariable(name, fields, true)));
   }
 
-  private static RowSource applyAlias(RowSource source, FromItem.@Nullable Alias alias) {
+  private RowSource applyAlias(RowSource source, FromItem.@Nullable Alias alias) {
     if (alias == null) {
       return source;
     }
@@ -104,6 +104,7 @@ final class FromClauseAnalyzer {
         IntStream.range(0, fields.size())
             .mapToObj(index -> new Field(names.get(index), fields.get(index).column()))
             .toList();
+    context.getPrivileges().trackAliases(fields, renamed);
     return new RowSource(source.plan(), List.of(new RangeVariable(alias.name(), renamed, true)));
   }
 
@@ -145,8 +146,9 @@ final class FromClauseAnalyzer {
     if (scope.view() == null && !(relation instanceof SystemTable)) {
       context.getDependencies().addRead(relation, columns);
     }
+    RangeVariable variable = RangeVariable.createForRelation(name.name(), relation, columns);
     return new RowSource(
-        plan, List.of(RangeVariable.createForRelation(name.name(), relation, columns)));
+        plan, List.of(context.getPrivileges().trackScan(variable, relation, scope.view())));
   }
 
   /** A view sees only the columns that {@code relation} had when the view was created. */

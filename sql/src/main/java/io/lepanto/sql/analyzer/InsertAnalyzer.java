@@ -14,6 +14,7 @@ import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression.Constant;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.SortKey;
+import io.lepanto.sql.security.Privilege;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +43,7 @@ final class InsertAnalyzer {
       int columnIndex = targetColumns.get(values.size());
       values.put(columnIndex, writes.convertValue(output.toOperand(), columnIndex));
     }
+    writes.requirePrivilege(Privilege.INSERT, values.keySet());
     String targetName = WritePlanner.getVariableName(insert.target());
     DataStatement.OnConflict onConflict = insert.onConflict();
     PlanNode.Write write;
@@ -53,8 +55,7 @@ final class InsertAnalyzer {
       write = conflicts.analyzeOnConflict(onConflict, targetName);
       oldRow = conflicts.getOldRow();
     }
-    RangeVariable target =
-        RangeVariable.createForRelation(targetName, writes.getTable(), write.newRow());
+    RangeVariable target = writes.createTarget(targetName, write.newRow());
     return writes.analyzeReturning(
         scope.withVariables(List.of(target)),
         writes.addIndexWrites(write, oldRow),

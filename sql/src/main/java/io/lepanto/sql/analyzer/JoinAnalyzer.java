@@ -111,6 +111,7 @@ final class JoinAnalyzer {
     }
     Column column = matches.getFirst().column();
     context.getDependencies().addReference(column);
+    context.getPrivileges().addReference(matches.getFirst());
     return new Operand(new ColumnReference(column), AnalysisErrors.NO_POSITION);
   }
 

@@ -152,6 +152,7 @@ record Scope(
 
   private ColumnReference createReference(Field field, int position) {
     getContext().getDependencies().addReference(field.column());
+    getContext().getPrivileges().addReference(field);
     return level.createInputReference(field.column(), position);
   }
 

@@ -7,6 +7,7 @@ import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.security.Privilege;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +32,7 @@ final class UpdateAnalyzer {
     PlanNode.Scan scan = context.createScan(table);
     oldRow = scan.columns();
     Scope fromScope = outerScope.createChild();
-    RowSource source =
-        new RowSource(scan, List.of(RangeVariable.createForRelation(targetName, table, oldRow)));
+    RowSource source = new RowSource(scan, List.of(writes.createTarget(targetName, oldRow)));
     if (!from.isEmpty()) {
       source = source.crossJoin(new FromClauseAnalyzer(fromScope).analyzeFromList(from));
     }
@@ -62,13 +62,13 @@ final class UpdateAnalyzer {
         writes.createUpdate(
             matchingRows, oldRow, writes.analyzeAssignments(scope, update.assignments(), oldRow));
     List<RangeVariable> variables = new ArrayList<>(scope.variables());
-    variables.set(
-        0, RangeVariable.createForRelation(targetName, writes.getTable(), write.newRow()));
+    variables.set(0, writes.createTarget(targetName, write.newRow()));
     return writes.analyzeReturning(
         scope.withVariables(variables), writes.addIndexWrites(write, oldRow), update.returning());
   }
 
   private QueryResult planDelete(DataStatement.Delete delete) {
+    writes.requirePrivilege(Privilege.DELETE, List.of());
     PlanNode.Write write = writes.createWrite(matchingRows, oldRow, List.of());
     return writes.analyzeReturning(scope, writes.addIndexWrites(write, oldRow), delete.returning());
   }

@@ -20,7 +20,9 @@ import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression.Constant;
 import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.security.Privilege;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -42,6 +44,15 @@ final class WritePlanner {
 
   TableDescriptor getTable() {
     return table;
+  }
+
+  /** Returns the variable under which the statement itself names a row of the table. */
+  RangeVariable createTarget(String name, List<Column> row) {
+    return context.getPrivileges().createTarget(name, table, row);
+  }
+
+  void requirePrivilege(Privilege privilege, Collection<Integer> columnIndexes) {
+    context.getPrivileges().addRequirement(table, privilege, columnIndexes);
   }
 
   static <T> List<T> selectByIndex(List<T> row, List<Integer> indexes) {
@@ -134,6 +145,7 @@ final class WritePlanner {
       }
       newRow.set(index, analyzeAssignedValue(expressions, assignment.value(), index));
     }
+    requirePrivilege(Privilege.UPDATE, assignedIndexes);
     return newRow;
   }
 

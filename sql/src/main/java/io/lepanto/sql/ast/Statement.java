@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Statement
     permits DataStatement,
         DefinitionStatement,
+        AccessStatement,
         TransactionStatement,
         SessionStatement,
         Statement.Explain,

@@ -36,6 +36,11 @@ public record TableDescriptor(
     this(name, version, schema, columns, primaryKeyName, checks, List.of(), false);
   }
 
+  public TableDescriptor withVersion(long newVersion) {
+    return new TableDescriptor(
+        name, newVersion, schema, columns, primaryKeyName, checks, uniqueIndexes, isIndex);
+  }
+
   /** Returns whether the key was declared, and is not completed by a hidden row id. */
   public boolean hasPrimaryKey() {
     return schema.keyColumns().stream().noneMatch(index -> columns.get(index).isHidden());

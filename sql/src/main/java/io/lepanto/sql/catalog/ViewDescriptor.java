@@ -15,6 +15,9 @@ public record ViewDescriptor(
     String querySql,
     List<Dependency> dependencies)
     implements Relation {
+  public ViewDescriptor withVersion(long newVersion) {
+    return new ViewDescriptor(name, newVersion, columns, querySql, dependencies);
+  }
 
   /**
    * A table or view that the query names.

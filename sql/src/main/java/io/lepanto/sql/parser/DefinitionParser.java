@@ -36,9 +36,9 @@ final class DefinitionParser {
           """
           access aggregate cast collation constraint conversion database default domain event
           extension foreign function global group index language large local materialized operator
-          owned policy procedure publication recursive role routine rule schema sequence server
+          owned policy procedure publication recursive routine rule schema sequence server
           statistics subscription system tablespace temp temporary text transform trigger type
-          unique unlogged user view""");
+          unique unlogged view""");
   private static final Set<String> OTHER_TABLE_KEYWORDS =
       Identifiers.splitWords(
           """

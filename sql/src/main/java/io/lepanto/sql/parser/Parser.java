@@ -21,8 +21,8 @@ public final class Parser {
   private static final Set<String> UNSUPPORTED_STATEMENTS =
       Identifiers.splitWords(
           """
-          checkpoint close cluster comment declare do execute fetch grant import listen load
-          lock merge move notify prepare reassign refresh reindex release revoke savepoint security
+          checkpoint close cluster comment declare do execute fetch import listen load
+          lock merge move notify prepare reassign refresh reindex release savepoint security
           unlisten""");
 
   private final TokenStream tokens;
@@ -73,6 +73,9 @@ public final class Parser {
     String keyword = tokens.peekToken().getBareText();
     if (UNSUPPORTED_STATEMENTS.contains(keyword)) {
       throw tokens.createUnsupported(keyword.toUpperCase(Locale.ROOT));
+    }
+    if (AccessParser.isAtAccessStatement(tokens)) {
+      return new AccessParser(tokens).parseStatement();
     }
     if (SessionStatementParser.KEYWORDS.contains(keyword)) {
       return new SessionStatementParser(tokens).parseStatement();

@@ -1,31 +1,42 @@
 package io.lepanto.sql.security;
 
-import java.util.Set;
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import java.util.Map;
 
 /**
- * A role with everything that it inherits, as of one state of the catalog.
+ * A role with everything that it inherits, as of one {@link AccessPolicy}.
  *
- * @param roleNames the role itself, and each role of which it is a direct or indirect member
+ * @param roleNamesById the role itself, and each role of which it is a direct or indirect member
  */
-public record Principal(String name, boolean isSuperuser, Set<String> roleNames) {
-  /** The built-in superuser, whose password is in each node's {@code password_file}. */
-  public static final Principal ADMINISTRATOR = new Principal("lepanto", true, Set.of("lepanto"));
+public record Principal(
+    long id, String name, boolean isSuperuser, Map<Long, String> roleNamesById) {
+  public static final Principal ADMINISTRATOR =
+      AccessPolicy.EMPTY.resolvePrincipal(RoleDescriptor.ADMINISTRATOR.id());
 
   /** Returns whether it may see the console and the statements of all sessions. */
   public boolean canMonitor() {
-    return hasRole("pg_monitor");
+    return hasRole(RoleDescriptor.MONITOR.id());
   }
 
   public boolean canSeeQueriesOf(String roleName) {
-    return canMonitor() || hasRole(roleName);
+    return canMonitor() || canCancelQueriesOf(roleName);
   }
 
   public boolean canCancelQueriesOf(String roleName) {
-    return hasRole(roleName);
+    return isSuperuser || roleNamesById.containsValue(roleName);
   }
 
-  /** Returns whether it has the privileges of {@code roleName}. */
-  public boolean hasRole(String roleName) {
-    return isSuperuser || roleNames.contains(roleName);
+  /** Returns whether it has the privileges of a role. */
+  public boolean hasRole(long roleId) {
+    return isSuperuser || roleId == RoleDescriptor.PUBLIC_ID || roleNamesById.containsKey(roleId);
+  }
+
+  /** Fails with 42501 unless it is a superuser. {@code action} completes "must be superuser to". */
+  public void checkSuperuser(String action) {
+    if (!isSuperuser) {
+      throw new DatabaseException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "must be superuser to " + action);
+    }
   }
 }

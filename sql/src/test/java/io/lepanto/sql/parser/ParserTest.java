@@ -110,7 +110,7 @@ class ParserTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "GRANT ALL ON t TO u",
+        "GRANT ALL ON t TO u WITH GRANT OPTION",
         "CREATE UNIQUE INDEX i ON t (a)",
         "CREATE TABLE t (a int GENERATED ALWAYS AS IDENTITY)",
         "CREATE TABLE t (a int, FOREIGN KEY (a) REFERENCES u)",

@@ -9,6 +9,8 @@ import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
 import io.lepanto.sql.catalog.ViewDescriptor;
 import io.lepanto.sql.parser.Identifiers;
+import io.lepanto.sql.security.AccessPolicy;
+import io.lepanto.sql.security.AccessPrinter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The catalog as PostgreSQL's objects. OIDs derive from the catalog's own ids: a table has its
  * table id, a view its version, and a unique constraint the id of its hidden table.
  */
-record DatabaseState(Catalog catalog, Map<String, String> settings) {
+record DatabaseState(Catalog catalog, AccessPolicy policy, Map<String, String> settings) {
   static final String OWNER_NAME = "lepanto";
   static final long OWNER_OID = 10;
   static final Map<String, Long> NAMESPACE_OIDS =
@@ -38,7 +40,8 @@ record DatabaseState(Catalog catalog, Map<String, String> settings) {
       String name,
       String kind,
       List<ColumnDescriptor> columns,
-      @Nullable Relation relation) {
+      @Nullable Relation relation,
+      long ownerId) {
     @Nullable TableDescriptor findTable() {
       return relation instanceof TableDescriptor table ? table : null;
     }
@@ -98,11 +101,28 @@ record DatabaseState(Catalog catalog, Map<String, String> settings) {
     }
   }
 
+  long getOwnerId(Relation relation) {
+    return policy.getAccessList(relation.name()).ownerId();
+  }
+
+  String getOwnerName(Relation relation) {
+    return new AccessPrinter(policy).getRoleName(getOwnerId(relation));
+  }
+
+  /** Returns the access list of a column or of the whole relation, or null if it has none. */
+  @Nullable List<String> listAccessItems(ClassEntry entry, int columnIndex) {
+    return entry.schema().equals(Catalog.USER_SCHEMA) && entry.relation() != null
+        ? new AccessPrinter(policy).formatItems(entry.name(), columnIndex)
+        : null;
+  }
+
   Stream<ClassEntry> listClasses() {
     List<ClassEntry> classes = new ArrayList<>();
     for (SystemTable table : SystemTables.listTables()) {
       long oid = FIRST_SYSTEM_TABLE_OID + classes.size();
-      classes.add(new ClassEntry(oid, table.schema(), table.name(), "v", table.columns(), table));
+      classes.add(
+          new ClassEntry(
+              oid, table.schema(), table.name(), "v", table.columns(), table, OWNER_OID));
     }
     for (Relation relation : catalog.listUserRelations()) {
       if (relation instanceof TableDescriptor table) {
@@ -111,7 +131,7 @@ record DatabaseState(Catalog catalog, Map<String, String> settings) {
         classes.add(createUserClass(view.version(), "v", view));
       }
     }
-    return Stream.concat(classes.stream(), listKeys().map(DatabaseState::createIndexClass));
+    return Stream.concat(classes.stream(), listKeys().map(this::createIndexClass));
   }
 
   Stream<Attribute> listAttributes() {
@@ -182,12 +202,25 @@ record DatabaseState(Catalog catalog, Map<String, String> settings) {
             });
   }
 
-  private static ClassEntry createUserClass(long oid, String kind, Relation relation) {
+  private ClassEntry createUserClass(long oid, String kind, Relation relation) {
     return new ClassEntry(
-        oid, Catalog.USER_SCHEMA, relation.name(), kind, relation.columns(), relation);
+        oid,
+        Catalog.USER_SCHEMA,
+        relation.name(),
+        kind,
+        relation.columns(),
+        relation,
+        getOwnerId(relation));
   }
 
-  private static ClassEntry createIndexClass(Constraint key) {
-    return new ClassEntry(key.oid(), Catalog.USER_SCHEMA, key.name(), "i", key.getColumns(), null);
+  private ClassEntry createIndexClass(Constraint key) {
+    return new ClassEntry(
+        key.oid(),
+        Catalog.USER_SCHEMA,
+        key.name(),
+        "i",
+        key.getColumns(),
+        null,
+        getOwnerId(key.table()));
   }
 }

@@ -14,6 +14,8 @@ import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.ViewDescriptor;
 import io.lepanto.sql.parser.SyntaxLimits;
+import io.lepanto.sql.security.AccessList;
+import io.lepanto.sql.security.AccessPrinter;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +58,12 @@ final class PgCatalogTables {
             defineTypes(),
             defineIndexes(),
             defineConstraints());
-    return Stream.of(tables, defineGlobalTables(), defineViews(), defineEmptyTables())
+    return Stream.of(
+            tables,
+            defineGlobalTables(),
+            defineViews(),
+            defineEmptyTables(),
+            RoleTables.defineTables())
         .flatMap(builders -> builders)
         .map(VirtualTable.Builder::build);
   }
@@ -67,7 +74,7 @@ final class PgCatalogTables {
         .addText("relname", ClassEntry::name)
         .addOid("relnamespace", entry -> NAMESPACE_OIDS.get(entry.schema()))
         .addText("relkind", ClassEntry::kind)
-        .addOid("relowner", _ -> OWNER_OID)
+        .addOid("relowner", ClassEntry::ownerId)
         .addOid("relam", PgCatalogTables::getAccessMethod)
         .addOid("reltype reloftype reltablespace reltoastrelid", _ -> 0)
         .addInteger("relnatts", entry -> entry.columns().size())
@@ -80,7 +87,11 @@ final class PgCatalogTables {
         .addText("relpersistence", _ -> "p")
         .addText("relreplident", entry -> entry.findTable() == null ? "n" : "d")
         .addText("relpartbound", _ -> null)
-        .addColumns(TEXT_ARRAY, "reloptions relacl", _ -> null);
+        .addColumns(TEXT_ARRAY, "reloptions", _ -> null)
+        .addStateColumns(
+            TEXT_ARRAY,
+            "relacl",
+            (state, entry) -> state.listAccessItems(entry, AccessList.Grant.ALL_COLUMNS));
   }
 
   private static VirtualTable.Builder<Attribute> defineAttributes() {
@@ -98,7 +109,11 @@ final class PgCatalogTables {
         .addOid("attcollation", attribute -> getCollation(attribute.column().type()))
         .addText("attstorage", _ -> "p")
         .addText("attidentity attgenerated attcompression", _ -> "")
-        .addColumns(TEXT_ARRAY, "attacl attoptions", _ -> null);
+        .addStateColumns(
+            TEXT_ARRAY,
+            "attacl",
+            (state, attribute) -> state.listAccessItems(attribute.owner(), attribute.number() - 1))
+        .addColumns(TEXT_ARRAY, "attoptions", _ -> null);
   }
 
   private static VirtualTable.Builder<Attribute> defineDefaults() {
@@ -170,7 +185,14 @@ final class PgCatalogTables {
             .addOid("oid", NAMESPACE_OIDS::get)
             .addText("nspname", name -> name)
             .addOid("nspowner", _ -> OWNER_OID)
-            .addColumns(TEXT_ARRAY, "nspacl", _ -> null),
+            .addStateColumns(
+                TEXT_ARRAY,
+                "nspacl",
+                (state, name) ->
+                    name.equals(Catalog.USER_SCHEMA)
+                        ? new AccessPrinter(state.policy())
+                            .formatItems(AccessList.SCHEMA, AccessList.Grant.ALL_COLUMNS)
+                        : null),
         defineTable("pg_am", _ -> Stream.of(HEAP_OID, BTREE_OID))
             .addOid("oid", oid -> oid)
             .addText("amname", oid -> oid == HEAP_OID ? "lepanto" : "btree"),
@@ -188,13 +210,6 @@ final class PgCatalogTables {
             .addBoolean("datallowconn", _ -> true)
             .addBoolean("datistemplate", _ -> false)
             .addColumns(TEXT_ARRAY, "datacl", _ -> null),
-        defineTable("pg_roles", _ -> Stream.of(OWNER_NAME))
-            .addOid("oid", _ -> OWNER_OID)
-            .addText("rolname", name -> name)
-            .addBoolean("rolsuper rolinherit rolcanlogin", _ -> true)
-            .addBoolean("rolcreaterole rolcreatedb rolreplication rolbypassrls", _ -> false)
-            .addInteger("rolconnlimit", _ -> -1)
-            .addColumns(DataType.TIMESTAMPTZ, "rolvaliduntil", _ -> null),
         defineTable("pg_settings", state -> state.settings().entrySet().stream())
             .addText("name", Map.Entry::getKey)
             .addText("setting", Map.Entry::getValue));
@@ -205,11 +220,11 @@ final class PgCatalogTables {
         defineTable("pg_tables", DatabaseState::listTables)
             .addText("schemaname", _ -> Catalog.USER_SCHEMA)
             .addText("tablename", TableDescriptor::name)
-            .addText("tableowner", _ -> OWNER_NAME),
+            .addStateColumns(DataType.TEXT, "tableowner", DatabaseState::getOwnerName),
         defineTable("pg_views", DatabaseState::listViews)
             .addText("schemaname", _ -> Catalog.USER_SCHEMA)
             .addText("viewname", ViewDescriptor::name)
-            .addText("viewowner", _ -> OWNER_NAME)
+            .addStateColumns(DataType.TEXT, "viewowner", DatabaseState::getOwnerName)
             .addText("definition", ViewDescriptor::querySql),
         defineTable("pg_indexes", DatabaseState::listKeys)
             .addText("schemaname", _ -> Catalog.USER_SCHEMA)
@@ -225,7 +240,6 @@ final class PgCatalogTables {
   private static Stream<VirtualTable.Builder<?>> defineEmptyTables() {
     return Stream.of(
         defineEmpty("pg_description", "objoid classoid objsubid", "description"),
-        defineEmpty("pg_auth_members", "roleid member", ""),
         defineEmpty("pg_inherits", "inhrelid inhparent inhseqno", "")
             .addBoolean("inhdetachpending", _ -> null),
         defineEmpty("pg_partitioned_table", "partrelid", "partstrat"),

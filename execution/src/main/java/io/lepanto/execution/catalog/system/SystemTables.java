@@ -3,6 +3,7 @@ package io.lepanto.execution.catalog.system;
 import io.lepanto.execution.operator.RowSource;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.SystemTable;
+import io.lepanto.sql.security.AccessPolicy;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -37,8 +38,8 @@ public final class SystemTables {
 
   /** Returns the rows of a system table. They can be produced any number of times. */
   public static RowSource createSource(
-      String qualifiedName, Catalog catalog, Map<String, String> settings) {
+      String qualifiedName, Catalog catalog, AccessPolicy policy, Map<String, String> settings) {
     return Objects.requireNonNull(TABLES_BY_NAME.get(qualifiedName))
-        .createSource(new DatabaseState(catalog, settings));
+        .createSource(new DatabaseState(catalog, policy, settings));
   }
 }

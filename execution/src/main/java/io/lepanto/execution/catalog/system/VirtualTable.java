@@ -10,6 +10,7 @@ import io.lepanto.sql.catalog.SystemTable;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -19,25 +20,25 @@ import org.jspecify.annotations.Nullable;
 record VirtualTable<T>(
     SystemTable relation,
     Function<DatabaseState, Stream<T>> lister,
-    List<Function<T, @Nullable Object>> accessors) {
+    List<BiFunction<DatabaseState, T, @Nullable Object>> accessors) {
   RowSource createSource(DatabaseState state) {
     return consumers -> {
       BatchConsumer consumer = consumers.get();
       lister
           .apply(state)
           .gather(Gatherers.windowFixed(RowBatch.TARGET_ROW_COUNT))
-          .forEach(objects -> consumer.accept(createBatch(objects)));
+          .forEach(objects -> consumer.accept(createBatch(state, objects)));
       consumer.finish();
     };
   }
 
-  private RowBatch createBatch(List<T> objects) {
+  private RowBatch createBatch(DatabaseState state, List<T> objects) {
     RowBatch batch =
         RowBatch.create(
             relation.columns().stream().map(column -> column.type().getRepresentation()).toList());
     for (T object : objects) {
       batch.appendValues(
-          accessors.stream().map(accessor -> convertValue(accessor.apply(object))).toList());
+          accessors.stream().map(accessor -> convertValue(accessor.apply(state, object))).toList());
     }
     return batch;
   }
@@ -61,7 +62,8 @@ record VirtualTable<T>(
     private final String tableName;
     private final Function<DatabaseState, Stream<T>> lister;
     private final List<ColumnDescriptor> columns = new ArrayList<>();
-    private final List<Function<T, @Nullable Object>> accessors = new ArrayList<>();
+    private final List<BiFunction<DatabaseState, T, @Nullable Object>> accessors =
+        new ArrayList<>();
 
     Builder(String schema, String tableName, Function<DatabaseState, Stream<T>> lister) {
       this.schema = schema;
@@ -71,6 +73,12 @@ record VirtualTable<T>(
 
     /** Adds a column with {@code accessor} for each of the space-separated {@code names}. */
     Builder<T> addColumns(DataType type, String names, Function<T, @Nullable Object> accessor) {
+      return addStateColumns(type, names, (_, object) -> accessor.apply(object));
+    }
+
+    /** Adds columns whose values depend on more than the row's object. */
+    Builder<T> addStateColumns(
+        DataType type, String names, BiFunction<DatabaseState, T, @Nullable Object> accessor) {
       Stream.of(names.split(" "))
           .filter(name -> !name.isEmpty())
           .forEach(

@@ -1,0 +1,142 @@
+package io.lepanto.sql.security;
+
+import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.security.AccessList.Grant;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable state of all roles, owners and privileges, which decides what a role may do. */
+public final class AccessPolicy {
+  public static final AccessPolicy EMPTY = new AccessPolicy(Map.of());
+
+  private final Map<String, SecurityEntry> entriesByKey;
+  private final SortedMap<Long, RoleDescriptor> rolesById = new TreeMap<>();
+  private final Map<String, RoleDescriptor> rolesByName = new HashMap<>();
+
+  public AccessPolicy(Map<String, SecurityEntry> entriesByKey) {
+    this.entriesByKey = Map.copyOf(entriesByKey);
+    for (SecurityEntry entry : entriesByKey.values()) {
+      if (entry instanceof RoleDescriptor role) {
+        rolesById.put(role.id(), role);
+      }
+    }
+    RoleDescriptor.BUILT_IN.forEach(role -> rolesById.put(role.id(), role));
+    rolesById.values().forEach(role -> rolesByName.put(role.name(), role));
+  }
+
+  public AccessPolicy applyChanges(List<SecurityEntry.Change> changes) {
+    if (changes.isEmpty()) {
+      return this;
+    }
+    Map<String, SecurityEntry> entries = new HashMap<>(entriesByKey);
+    changes.forEach(change -> entries.compute(change.key(), (_, _) -> change.after()));
+    return new AccessPolicy(entries);
+  }
+
+  /** Returns the stored row, which built-in roles and untouched relations do not have. */
+  public @Nullable SecurityEntry findEntry(String key) {
+    return entriesByKey.get(key);
+  }
+
+  public @Nullable RoleDescriptor findRole(String name) {
+    return rolesByName.get(name);
+  }
+
+  public @Nullable RoleDescriptor findRole(long id) {
+    return rolesById.get(id);
+  }
+
+  /** Returns all roles in order of id, including the built-in ones. */
+  public Collection<RoleDescriptor> listRoles() {
+    return Collections.unmodifiableCollection(rolesById.values());
+  }
+
+  /** Returns the roles of which {@code role} is a direct member. */
+  public List<RoleDescriptor> listGroups(RoleDescriptor role) {
+    return role.groupIds().stream().flatMap(id -> Stream.ofNullable(findRole(id))).toList();
+  }
+
+  /** Returns the stored list, or one in which the administrator owns the relation. */
+  public AccessList getAccessList(String relationName) {
+    return findEntry(AccessList.formatKey(relationName)) instanceof AccessList list
+        ? list
+        : new AccessList(relationName, 0, RoleDescriptor.ADMINISTRATOR.id(), List.of());
+  }
+
+  /** A role that has been dropped has only the privileges of PUBLIC. */
+  public Principal resolvePrincipal(long roleId) {
+    RoleDescriptor role = findRole(roleId);
+    if (role == null) {
+      return new Principal(roleId, "", false, Map.of());
+    }
+    Map<Long, String> roleNamesById = new HashMap<>();
+    Deque<RoleDescriptor> pendingRoles = new ArrayDeque<>(List.of(role));
+    while (!pendingRoles.isEmpty()) {
+      RoleDescriptor next = pendingRoles.remove();
+      if (roleNamesById.put(next.id(), next.name()) == null) {
+        pendingRoles.addAll(listGroups(next));
+      }
+    }
+    return new Principal(roleId, role.name(), role.isSuperuser(), Map.copyOf(roleNamesById));
+  }
+
+  /** Returns the columns on which {@code principal} has a privilege, as in {@link Grant}. */
+  public Set<Integer> listGrantedColumns(
+      Principal principal, String relationName, Privilege privilege) {
+    AccessList list = getAccessList(relationName);
+    boolean hasGlobalGrant =
+        switch (privilege) {
+          case SELECT -> principal.hasRole(RoleDescriptor.READ_ALL_DATA.id());
+          case INSERT, UPDATE, DELETE -> principal.hasRole(RoleDescriptor.WRITE_ALL_DATA.id());
+          default -> false;
+        };
+    if (hasGlobalGrant || principal.hasRole(list.ownerId())) {
+      return Set.of(Grant.ALL_COLUMNS);
+    }
+    return list.grants().stream()
+        .filter(grant -> grant.privilege() == privilege && principal.hasRole(grant.granteeId()))
+        .map(Grant::columnIndex)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns whether {@code principal} has a privilege on the whole relation. */
+  public boolean hasPrivilege(Principal principal, String relationName, Privilege privilege) {
+    return listGrantedColumns(principal, relationName, privilege).contains(Grant.ALL_COLUMNS);
+  }
+
+  public Optional<Requirement> findUnmetRequirement(long roleId, List<Requirement> requirements) {
+    Principal principal = resolvePrincipal(roleId);
+    return requirements.stream().filter(requirement -> !isMet(principal, requirement)).findFirst();
+  }
+
+  /** Fails with 42501 unless every requirement is met. */
+  public void checkRequirements(long roleId, List<Requirement> requirements) {
+    Optional<Requirement> unmet = findUnmetRequirement(roleId, requirements);
+    if (unmet.isPresent()) {
+      throw unmet.get().createDenial();
+    }
+  }
+
+  private boolean isMet(Principal sessionPrincipal, Requirement requirement) {
+    String viewName = requirement.viewName();
+    Principal principal =
+        viewName == null ? sessionPrincipal : resolvePrincipal(getAccessList(viewName).ownerId());
+    Relation relation = requirement.relation();
+    Set<Integer> granted = listGrantedColumns(principal, relation.name(), requirement.privilege());
+    return granted.contains(Grant.ALL_COLUMNS)
+        || (granted.containsAll(requirement.columnIndexes())
+            && granted.stream().anyMatch(index -> !relation.columns().get(index).isHidden()));
+  }
+}
