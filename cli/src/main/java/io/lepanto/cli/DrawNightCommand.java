@@ -102,6 +102,12 @@ final class DrawNightCommand implements Callable<Integer> {
   int gatewayNode;
 
   @Option(
+      names = "--report-repeats",
+      paramLabel = "N",
+      description = "Further timed runs of the report, with warm caches. Default: none.")
+  int reportRepeatCount;
+
+  @Option(
       names = "--load-connections",
       paramLabel = "N",
       description = "Parallel COPY connections. Default: two for each node, at least eight.")
@@ -199,6 +205,7 @@ final class DrawNightCommand implements Callable<Integer> {
             retryPolicy),
         Duration.ofSeconds(salesSeconds),
         gatewayNode,
+        reportRepeatCount,
         runDirectory);
   }
 

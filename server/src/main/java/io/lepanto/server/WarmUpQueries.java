@@ -16,40 +16,73 @@ final class WarmUpQueries {
   /** A smaller heap suggests a test cluster, for which a quick start matters more. */
   private static final long MIN_HEAP_BYTES = 1100 << 20;
 
-  /** Has sorted, random and nullable keys, and more groups than a pre-aggregation keeps. */
+  /**
+   * Has sorted, dense, sparse and nullable keys, every encoding, and more groups than a
+   * pre-aggregation keeps. Compiled code that meets a branch for the first time is discarded, so
+   * variety matters more than volume.
+   */
   private static final String SCHEMA =
       """
-      CREATE TABLE labels (id integer PRIMARY KEY, kind text, name text);
+      CREATE TABLE days (day integer PRIMARY KEY, flags bigint) DISTRIBUTED REPLICATED;
+      CREATE TABLE labels (id integer PRIMARY KEY, kind text, name text, note text);
       CREATE TABLE events (
-          id bigint PRIMARY KEY, day integer, label integer, owner bigint, size integer);
-      INSERT INTO labels
-      SELECT n, 'kind ' || n % 7, 'label ' || n % 31 FROM generate_series(0, 999) AS n;
+        id bigint PRIMARY KEY, day integer, label integer, owner bigint, size integer);
+      CREATE TABLE parts (
+        id bigint, part smallint, day integer, code bigint, weight integer, price numeric(12, 2),
+        state text, PRIMARY KEY (id, part));
+      INSERT INTO days SELECT n, 1000003 * n * n FROM generate_series(0::bigint, 3) AS n;
+      INSERT INTO labels SELECT n, 'kind ' || n % 7, 'label ' || n % 31, 'the note on ' || n
+      FROM generate_series(0, 8999) AS n;
       INSERT INTO events
-      SELECT n * 3, n / 30000, n * n % 997, CASE WHEN n % 5 > 0 THEN n * n * 7919 % 1000003 END, n % 9
-      FROM generate_series(0::bigint, 119999) AS n
+      SELECT CASE WHEN n % 20 > 0 THEN n * 3 ELSE n * 1000000007 END, n / 120000, n * n % 8999,
+        CASE WHEN n % 5 > 1 THEN n * n * 7919 % 60013 * 977 END, n * n % 10007 % 23 * 100
+      FROM generate_series(0::bigint, 299999) AS n;
+      INSERT INTO parts
+      SELECT n / 2 * 3, n % 2, n / 280000,
+        CASE WHEN n % 7 > 0 THEN n * n % 1000003 * 271828183 ELSE 5 END,
+        1 << (n * n % 1009 % 3 * 4)::integer, n * n % 99991 * 0.01, chr((65 + n * n % 11)::integer)
+      FROM generate_series(0::bigint, 399999) AS n
       """;
 
   private static final List<String> QUERIES =
       List.of(
           """
           SELECT kind, name, count(*), sum(size), count(DISTINCT owner)
-          FROM events JOIN labels ON labels.id = label WHERE day < 2 GROUP BY 1, 2 ORDER BY 1, 2
+          FROM events JOIN labels ON labels.id = label WHERE day = 0 GROUP BY 1, 2 ORDER BY 1, 2
           """,
           """
-          SELECT owner, count(*), sum(size) FROM events WHERE owner IS NOT NULL
+          SELECT owner, count(*), sum(size) FROM events WHERE day < 3 AND owner IS NOT NULL
           GROUP BY 1 ORDER BY 3 DESC, 1 LIMIT 10
           """,
           """
-          SELECT a.label, sum(b.id), max(b.size) FROM events a JOIN events b USING (id)
-          WHERE b.day >= 1 AND a.size + b.label > 20 GROUP BY 1 ORDER BY 2 LIMIT 10
+          SELECT code, count(DISTINCT owner), max(weight) FROM parts JOIN events USING (id)
+          WHERE parts.day = 0 AND events.day < 2 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10
           """,
           """
           SELECT count(*) FROM (
-              SELECT owner FROM events WHERE day = 0 EXCEPT SELECT id FROM events WHERE day = 1) AS t
+            SELECT owner FROM events WHERE day = 0 INTERSECT SELECT owner FROM events WHERE day = 1
+            EXCEPT SELECT id FROM labels) AS t
           """,
           """
-          SELECT count(*), min(a.id) FROM events a JOIN events b ON a.owner = b.owner
-          LEFT JOIN labels ON labels.id = a.label WHERE b.label = 4
+          SELECT id, part, owner, note FROM parts JOIN days USING (day) JOIN events USING (id)
+          LEFT JOIN (SELECT id AS label, note FROM labels) AS notes USING (label)
+          WHERE (code # flags) & 1023 < 4 ORDER BY 3, 1, 2 LIMIT 50
+          """,
+          """
+          SELECT weight, count(*), sum(total) FROM parts
+          JOIN (SELECT code, count(*) AS total FROM parts WHERE day = 1 GROUP BY 1) AS t USING (code)
+          WHERE day = 0 GROUP BY 1
+          """,
+          """
+          SELECT state, code <> flags, bit_count(code | flags) > 20, sum(price * (1 - price)),
+            avg(weight), min(code & flags)
+          FROM parts JOIN days USING (day) WHERE price BETWEEN 100 AND 700 AND state <> 'B'
+          GROUP BY 1, 2, 3
+          """,
+          """
+          SELECT a.kind, count(*), sum(size), count(DISTINCT a.name) FROM events
+          JOIN labels a ON a.id * 977 = owner JOIN labels b ON b.id = label
+          WHERE a.name IN ('label 1', 'label 2') AND b.note LIKE '%on%' GROUP BY 1
           """);
 
   private WarmUpQueries() {}

@@ -130,7 +130,8 @@ public final class DrawNight {
   private NightRecord runNight() throws SQLException, IOException, InterruptedException {
     printStep("Sealing and settling draw 40, then running the report");
     NightRecord finished =
-        new NightRunner(database, dataset.getDraws(), plan.gatewayNode(), fault).runNight();
+        new NightRunner(database, dataset.getDraws(), plan.gatewayNode(), fault)
+            .runNight(plan.reportRepeatCount());
     night =
         finished.withLaterSteps(
             fault == null ? null : repairFault(fault),

@@ -1,6 +1,7 @@
 package io.lepanto.workload;
 
 import io.lepanto.workload.sql.Answer;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param answers the report's answers in order, after the sealed totals
  * @param resumeCount how often the report moved to another node
+ * @param repeatSeconds the time of each further run of the report
  */
 public record NightRecord(
     long closeMicros,
@@ -18,6 +20,7 @@ public record NightRecord(
     Map<String, Double> querySeconds,
     Map<String, Answer> answers,
     int resumeCount,
+    List<Double> repeatSeconds,
     @Nullable Rejoin rejoin,
     @Nullable BulkLoad bulkLoad) {
   /** The return of the node that a fault hit, from its restart until the cluster is in sync. */
@@ -37,6 +40,7 @@ public record NightRecord(
         querySeconds,
         answers,
         resumeCount,
+        repeatSeconds,
         newRejoin,
         newBulkLoad);
   }

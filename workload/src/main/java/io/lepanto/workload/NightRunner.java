@@ -11,7 +11,9 @@ import io.lepanto.workload.sql.Settlement;
 import io.lepanto.workload.sql.WorkloadSql;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -22,7 +24,7 @@ record NightRunner(Database database, Draws draws, int gatewayNode, @Nullable Fa
   /** The fault begins with the first query that reads the whole history. */
   private static final String FAULT_QUERY = "watched_purchases";
 
-  NightRecord runNight() throws SQLException, IOException, InterruptedException {
+  NightRecord runNight(int repeatCount) throws SQLException, IOException, InterruptedException {
     FutureTask<Boolean> injection = new FutureTask<>(this::injectFault);
     Map<String, Answer> answers = new LinkedHashMap<>();
     Map<String, Double> querySeconds = new LinkedHashMap<>();
@@ -55,11 +57,31 @@ record NightRunner(Database database, Draws draws, int gatewayNode, @Nullable Fa
           querySeconds,
           answers,
           report.getResumeCount(),
+          repeatReport(repeatCount, answers),
           null,
           null);
     } catch (ExecutionException error) {
       throw new IOException("the fault could not be injected: " + error.getCause(), error);
     }
+  }
+
+  /** Times further runs, each on a new snapshot, and fails unless they give the same answers. */
+  private List<Double> repeatReport(int repeatCount, Map<String, Answer> expectedAnswers)
+      throws SQLException, InterruptedException {
+    List<Double> repeatSeconds = new ArrayList<>();
+    while (repeatSeconds.size() < repeatCount) {
+      try (ReportSession report = database.openReportSession(gatewayNode)) {
+        long startMicros = Timestamps.getCurrentMicros();
+        for (String name : WorkloadSql.getReportQueries().keySet()) {
+          QueryResult result = report.runQuery(name, Map.of("draw", Draws.CLOSING_DRAW));
+          if (!result.formatAnswer().equals(expectedAnswers.get(name))) {
+            throw new SQLException("a repeated query gave another answer: query=" + name);
+          }
+        }
+        repeatSeconds.add(RunResult.computeSeconds(startMicros, Timestamps.getCurrentMicros()));
+      }
+    }
+    return repeatSeconds;
   }
 
   private boolean injectFault() throws IOException, InterruptedException {

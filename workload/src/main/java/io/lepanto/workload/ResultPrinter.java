@@ -33,6 +33,7 @@ public record ResultPrinter(PrintWriter output) {
         .forEach(
             (name, seconds) -> output.printf(Locale.ROOT, "    %-29s %9.3f s%n", name, seconds));
     printLine(figures, "  %-31s %9.3f s", "RESULT TIME", "result_seconds");
+    printLine(figures, "The report again, in seconds: %s", "repeat_report_seconds");
     if (result.offeredRate() > 0) {
       printLine(
           figures,

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param part this process's share of the phases {@code LOAD} and {@code SELL}
  * @param salesDuration the minimum time to sell for, counted from the first sale
  * @param gatewayNode the node that settles the draw and starts the report
+ * @param reportRepeatCount how often the report runs again after the run that counts
  * @param runDirectory where processes leave their records for {@code VERIFY}
  */
 public record RunPlan(
@@ -23,6 +24,7 @@ public record RunPlan(
     SalesOptions sales,
     Duration salesDuration,
     int gatewayNode,
+    int reportRepeatCount,
     @Nullable Path runDirectory) {
   public RunPlan {
     phases = Set.copyOf(phases);

@@ -76,6 +76,9 @@ public record RunResult(
     figures.put("report_seconds", computeSeconds(night.settledMicros(), night.reportedMicros()));
     figures.put("result_seconds", computeSeconds(night.sealedMicros(), night.reportedMicros()));
     figures.put("query_seconds", night.querySeconds());
+    if (!night.repeatSeconds().isEmpty()) {
+      figures.put("repeat_report_seconds", night.repeatSeconds());
+    }
     figures.put("report_resumes", night.resumeCount());
     figures.put("offered_rate", offeredRate);
     figures.put(

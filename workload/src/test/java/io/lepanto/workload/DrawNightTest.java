@@ -244,6 +244,6 @@ class DrawNightTest {
     SalesOptions sales =
         new SalesOptions(1000, 16, RECEIPT_BYTES, Duration.ofSeconds(2), RetryPolicy.DEFAULT);
     return new RunPlan(
-        phases, Part.WHOLE, new LoadOptions(4, 10_000, false, 1), sales, Duration.ZERO, 0, null);
+        phases, Part.WHOLE, new LoadOptions(4, 10_000, false, 1), sales, Duration.ZERO, 0, 1, null);
   }
 }

@@ -68,6 +68,24 @@ public final class ArrayKernels {
     }
   }
 
+  /**
+   * Replaces each offset with the number of set bits up to and including its own, or with 0 if its
+   * own is clear. The lower half of {@code blocks[i]} is the 32 bits around {@code offsets[i]}, and
+   * the upper half counts the set bits before those.
+   */
+  public static void convertToRanks(long[] blocks, int count, int[] offsets) {
+    int start = SimdSupport.getPrefixLength(count);
+    if (start > 0) {
+      SimdKernels.convertToRanks(blocks, start, offsets);
+    }
+    for (int index = start; index < count; index++) {
+      // The offset's own bit becomes the sign, above the earlier bits.
+      int bits = (int) blocks[index] << ~offsets[index];
+      int earlierCount = (int) (blocks[index] >>> Integer.SIZE);
+      offsets[index] = (earlierCount + Integer.bitCount(bits)) & (bits >> 31);
+    }
+  }
+
   /** Inverting all bits reverses the order of longs, so one loop finds both extremes. */
   private static long findExtreme(long[] values, int count, long inversion) {
     int start = SimdSupport.getPrefixLength(count);

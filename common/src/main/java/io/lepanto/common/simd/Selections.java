@@ -52,6 +52,26 @@ public final class Selections {
     return selectBySign(values, count, -1, output);
   }
 
+  /** Returns the three bits of a 32-bit Bloom filter block that the low bits of a hash name. */
+  public static int computeBlockMask(int hash) {
+    return (Integer.MIN_VALUE >>> hash)
+        | (Integer.MIN_VALUE >>> (hash >>> 5))
+        | (Integer.MIN_VALUE >>> (hash >>> 10));
+  }
+
+  /** Selects the indexes at which a block has all bits of {@link #computeBlockMask}. */
+  public static int selectCovered(int[] blocks, int[] hashes, int count, int[] output) {
+    int start = SimdSupport.getPrefixLength(count);
+    int outputCount = start == 0 ? 0 : SimdKernels.selectCovered(blocks, hashes, start, output);
+    for (int index = start; index < count; index++) {
+      int block = blocks[index];
+      int hash = hashes[index];
+      output[outputCount] = index;
+      outputCount += ((block << hash) & (block << (hash >>> 5)) & (block << (hash >>> 10))) >>> 31;
+    }
+    return outputCount;
+  }
+
   /** Returns 1 if {@code left <= right} and otherwise 0, by arithmetic that cannot be a branch. */
   public static int isAtMost(long left, long right) {
     long difference = right - left;

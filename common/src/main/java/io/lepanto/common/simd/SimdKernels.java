@@ -23,6 +23,7 @@ final class SimdKernels {
 
   private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_512;
   private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_512;
+  private static final VectorSpecies<Integer> HALF_INTS = IntVector.SPECIES_256;
   private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_512;
   private static final int INT_LANES = 16;
   private static final int[] LANE_INDEXES = IntStream.range(0, INT_LANES).toArray();
@@ -94,6 +95,43 @@ final class SimdKernels {
       outputCount += mask.trueCount();
     }
     return outputCount;
+  }
+
+  /** Selects the indexes at which a block has the three bits that its hash names. */
+  static int selectCovered(int[] blocks, int[] hashes, int count, int[] output) {
+    IntVector lanes = IntVector.fromArray(INTS, LANE_INDEXES, 0);
+    int outputCount = 0;
+    for (int index = 0; index < count; index += INT_LANES) {
+      IntVector block = IntVector.fromArray(INTS, blocks, index);
+      IntVector hash = IntVector.fromArray(INTS, hashes, index);
+      VectorMask<Integer> mask =
+          block
+              .lanewise(VectorOperators.LSHL, hash)
+              .and(block.lanewise(VectorOperators.LSHL, hash.lanewise(VectorOperators.LSHR, 5)))
+              .and(block.lanewise(VectorOperators.LSHL, hash.lanewise(VectorOperators.LSHR, 10)))
+              .lt(0);
+      lanes.add(index).compress(mask).intoArray(output, outputCount);
+      outputCount += mask.trueCount();
+    }
+    return outputCount;
+  }
+
+  static void convertToRanks(long[] blocks, int count, int[] offsets) {
+    for (int index = 0; index < count; index += LONG_LANES) {
+      LongVector block = LongVector.fromArray(LONGS, blocks, index);
+      IntVector bitmap = (IntVector) block.convertShape(VectorOperators.L2I, HALF_INTS, 0);
+      IntVector bits =
+          bitmap.lanewise(
+              VectorOperators.LSHL, IntVector.fromArray(HALF_INTS, offsets, index).not());
+      bits.lanewise(VectorOperators.BIT_COUNT)
+          .add(
+              block
+                  .lanewise(VectorOperators.LSHR, Integer.SIZE)
+                  .convertShape(VectorOperators.L2I, HALF_INTS, 0)
+                  .reinterpretAsInts())
+          .and(bits.lanewise(VectorOperators.ASHR, Integer.SIZE - 1))
+          .intoArray(offsets, index);
+    }
   }
 
   static int combineBits(int[] values, int count) {

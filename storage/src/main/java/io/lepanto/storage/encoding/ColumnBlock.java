@@ -40,6 +40,23 @@ public final class ColumnBlock {
     return LittleEndian.getInt(block, getEntryOffset(page) + 2 * Long.BYTES + Integer.BYTES);
   }
 
+  /** Returns whether there are {@code rows}, and their pages have one long and no NULL. */
+  public static boolean isConstant(byte[] block, RowSelection rows) {
+    if (rows.getCount() == 0) {
+      return false;
+    }
+    int firstPage = rows.getRow(0) / PAGE_ROWS;
+    long value = getMinimum(block, firstPage);
+    for (int page = rows.getRow(rows.getCount() - 1) / PAGE_ROWS; page >= firstPage; page--) {
+      if (getMaximum(block, page) != value
+          || getMinimum(block, page) != value
+          || getNullCount(block, page) > 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public static boolean hasReferences(byte[] block) {
     return block[0] == STRINGS_WITH_REFERENCES;
   }

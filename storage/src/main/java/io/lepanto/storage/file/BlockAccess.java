@@ -9,7 +9,7 @@ public enum BlockAccess {
   NON_BLOCKING(IoPriority.FOREGROUND),
   /** Reads and caches them, ahead of bulk transfers. For a point read that found a cold block. */
   FOREGROUND(IoPriority.FOREGROUND),
-  /** Reads them, and caches those that are likely to be reused. */
+  /** Reads them. A segment offers those of its row groups to the {@link ScanCache}. */
   SCAN(IoPriority.QUERY),
   /** Reads them without caching. */
   BACKGROUND(IoPriority.BACKGROUND);
@@ -38,7 +38,7 @@ public enum BlockAccess {
     if (data != null) {
       return data;
     }
-    boolean isAdmitted = isPointRead() || (this == SCAN && cache.shouldAdmitScanned(file, block));
+    boolean isAdmitted = isPointRead();
     if (this == NON_BLOCKING) {
       data = file.copyFromMemory(block);
       if (data == null) {

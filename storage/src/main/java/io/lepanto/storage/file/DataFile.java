@@ -3,6 +3,7 @@ package io.lepanto.storage.file;
 import static java.util.Objects.requireNonNull;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.io.Clock;
 import io.lepanto.common.io.DiskFile;
 import io.lepanto.common.io.IoPriority;
 import io.lepanto.storage.wal.SharedLogFile;
@@ -96,6 +97,14 @@ public final class DataFile {
 
   public BlockCache getBlockCache() {
     return directory.blockCache();
+  }
+
+  /** Like {@link #readBlock}, and returns the nanoseconds that the disk took. */
+  public long readBlockTimed(Block block, byte[] output, IoPriority priority) {
+    Clock clock = directory.environment().clock();
+    long startNanos = clock.getNanos();
+    readBlock(block, output, priority);
+    return clock.getNanos() - startNanos;
   }
 
   /** Returns whether the content is in memory only, so that reads do not block. */

@@ -9,11 +9,14 @@ import io.lepanto.common.type.ByteString;
 import io.lepanto.storage.KeyRange;
 import io.lepanto.storage.encoding.LittleEndian;
 import io.lepanto.storage.file.Block;
+import io.lepanto.storage.file.BlockCache;
 import io.lepanto.storage.file.DataFile;
+import io.lepanto.storage.file.ScanCache;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongFunction;
 
 /** An immutable file of rows in (slice, primary key) order, stored by column. Thread-safe. */
@@ -24,6 +27,10 @@ public final class Segment implements ValueFileResolver {
   private final RowGroup[] groups;
   private final NavigableMap<Long, DataFile> valueFiles = new TreeMap<>();
   private final int[] sliceStarts = new int[Partitioning.SLICE_COUNT + 1];
+
+  /** The {@link ScanCache} ticket of each block of each group. */
+  private final AtomicLongArray cacheTickets;
+
   private final int rowCount;
   private final long minimumKeyWord;
   private final long maximumKeyWord;
@@ -54,6 +61,8 @@ public final class Segment implements ValueFileResolver {
     for (int slice = 0; slice < Partitioning.SLICE_COUNT; slice++) {
       sliceStarts[slice + 1] += sliceStarts[slice];
     }
+    cacheTickets =
+        new AtomicLongArray(groups.length == 0 ? 0 : groups.length * groups[0].blocks().length);
     rowCount = totalRowCount;
     minimumKeyWord = minimum;
     maximumKeyWord = maximum;
@@ -131,6 +140,30 @@ public final class Segment implements ValueFileResolver {
   @Override
   public DataFile getValueFile(ValueReference reference) {
     return requireNonNull(valueFiles.get(reference.fileId()));
+  }
+
+  /** Returns an array that starts with a verified block: {@code buffer}, or a cached one. */
+  byte[] scanBlock(int groupIndex, int slot, byte[] buffer) {
+    Block[] blocks = groups[groupIndex].blocks();
+    Block block = blocks[slot];
+    BlockCache blockCache = file.getBlockCache();
+    ScanCache scanCache = blockCache.getScanCache();
+    int ticketIndex = groupIndex * blocks.length + slot;
+    long ticket = cacheTickets.get(ticketIndex);
+    if (scanCache.tryCopyBlock(ticket, block.length(), buffer)) {
+      return buffer;
+    }
+    byte[] cached = blockCache.findBlock(file, block);
+    if (cached != null) {
+      return cached;
+    }
+    long readNanos = file.readBlockTimed(block, buffer, IoPriority.QUERY);
+    ticket = scanCache.recordMiss(ticket, buffer, block.length(), readNanos);
+    cacheTickets.set(ticketIndex, ticket);
+    if (ticket > 0) {
+      blockCache.evictExcess();
+    }
+    return buffer;
   }
 
   /** Returns the first group whose last key is not below {@code key}, or the group count. */

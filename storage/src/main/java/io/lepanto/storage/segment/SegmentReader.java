@@ -2,6 +2,7 @@ package io.lepanto.storage.segment;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lepanto.common.simd.Packing;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
@@ -70,7 +71,10 @@ public final class SegmentReader {
     byte[] data = loadedBlocks[slot];
     if (data == null) {
       Block block = group.blocks()[slot];
-      data = access.loadBlock(segment.getFile(), block, length -> getBuffer(slot, length));
+      data =
+          access == BlockAccess.SCAN
+              ? segment.scanBlock(groupIndex, slot, getBuffer(slot, block.length()))
+              : access.loadBlock(segment.getFile(), block, length -> getBuffer(slot, length));
       loadedBlocks[slot] = data;
       bytesRead += block.length();
       pooledEntries[slot] =
@@ -90,10 +94,8 @@ public final class SegmentReader {
         zoneMap.nullCount() == 0
             && zoneMap.minimum() instanceof Long minimum
             && minimum.equals(zoneMap.maximum());
-    if (isConstant
-        && access == BlockAccess.SCAN
-        && column < segment.getColumnCount()
-        && output instanceof LongVector longs) {
+    boolean isScannedColumn = access == BlockAccess.SCAN && column < segment.getColumnCount();
+    if (isConstant && isScannedColumn && output instanceof LongVector longs) {
       longs.fillConstant((Long) requireNonNull(zoneMap.minimum()), rows.getCount());
       return;
     } else if (isConstant || !zoneMap.hasValues()) {
@@ -107,6 +109,11 @@ public final class SegmentReader {
     PooledEntries entries = pooledEntries[column];
     if (entries != null && output instanceof BytesVector strings) {
       decoder.decodePooled(block, group.rowCount(), rows, entries, strings);
+    } else if (isScannedColumn
+        && output instanceof LongVector longs
+        && ColumnBlock.isConstant(block, rows)) {
+      int page = rows.getRow(0) / ColumnBlock.PAGE_ROWS;
+      longs.fillConstant(ColumnBlock.getMinimum(block, page), rows.getCount());
     } else if (ColumnBlock.hasReferences(block)) {
       decoder.decodeColumn(block, group.rowCount(), rows, references);
       resolveReferences(
@@ -197,7 +204,7 @@ public final class SegmentReader {
   private byte[] getBuffer(int slot, int length) {
     byte[] buffer = buffers[slot];
     if (buffer == null || buffer.length < length) {
-      buffer = new byte[length + length / 8];
+      buffer = new byte[length + length / 8 + 2 * Packing.SLACK_BYTES];
       buffers[slot] = buffer;
     }
     return buffer;

@@ -116,7 +116,12 @@ public enum Dialect {
 
   /** Returns the planner settings to apply before the report's query {@code queryName}. */
   List<String> getQuerySettings(String queryName) {
-    if (!isBasedOnPostgresql()) {
+    if (this == DUCKDB) {
+      // Its optimizer joins all tickets with their purchases before it finds the winners, which
+      // takes twice as long as the order in which this query is written.
+      String disabledOptimizers = queryName.equals("frequent_winners") ? "join_order" : "";
+      return List.of("SET disabled_optimizers = '%s'".formatted(disabledOptimizers));
+    } else if (this == LEPANTO) {
       return List.of();
     }
     // PostgreSQL's bigint hash folds the combinations into under a million values, which makes

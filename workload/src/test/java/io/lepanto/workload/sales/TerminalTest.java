@@ -65,6 +65,7 @@ class TerminalTest {
             new SalesOptions(0, 2, 0, Duration.ZERO, RetryPolicy.DEFAULT),
             Duration.ZERO,
             0,
+            0,
             null);
     new DrawNight(database, DATASET, plan, null).runPhases();
   }

@@ -35,10 +35,7 @@ final class ExactSet {
     blocks = new int[1 << -hashShift];
     WordIndex.computeHashes(words, count, hashes);
     for (int hash : hashes) {
-      blocks[hash >>> hashShift] |=
-          (Integer.MIN_VALUE >>> hash)
-              | (Integer.MIN_VALUE >>> (hash >>> 5))
-              | (Integer.MIN_VALUE >>> (hash >>> 10));
+      blocks[hash >>> hashShift] |= Selections.computeBlockMask(hash);
     }
   }
 
@@ -47,8 +44,7 @@ final class ExactSet {
     scratch.hashes = Batches.ensureLength(scratch.hashes, count);
     WordIndex.computeHashes(words, count, scratch.hashes);
     loadBlocks(scratch.hashes, count, selection);
-    testBits(scratch.hashes, count, selection);
-    int candidateCount = Selections.selectNegative(selection, count, selection);
+    int candidateCount = Selections.selectCovered(selection, scratch.hashes, count, selection);
     scratch.candidates = Batches.ensureLength(scratch.candidates, candidateCount);
     scratch.ids = Batches.ensureLength(scratch.ids, candidateCount);
     Batches.gatherLongs(words, selection, candidateCount, scratch.candidates);
@@ -59,17 +55,9 @@ final class ExactSet {
   }
 
   private void loadBlocks(int[] hashes, int count, int[] loadedBlocks) {
-    for (int row = 0; row < count; row++) {
-      loadedBlocks[row] = blocks[hashes[row] >>> hashShift];
-    }
-  }
-
-  /** Leaves a negative value where a block has all bits of its hash. It vectorizes. */
-  private static void testBits(int[] hashes, int count, int[] loadedBlocks) {
-    for (int row = 0; row < count; row++) {
-      int block = loadedBlocks[row];
-      int hash = hashes[row];
-      loadedBlocks[row] = (block << hash) & (block << (hash >>> 5)) & (block << (hash >>> 10));
+    // The mask changes no index, but spares the bounds check.
+    for (int row = 0, shift = hashShift; row < count; row++) {
+      loadedBlocks[row] = blocks[(hashes[row] >>> shift) & (blocks.length - 1)];
     }
   }
 }

@@ -190,8 +190,9 @@ public final class WordIndex {
   }
 
   private void loadFirstSlots(int[] positions, int count, int[] entries) {
-    for (int row = 0; row < count; row++) {
-      entries[row] = slots[positions[row] >>> -slotBits];
+    // The mask changes no index, but spares the bounds check.
+    for (int row = 0, shift = -slotBits; row < count; row++) {
+      entries[row] = slots[(positions[row] >>> shift) & (slots.length - 1)];
     }
   }
 

@@ -205,7 +205,7 @@ final class DenseIndex {
     scratch.words = Batches.ensureLength(scratch.words, count);
     computeOffsets(words, count, ranks);
     loadBlocks(ranks, count, scratch.words);
-    convertToRanks(scratch.words, count, ranks);
+    ArrayKernels.convertToRanks(scratch.words, count, ranks);
   }
 
   private void computeOffsets(long[] words, int count, int[] offsets) {
@@ -219,15 +219,6 @@ final class DenseIndex {
   private void loadBlocks(int[] offsets, int count, long[] loadedBlocks) {
     for (int row = 0; row < count; row++) {
       loadedBlocks[row] = blocks[offsets[row] >>> 5];
-    }
-  }
-
-  private static void convertToRanks(long[] loadedBlocks, int count, int[] offsets) {
-    for (int row = 0; row < count; row++) {
-      // The key's own bit becomes the sign, above the bits of the earlier keys.
-      int bits = (int) loadedBlocks[row] << ~offsets[row];
-      int earlierCount = (int) (loadedBlocks[row] >>> Integer.SIZE);
-      offsets[row] = (earlierCount + Integer.bitCount(bits)) & (bits >> 31);
     }
   }
 }

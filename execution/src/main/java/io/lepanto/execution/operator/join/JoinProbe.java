@@ -47,6 +47,9 @@ final class JoinProbe extends ForwardingConsumer {
   private int[] buildRows = new int[0];
   private int[] selection = new int[0];
 
+  /** Whether all rows of the current batch have the same key. */
+  private boolean isOneKey;
+
   private record Residual(JoinProjection input, JoinSpecification.RowPredicate predicate) {}
 
   JoinProbe(
@@ -113,7 +116,7 @@ final class JoinProbe extends ForwardingConsumer {
   private void matchRows(RowBatch batch) {
     int rowCount = batch.getRowCount();
     RowBatch keys = batch.selectColumns(keyColumns);
-    table.findHeads(keys, heads, scratch);
+    isOneKey = table.findHeads(keys, heads, scratch);
     if (!table.hasExactWords() && !table.hasCollisions()) {
       removeFalseHeads(keys);
     }
@@ -126,7 +129,7 @@ final class JoinProbe extends ForwardingConsumer {
       markChains(rowCount);
     } else if (table.hasDuplicates()) {
       matchChains(batch);
-    } else if (!ArrayKernels.hasNegative(heads, rowCount)) {
+    } else if (!ArrayKernels.hasNegative(heads, isOneKey ? 1 : rowCount)) {
       matchPairs(batch, Batches.getIdentity(rowCount), heads, rowCount, true);
     } else {
       matchPairs(batch, probeRows, buildRows, pairHeads(rowCount), false);
@@ -203,9 +206,12 @@ final class JoinProbe extends ForwardingConsumer {
     }
     if (residual != null && pairCount > 0) {
       RowBatch pairs =
-          residual
-              .input()
-              .projectRows(batch, isWholeBatch ? null : pairProbeRows, pairBuildRows, pairCount);
+          projectPairs(
+              residual.input(),
+              batch,
+              isWholeBatch ? null : pairProbeRows,
+              pairBuildRows,
+              pairCount);
       int selectedCount = residual.predicate().selectRows(pairs, selection);
       if (selectedCount < pairCount) {
         Batches.gatherInts(pairProbeRows, selection, selectedCount, probeRows);
@@ -221,8 +227,22 @@ final class JoinProbe extends ForwardingConsumer {
     }
     if (emitsPairs && pairCount > 0) {
       downstream.accept(
-          output.projectRows(batch, isWholeBatch ? null : pairProbeRows, pairBuildRows, pairCount));
+          projectPairs(
+              output, batch, isWholeBatch ? null : pairProbeRows, pairBuildRows, pairCount));
     }
+  }
+
+  private RowBatch projectPairs(
+      JoinProjection projection,
+      RowBatch batch,
+      int @Nullable [] pairProbeRows,
+      int[] pairBuildRows,
+      int pairCount) {
+    RowBatch pairs = projection.projectRows(batch, pairProbeRows, pairBuildRows, pairCount);
+    if (isOneKey && !table.hasDuplicates()) {
+      projection.setOnlyBuildRow(pairBuildRows[0]);
+    }
+    return pairs;
   }
 
   private int removeFalsePairs(

@@ -1,7 +1,5 @@
 package io.lepanto.execution.operator.join;
 
-import static java.util.Objects.requireNonNull;
-
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.ColumnLoader;
 import io.lepanto.common.vector.ColumnVector;
@@ -10,7 +8,6 @@ import io.lepanto.common.vector.RowBatch;
 import io.lepanto.common.vector.RowView;
 import io.lepanto.execution.operator.Columns;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -64,13 +61,14 @@ final class JoinProjection implements ColumnLoader {
     probeSide = probe == null ? null : probeView.selectRows(probe, probeRows, count);
     buildSide =
         buildRowIndexes == null ? null : buildView.selectRows(buildRows, buildRowIndexes, count);
-    boolean isOneBuildRow =
-        buildRowIndexes != null
-            && count > 1
-            && Arrays.equals(buildRowIndexes, 1, count, buildRowIndexes, 0, count - 1);
-    onlyBuildRow = isOneBuildRow ? requireNonNull(buildRowIndexes)[0] : JoinTable.NO_ROW;
+    onlyBuildRow = JoinTable.NO_ROW;
     result.deferColumns(this, count);
     return result;
+  }
+
+  /** Declares that all rows of the last result have this build row, so its values are constants. */
+  void setOnlyBuildRow(int buildRow) {
+    onlyBuildRow = buildRow;
   }
 
   /** Returns every row of {@code probe}, with a mark that is true where it has a match. */

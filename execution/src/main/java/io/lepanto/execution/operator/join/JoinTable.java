@@ -143,8 +143,11 @@ final class JoinTable {
     private long[] hashes = new long[0];
   }
 
-  /** Stores the first row of the chain for each row of {@code probeKeys}, or {@link #NO_ROW}. */
-  void findHeads(RowBatch probeKeys, int[] heads, Scratch scratch) {
+  /**
+   * Stores the first row of the chain for each row of {@code probeKeys}, or {@link #NO_ROW}.
+   * Returns true only if it found that there are rows and all have the same key.
+   */
+  boolean findHeads(RowBatch probeKeys, int[] heads, Scratch scratch) {
     int rowCount = probeKeys.getRowCount();
     long[] words;
     if (isSingleLong) {
@@ -155,11 +158,8 @@ final class JoinTable {
       probeKeys.computeHashes(IntStream.range(0, keys.size()).toArray(), words);
     }
     // Keys that follow the sort order of their table are often one value.
-    boolean isOneKey =
-        isSingleLong
-            ? ((LongVector) probeKeys.getColumn(0)).isConstant()
-            : ArrayKernels.areAllEqual(words, rowCount);
-    int lookupCount = isOneKey ? Math.min(1, rowCount) : rowCount;
+    boolean isOneKey = isSingleLong && ((LongVector) probeKeys.getColumn(0)).isConstant();
+    int lookupCount = isOneKey ? 1 : rowCount;
     if (denseIndex != null) {
       denseIndex.findHeads(
           (LongVector) probeKeys.getColumn(0), lookupCount, heads, scratch.denseScratch);
@@ -175,6 +175,7 @@ final class JoinTable {
         ArrayKernels.replaceFlagged(heads, column.getNulls(), rowCount, nullHead);
       }
     }
+    return isOneKey;
   }
 
   /** Flags the rows that cannot match, and those of the NULL chain; null if there are none. */
