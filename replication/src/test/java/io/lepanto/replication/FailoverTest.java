@@ -3,6 +3,7 @@ package io.lepanto.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.TrafficClass;
 import io.lepanto.simulation.SimulatedDisk;
 import io.lepanto.simulation.SimulatedNode;
 import io.lepanto.simulation.Simulation;
@@ -336,6 +337,16 @@ class FailoverTest {
 
     assertThat(cluster.getCopy(5, 5).getLog().isPrimary()).isFalse();
     assertThat(cluster.findServingFragments(SECOND)).hasSize(6);
+  }
+
+  @Test
+  void regainsDistantNodeSoonAfterConnectionReset() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 48);
+    for (int reset = 0; reset < 5; reset++) {
+      cluster.getSimulation().getNetwork().resetConnection(24, 0, TrafficClass.CONTROL);
+      cluster.getSimulation().runFor(Duration.ofMillis(50));
+      assertThat(cluster.getService(0).getPlacementMap().getPlacement().isNodeLive(24)).isTrue();
+    }
   }
 
   @Test

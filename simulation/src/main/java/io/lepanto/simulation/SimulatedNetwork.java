@@ -4,6 +4,7 @@ import io.lepanto.common.io.Network;
 import io.lepanto.common.io.TrafficClass;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -27,6 +28,7 @@ public final class SimulatedNetwork {
   private final Map<Integer, Connection> connections = new TreeMap<>();
   private final boolean[][] isBlocked;
   private final boolean[] isSilent;
+  private final long[] sentMessageCounts;
   private long latencyNanos = 200_000;
   private double duplicationProbability;
 
@@ -35,6 +37,7 @@ public final class SimulatedNetwork {
     this.nodeCount = nodeCount;
     isBlocked = new boolean[nodeCount][nodeCount];
     isSilent = new boolean[nodeCount];
+    sentMessageCounts = new long[nodeCount];
   }
 
   /** Sets the typical one-way delay of later messages. */
@@ -45,6 +48,22 @@ public final class SimulatedNetwork {
   /** Delivers this share of messages twice, which a real transport never does. */
   public void setDuplicationProbability(double probability) {
     duplicationProbability = probability;
+  }
+
+  /** Returns how many messages each node has sent to other nodes since the last call. */
+  public long[] takeSentMessageCounts() {
+    long[] counts = sentMessageCounts.clone();
+    Arrays.fill(sentMessageCounts, 0);
+    return counts;
+  }
+
+  /** Returns the number of connections that {@code nodeId} has opened and that have not failed. */
+  public long countConnections(int nodeId) {
+    return connections.values().stream()
+        .filter(
+            connection ->
+                connection.source.nodeId == nodeId && connection.destinationNodeId != nodeId)
+        .count();
   }
 
   /** Stops messages in one direction. */
@@ -144,6 +163,7 @@ public final class SimulatedNetwork {
         connections.put(key, connection);
       }
       connection.addMessage(message);
+      sentMessageCounts[nodeId] += destinationNodeId == nodeId ? 0 : 1;
       if (duplicationProbability > 0
           && simulation.getRandom().nextDouble() < duplicationProbability) {
         connection.addMessage(message);

@@ -45,6 +45,7 @@ public final class FailureDetector {
   private static final Duration WATCHDOG_INTERVAL = TICK_INTERVAL.multipliedBy(2);
   private static final long MAX_EVENT_LOOP_DELAY_NANOS = Duration.ofMillis(500).toNanos();
   private static final long MIN_DISK_ALLOWANCE_NANOS = Duration.ofMillis(30).toNanos();
+  private static final long MAX_RECONTACT_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int NEARBY_DISTANCE = 4;
   private static final int LIVENESS_TIMEOUT_FACTOR = 7;
   private static final int RAISED_LIVENESS_TIMEOUT_FACTOR = 3;
@@ -111,6 +112,7 @@ public final class FailureDetector {
     long sentNanos;
     long announcedIntervalNanos;
     boolean isLive;
+    boolean hasBeenLive;
     boolean isHealthy;
     long healthChangeNanos;
     long contactStartNanos;
@@ -249,6 +251,13 @@ public final class FailureDetector {
         }
         updateVerdicts(peer, nowNanos);
         long intervalNanos = Math.min(peer.announcedIntervalNanos, getIntervalNanos(peer));
+        if (!peer.isLive && peer.hasBeenLive) {
+          // The peer answers at once, so a distant one is back long before its next heartbeat.
+          intervalNanos =
+              Math.min(
+                  intervalNanos,
+                  Math.min(MAX_RECONTACT_DELAY_NANOS, (nowNanos - peer.healthChangeNanos) / 2));
+        }
         if (nowNanos - peer.sentNanos > intervalNanos - TICK_NANOS / 2 || intervalNanos == 0) {
           sendHeartbeat(peer);
         }
@@ -284,7 +293,7 @@ public final class FailureDetector {
 
   private long getIntervalNanos(Peer peer) {
     if (getDistance(peer) > NEARBY_DISTANCE) {
-      return peers.size() * TICK_NANOS;
+      return 2 * TICK_NANOS * peers.size();
     }
     return getDistance(peer) == 1 || host.isPartner(peer.nodeId)
         ? PARTNER_INTERVAL_NANOS
@@ -293,7 +302,12 @@ public final class FailureDetector {
 
   private void sendHeartbeat(Peer peer) {
     peer.sentNanos = getNanos();
-    peer.announcedIntervalNanos = getIntervalNanos(peer);
+    long intervalNanos = getIntervalNanos(peer);
+    // Equal intervals would keep the heartbeats to all distant nodes in one burst.
+    peer.announcedIntervalNanos =
+        getDistance(peer) > NEARBY_DISTANCE
+            ? environment.random().nextLong(intervalNanos / 2, intervalNanos)
+            : intervalNanos;
     boolean hearsPeer = getLatenessNanos(peer, lastTickNanos) <= timeout.getNanos();
     Heartbeat heartbeat =
         new Heartbeat(
@@ -376,6 +390,7 @@ public final class FailureDetector {
     boolean isLive = latenessNanos <= Math.max(livenessTimeoutNanos, timeoutNanos);
     if (isLive != peer.isLive) {
       peer.isLive = isLive;
+      peer.hasBeenLive = true;
       if (!isLive && heartbeat != null && getDistance(peer) == 1) {
         reportSilence(peer);
       }

@@ -3,6 +3,7 @@ package io.lepanto.transaction.protocol;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.EventLoop;
+import io.lepanto.replication.FragmentPlacement;
 import io.lepanto.replication.Placement;
 import io.lepanto.replication.PlacementMap;
 import io.lepanto.rpc.RequestType;
@@ -37,6 +38,9 @@ public final class PrimaryRouter {
   private static final Duration NEW_PRIMARY_RETRY_DELAY = Duration.ofMillis(2);
 
   private static final Duration NEW_PRIMARY_PERIOD = Duration.ofMillis(20);
+
+  /** A deposed primary that is running refuses a request, which spares it an unknown outcome. */
+  private static final Duration REFUSAL_TIMEOUT = Duration.ofMillis(20);
 
   private static final int NO_NODE = -1;
 
@@ -84,10 +88,16 @@ public final class PrimaryRouter {
     placement = newPlacement;
     placementChangeNanos = scheduler.getNanos();
     timedOutFragmentIds.clear();
-    for (Call<?, ?> call : List.copyOf(sentCalls)) {
-      call.abandonIfMisrouted(newPlacement);
-    }
+    abandonMisroutedCalls();
+    scheduler.schedule(REFUSAL_TIMEOUT, this::abandonMisroutedCalls);
     sendWaitingCalls();
+  }
+
+  private void abandonMisroutedCalls() {
+    Placement current = Objects.requireNonNull(placement);
+    for (Call<?, ?> call : List.copyOf(sentCalls)) {
+      call.abandonIfMisrouted(current);
+    }
   }
 
   private void addWaitingCall(Call<?, ?> call) {
@@ -118,6 +128,7 @@ public final class PrimaryRouter {
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private @Nullable CompletableFuture<R> response;
     private int destinationNodeId = NO_NODE;
+    private long sentNanos;
     private boolean hasFailed;
     private long firstFailureNanos;
 
@@ -142,6 +153,7 @@ public final class PrimaryRouter {
       destinationNodeId = current.getPrimaryNodeId(request.fragmentId());
       CompletableFuture<R> sent = rpc.sendRequest(destinationNodeId, type, request, timeout);
       response = sent;
+      sentNanos = scheduler.getNanos();
       sentCalls.add(this);
       scheduler.addCallbacks(
           sent,
@@ -171,9 +183,13 @@ public final class PrimaryRouter {
 
     void abandonIfMisrouted(Placement current) {
       CompletableFuture<R> sent = response;
+      FragmentPlacement fragment = current.fragments().get(request.fragmentId());
+      boolean isDeposed =
+          fragment.primaryNodeId() != destinationNodeId
+              && fragment.backupNodeId() != destinationNodeId;
       boolean isMisrouted =
-          current.getPrimaryNodeId(request.fragmentId()) != destinationNodeId
-              || !current.isNodeLive(destinationNodeId);
+          !current.isNodeLive(destinationNodeId)
+              || (isDeposed && scheduler.hasElapsed(sentNanos, REFUSAL_TIMEOUT));
       if (isMisrouted && sent != null && takeResponse(sent)) {
         sent.cancel(false);
         onFailure(

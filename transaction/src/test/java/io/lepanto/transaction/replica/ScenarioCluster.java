@@ -19,12 +19,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** A simulated cluster of six nodes, with the steps that scripted tests are made of. */
+/** A simulated cluster of six nodes by default, with the steps that scripted tests are made of. */
 final class ScenarioCluster {
   private final TransactionCluster cluster;
 
   ScenarioCluster(long seed) {
-    cluster = new TransactionCluster(seed, 6);
+    this(seed, 6);
+  }
+
+  ScenarioCluster(long seed, int nodeCount) {
+    cluster = new TransactionCluster(seed, nodeCount);
   }
 
   static ProcedureCall createAppend(RowId id, int writer) {

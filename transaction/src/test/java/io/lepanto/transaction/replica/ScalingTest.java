@@ -1,0 +1,81 @@
+package io.lepanto.transaction.replica;
+
+import static io.lepanto.transaction.replica.ScenarioCluster.createAppend;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lepanto.transaction.ProcedureCall;
+import io.lepanto.transaction.replica.Ledger.RowId;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Counts the messages that operations cost in a cluster of {@code -Dlepanto.nodeCount} nodes, and
+ * prints them. One node may send a few to every node; the typical node sends a constant number.
+ */
+class ScalingTest {
+  private static final int NODE_COUNT = Integer.getInteger("lepanto.nodeCount", 64);
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+
+  /** Messages sent during one {@link #PERIOD}. */
+  private record Traffic(long median, long maximum) {}
+
+  private final ScenarioCluster cluster = new ScenarioCluster(1, NODE_COUNT);
+
+  @Test
+  void sendsConstantNumberOfMessagesFromTypicalNode() {
+    cluster.runFor(Duration.ofSeconds(3));
+    Traffic idle = measureTraffic("idle", () -> {});
+    assertThat(idle.maximum()).isLessThan(400);
+    System.out.println("idle: connections=" + cluster.getNetwork().countConnections(0));
+
+    ProcedureCall purchase = createAppend(new RowId(NODE_COUNT / 2, 0, 0), 1);
+    assertCost(
+        idle,
+        0,
+        measureTraffic(
+            "one fragment", () -> cluster.awaitResult(cluster.startCommit(0, purchase))));
+    assertCost(
+        idle,
+        1,
+        measureTraffic(
+            "snapshot", () -> cluster.awaitResult(cluster.beginTransaction(0).getSnapshot())));
+
+    ProcedureCall[] calls =
+        IntStream.range(0, NODE_COUNT)
+            .mapToObj(fragmentId -> createAppend(new RowId(fragmentId, 0, 1), 2))
+            .toArray(ProcedureCall[]::new);
+    assertCost(
+        idle,
+        2,
+        measureTraffic("all fragments", () -> cluster.awaitResult(cluster.startCommit(0, calls))));
+
+    Traffic failover =
+        measureTraffic(
+            "failover",
+            () -> {
+              cluster.getNode(NODE_COUNT / 2).losePower();
+              cluster.awaitWithin(Duration.ofMillis(120), cluster.startCommit(0, purchase));
+            });
+    assertCost(idle, 3, failover);
+  }
+
+  private static void assertCost(Traffic idle, int messagesPerNode, Traffic actual) {
+    assertThat(actual.median()).isLessThan(idle.median() + 150);
+    assertThat(actual.maximum())
+        .isLessThan(idle.maximum() + 250L + (long) messagesPerNode * NODE_COUNT);
+  }
+
+  private Traffic measureTraffic(String name, Runnable operation) {
+    cluster.getNetwork().takeSentMessageCounts();
+    long[][] counts = new long[1][];
+    cluster.runLater(PERIOD, () -> counts[0] = cluster.getNetwork().takeSentMessageCounts());
+    operation.run();
+    cluster.runFor(PERIOD);
+    Arrays.sort(counts[0]);
+    Traffic traffic = new Traffic(counts[0][NODE_COUNT / 2], counts[0][NODE_COUNT - 1]);
+    System.out.println(name + ": " + traffic);
+    return traffic;
+  }
+}
