@@ -1,6 +1,6 @@
 package io.lepanto.rpc.netty;
 
-import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.io.TrafficClass;
 import io.lepanto.rpc.netty.Handshake.Origin;
 import io.lepanto.rpc.netty.Handshake.Side;
 import io.lepanto.rpc.security.LoginGate;
@@ -10,47 +10,32 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
-import io.netty.util.concurrent.FastThreadLocal;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The receiving end of a connection. It moves to the thread of its traffic class during the
- * handshake, and stops reading while the node's receive limit is exceeded.
+ * The accepting end of a connection. It moves to the thread of its traffic class during the
+ * handshake.
  */
 final class InboundConnection extends ConnectionHandler {
-  /** Reusing one buffer for each thread keeps it in the processor's cache. */
-  private static final FastThreadLocal<BinaryWriter> MESSAGE_BUFFER =
-      new FastThreadLocal<>() {
-        @Override
-        protected BinaryWriter initialValue() {
-          return new BinaryWriter();
-        }
-      };
 
-  private final NettyNetwork network;
   private final byte[] nonce;
   private byte[] hello = new byte[0];
   private @Nullable Origin origin;
 
+  /** The sender that answers on this connection, if any. */
+  private @Nullable OutboundConnection adopter;
+
   InboundConnection(NettyNetwork network) {
-    this.network = network;
+    super(network);
     nonce = network.getHandshake().createNonce();
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
-    if (isAuthenticated() && origin != null) {
-      int byteCount = ((ByteBuf) bytes).readableBytes();
-      long waitNanos = network.reserveReceivedBytes(byteCount, origin.trafficClass());
-      if (waitNanos > 0) {
-        context.channel().config().setAutoRead(false);
-        Runnable resumeReading = () -> context.channel().config().setAutoRead(true);
-        context.executor().schedule(resumeReading, waitNanos, TimeUnit.NANOSECONDS);
-      }
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (adopter != null && context.channel().isWritable()) {
+      adopter.scheduleFlush();
     }
-    super.channelRead(context, bytes);
   }
 
   @Override
@@ -63,10 +48,7 @@ final class InboundConnection extends ConnectionHandler {
     } else if (!isAuthenticated()) {
       readProof(channel, input, origin);
     } else {
-      BinaryWriter message = MESSAGE_BUFFER.get();
-      if (Frames.readFrame(input, message)) {
-        network.deliverBorrowedMessage(origin.nodeId(), origin.trafficClass(), message);
-      }
+      receiveFrame(input);
     }
   }
 
@@ -96,10 +78,10 @@ final class InboundConnection extends ConnectionHandler {
     network.getHandshake().verifyProof(Side.DIALER, hello, nonce, proof);
     markAuthenticated();
     LoginGate.markAuthenticated(channel);
-    network.replaceInboundChannel(peer.nodeId(), peer.trafficClass(), channel);
-    channel
-        .closeFuture()
-        .addListener(
-            _ -> network.removeInboundChannel(peer.nodeId(), peer.trafficClass(), channel));
+    startReceiving(channel, peer);
+    if (peer.trafficClass() == TrafficClass.COMMIT) {
+      OutboundConnection sender = network.getOutboundConnection(peer.nodeId(), peer.trafficClass());
+      adopter = sender.offerAcceptedChannel(channel) ? sender : null;
+    }
   }
 }

@@ -8,7 +8,6 @@ import io.lepanto.common.io.TrafficClass;
 import io.lepanto.rpc.security.LoginGate;
 import io.lepanto.rpc.security.TlsContexts;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -23,20 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Network} of a real node: one long-lived TCP connection for each direction, peer and
- * traffic class, opened by the sender on first use. Connections are authenticated by {@link
- * Handshake} and carry {@link Frames}, inside mutual TLS if the node has certificates. Closing the
- * runtime closes them.
+ * traffic class, opened by the sender on first use. Commit traffic flows back on the same
+ * connection where it can, so that TCP acknowledgements travel with the answers. Connections are
+ * authenticated by {@link Handshake} and carry {@link Frames}, inside mutual TLS if the node has
+ * certificates. Closing the runtime closes them.
  */
 public final class NettyNetwork implements Network {
   private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 1024;
   private static final int CLASS_COUNT = TrafficClass.values().length;
-
-  /**
-   * Large enough that one system call reads a group of commits, even after a run of small messages.
-   */
-  private static final int MIN_READ_BYTES = 64 << 10;
-
-  private static final int MAX_READ_BYTES = 256 << 10;
 
   private final NettyRuntime runtime;
   private final int nodeId;
@@ -85,9 +78,6 @@ public final class NettyNetwork implements Network {
         .group(runtime.getTransportGroup(0))
         .channel(runtime.getServerChannelClass())
         .option(ChannelOption.SO_REUSEADDR, true)
-        .childOption(
-            ChannelOption.RECVBUF_ALLOCATOR,
-            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES))
         .handler(new LoginGate(MAX_UNAUTHENTICATED_CONNECTIONS, Handshake.TIMEOUT))
         .childHandler(
             new ChannelInitializer<Channel>() {
@@ -235,7 +225,7 @@ public final class NettyNetwork implements Network {
     }
   }
 
-  private OutboundConnection getOutboundConnection(int peerNodeId, TrafficClass trafficClass) {
+  OutboundConnection getOutboundConnection(int peerNodeId, TrafficClass trafficClass) {
     int slot = getSlot(peerNodeId, trafficClass);
     if (outboundConnections.get(slot) == null) {
       outboundConnections.compareAndSet(

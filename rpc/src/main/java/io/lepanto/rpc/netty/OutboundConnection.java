@@ -17,7 +17,9 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -60,6 +62,7 @@ final class OutboundConnection {
   private @Nullable Channel channel;
   private boolean isReady;
   private boolean isDelayed;
+  private long acceptedCount;
 
   /** Frames that precede all queued messages, and have not been passed to the channel. */
   private @Nullable ByteBuf openBatch;
@@ -110,7 +113,24 @@ final class OutboundConnection {
     return true;
   }
 
-  private void scheduleFlush() {
+  /**
+   * Learns of an authenticated connection from the peer, on the connection's thread, and sends on
+   * it unless there is one already. Returns whether it does.
+   */
+  boolean offerAcceptedChannel(Channel accepted) {
+    acceptedCount++;
+    if (channel != null) {
+      return false;
+    }
+    accepted.config().setOptions(createSenderOptions());
+    channel = accepted;
+    isReady = true;
+    accepted.closeFuture().addListener(_ -> handleClose());
+    scheduleFlush();
+    return true;
+  }
+
+  void scheduleFlush() {
     if (!isFlushScheduled.get() && isFlushScheduled.compareAndSet(false, true)) {
       network.getRuntime().submitTask(group, this::flushMessages);
     }
@@ -185,19 +205,18 @@ final class OutboundConnection {
         new Bootstrap()
             .group(group)
             .channel(network.getRuntime().getChannelClass())
-            .option(ChannelOption.TCP_NODELAY, true)
-            .option(ChannelOption.SO_KEEPALIVE, true)
+
             // Keeps an ephemeral port from blocking a local node that later listens on it.
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(
                 ChannelOption.CONNECT_TIMEOUT_MILLIS,
                 isControl ? CONTROL_CONNECT_TIMEOUT_MILLIS : CONNECT_TIMEOUT_MILLIS)
-            .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
             .resolver(BackgroundResolver.GROUP)
             .handler(
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel newChannel) {
+                    newChannel.config().setOptions(createSenderOptions());
                     TlsContexts tls = network.getTls();
                     if (tls != null) {
                       newChannel
@@ -207,15 +226,26 @@ final class OutboundConnection {
                     newChannel.pipeline().addLast(new DialerHandler());
                   }
                 });
-    if (Epoll.isAvailable()) {
-      bootstrap.option(
-          EpollChannelOption.TCP_USER_TIMEOUT,
-          isControl ? CONTROL_DATA_TIMEOUT_MILLIS : UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS);
-    }
+
     Channel newChannel =
         bootstrap.connect(address).addListener(ChannelFutureListener.CLOSE_ON_FAILURE).channel();
     channel = newChannel;
     newChannel.closeFuture().addListener(_ -> handleClose());
+  }
+
+  private Map<ChannelOption<?>, Object> createSenderOptions() {
+    Map<ChannelOption<?>, Object> options = new HashMap<>();
+    options.put(ChannelOption.TCP_NODELAY, true);
+    options.put(ChannelOption.SO_KEEPALIVE, true);
+    options.put(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK);
+    if (Epoll.isAvailable()) {
+      options.put(
+          EpollChannelOption.TCP_USER_TIMEOUT,
+          trafficClass == TrafficClass.CONTROL
+              ? CONTROL_DATA_TIMEOUT_MILLIS
+              : UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS);
+    }
+    return options;
   }
 
   private void handleClose() {
@@ -241,6 +271,11 @@ final class OutboundConnection {
 
   private final class DialerHandler extends ConnectionHandler {
     private final byte[] hello = network.getHandshake().createHello(peerNodeId, trafficClass);
+    private final long initialAcceptedCount = acceptedCount;
+
+    DialerHandler() {
+      super(OutboundConnection.this.network);
+    }
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
@@ -256,8 +291,12 @@ final class OutboundConnection {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
-      if (isAuthenticated() || !context.channel().isOpen()) {
+      if (!context.channel().isOpen()) {
         input.skipBytes(input.readableBytes());
+      } else if (isReceiving()) {
+        receiveFrame(input);
+      } else if (isAuthenticated()) {
+        receiveFirstFrame(context.channel(), input);
       } else if (input.readableBytes() >= Handshake.NONCE_BYTES + Handshake.PROOF_BYTES) {
         Handshake handshake = network.getHandshake();
         byte[] nonce = Frames.readBytes(input, Handshake.NONCE_BYTES);
@@ -267,6 +306,17 @@ final class OutboundConnection {
         context.write(Unpooled.wrappedBuffer(handshake.computeProof(Side.DIALER, hello, nonce)));
         isReady = true;
         scheduleFlush();
+      }
+    }
+
+    private void receiveFirstFrame(Channel dialed, ByteBuf input) {
+      if (trafficClass == TrafficClass.COMMIT && acceptedCount == initialAcceptedCount) {
+        startReceiving(dialed, new Handshake.Origin(peerNodeId, trafficClass));
+        receiveFrame(input);
+      } else {
+        // The peer has dialed since, so these frames may be older than those delivered from it.
+        input.skipBytes(input.readableBytes());
+        dialed.close();
       }
     }
   }

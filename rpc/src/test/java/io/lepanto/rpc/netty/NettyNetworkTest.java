@@ -102,6 +102,40 @@ class NettyNetworkTest {
   }
 
   @Test
+  void answersOnAcceptedConnectionAndAgainAfterDialerRestarts() throws Exception {
+    TestNode acceptor = new TestNode(1);
+    // The acceptor cannot reach this address, so only an accepted connection carries its messages.
+    acceptor.network.changeAddresses(List.of(addresses.get(1), addresses.get(1)));
+    for (byte round = 0; round < 3; round++) {
+      TestNode dialer = new TestNode(0);
+      dialer.network.sendMessage(1, TrafficClass.COMMIT, new byte[] {round});
+      assertThat(acceptor.deliveries.take().message()).containsExactly(round);
+      acceptor.lostPeerIds.clear();
+      for (int index = 0; index < 100; index++) {
+        acceptor.network.sendMessage(0, TrafficClass.COMMIT, new byte[index * 1_000]);
+      }
+      for (int index = 0; index < 100; index++) {
+        assertThat(dialer.deliveries.take().message()).hasSize(index * 1_000);
+      }
+      dialer.runtime.close();
+      assertThat(acceptor.lostPeerIds.take()).isZero();
+    }
+  }
+
+  @Test
+  void deliversBothWaysWhenBothSidesDial() throws Exception {
+    List<TestNode> pair = List.of(new TestNode(0), new TestNode(1));
+    for (int index = 0; index < 200; index++) {
+      pair.get(index % 2)
+          .network
+          .sendMessage(1 - index % 2, TrafficClass.COMMIT, new byte[index / 2]);
+    }
+    for (int index = 0; index < 200; index++) {
+      assertThat(pair.get(index % 2).deliveries.take().message()).hasSize(index / 2);
+    }
+  }
+
+  @Test
   void reportsLossAndReconnectsAfterPeerRestarts() throws Exception {
     TestNode sender = new TestNode(0);
     TestNode receiver = new TestNode(1);
