@@ -10,12 +10,16 @@ import io.lepanto.execution.dataflow.LocalStatisticsProvider;
 import io.lepanto.execution.dataflow.QueryCoordinator;
 import io.lepanto.execution.keyed.KeyedProcedures;
 import io.lepanto.execution.memory.MemoryPool;
+import io.lepanto.execution.monitor.ClusterMonitor;
 import io.lepanto.execution.session.SessionManager;
 import io.lepanto.replication.ReplicationService;
 import io.lepanto.rpc.NetworkRpc;
 import io.lepanto.rpc.netty.NettyNetwork;
 import io.lepanto.rpc.netty.NettyRuntime;
 import io.lepanto.rpc.security.TlsContexts;
+import io.lepanto.server.console.ConsoleHandler;
+import io.lepanto.server.monitor.LocalInspector;
+import io.lepanto.server.monitor.NodeSampler;
 import io.lepanto.server.pgwire.PgWireServer;
 import io.lepanto.server.security.Authenticator;
 import io.lepanto.storage.StorageConfiguration;
@@ -111,7 +115,19 @@ public final class Node implements AutoCloseable {
             transactions.getFragmentAccess(),
             new MemoryPool(memory.queryBytes()),
             memory.getDriverCount());
-    sessionManager = createSessionManager(rpc, transactions, coordinator, memory);
+    ClusterMonitor monitor = new ClusterMonitor(rpc, replication.getPlacementMap());
+    sessionManager = createSessionManager(rpc, transactions, coordinator, monitor, memory);
+    NodeSampler sampler =
+        new NodeSampler(
+            environment,
+            sessionManager,
+            replication,
+            disk.getRateLimiter(),
+            network.getSendLimiter());
+    resources.push(sampler);
+    monitor.registerHandlers(
+        new LocalInspector(
+            environment, sampler, sessionManager, coordinator, transactions.getInspector()));
     Authenticator authenticator =
         new Authenticator(
             credentials.password(), credentials.clusterSecret(), sessionManager.getCatalogCache());
@@ -124,7 +140,14 @@ public final class Node implements AutoCloseable {
             tls,
             this::getStatus,
             NodeMetrics.createRegistry(
-                sessionManager, coordinator, disk, network, replication, transactions)));
+                sessionManager,
+                coordinator,
+                disk,
+                network,
+                replication,
+                transactions,
+                environment.admission()),
+            new ConsoleHandler(nodeId, monitor::collectReport, authenticator)));
     resources.push(this::stopSessions);
     resources.push(
         new PgWireServer(
@@ -185,6 +208,7 @@ public final class Node implements AutoCloseable {
       NetworkRpc rpc,
       TransactionService transactions,
       QueryCoordinator coordinator,
+      ClusterMonitor monitor,
       MemoryBudget memory) {
     return new SessionManager(
         environment,
@@ -193,7 +217,8 @@ public final class Node implements AutoCloseable {
         new CopySelector(replication.getPlacementMap(), environment.nodeId()),
         coordinator,
         new LocalStatisticsProvider(transactions.getFragmentAccess(), environment.nodeCount()),
-        new BackupService(environment, transactions.getFragmentAccess()),
+        new SessionManager.Administration(
+            new BackupService(environment, transactions.getFragmentAccess()), monitor),
         new SessionManager.Limits(
             configuration.limits().maxConnections(), memory.planCacheBytes()));
   }

@@ -1,10 +1,14 @@
 package io.lepanto.server;
 
+import io.lepanto.common.io.AdmissionController;
 import io.lepanto.common.io.LocalDisk;
 import io.lepanto.common.io.RateLimiter;
 import io.lepanto.execution.dataflow.QueryCoordinator;
+import io.lepanto.execution.monitor.LatencyHistogram;
 import io.lepanto.execution.session.SessionManager;
 import io.lepanto.execution.session.SessionMetrics;
+import io.lepanto.replication.Placement;
+import io.lepanto.replication.PlacementMap;
 import io.lepanto.replication.ReplicaStatus;
 import io.lepanto.replication.ReplicationService;
 import io.lepanto.rpc.netty.NettyNetwork;
@@ -13,14 +17,18 @@ import io.lepanto.transaction.TransactionService;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 
 /** Declares what {@code /metrics} exports. Values are read only when it is requested. */
 final class NodeMetrics {
@@ -40,7 +48,8 @@ final class NodeMetrics {
       LocalDisk disk,
       NettyNetwork network,
       ReplicationService replication,
-      TransactionService transactions) {
+      TransactionService transactions,
+      AdmissionController admission) {
     NodeMetrics metrics = new NodeMetrics(replication);
     for (SessionMetrics.Event event : SessionMetrics.Event.values()) {
       metrics.addCounter(
@@ -83,7 +92,59 @@ final class NodeMetrics {
         "heap_retained_bytes",
         "Heap in use outside the allocation area",
         NodeMetrics::getRetainedHeapBytes);
+    metrics.addGauge(
+        "query_cpu_share",
+        "Share of time that admission control leaves to queries",
+        admission::getCpuShare);
+    metrics.addGauge(
+        "disk_free_bytes", "Free space of the data directory", disk::getAvailableBytes);
+    metrics.addReplicaGauge("copied_bytes", "Progress of a rebuild", ReplicaStatus::copiedBytes);
+    metrics.addReplicaGauge(
+        "total_bytes", "Size of the running rebuild, or 0", ReplicaStatus::totalBytes);
+    metrics.addPlacementGauges(replication.getPlacementMap());
+    metrics.registry.register(
+        () -> describeCommits(sessionManager.getMetrics().getCommitLatencies()));
     return metrics.registry;
+  }
+
+  private void addPlacementGauges(PlacementMap map) {
+    addGauge(
+        "nodes_down",
+        "Nodes from which this one has no heartbeat",
+        () -> map.getPlacement().getNodeCount() - map.getPlacement().liveNodeIds().size());
+    addGauge(
+        "fragments_unavailable",
+        "Fragments without a copy on a live node",
+        () -> {
+          Placement placement = map.getPlacement();
+          return (double)
+              IntStream.range(0, placement.getNodeCount())
+                  .filter(fragmentId -> placement.getReaderNodeIds(fragmentId).isEmpty())
+                  .count();
+        });
+  }
+
+  /** Exports one bucket for each power of two of microseconds. */
+  private static HistogramSnapshot describeCommits(LatencyHistogram latencies) {
+    long[] counts = latencies.copyCounts();
+    int width = LatencyHistogram.BUCKETS_PER_DOUBLING;
+    ClassicHistogramBuckets.Builder buckets = ClassicHistogramBuckets.builder();
+    for (int end = width; end <= counts.length; end += width) {
+      buckets.bucket(
+          end == counts.length
+              ? Double.POSITIVE_INFINITY
+              : LatencyHistogram.getUpperBoundMillis(end - 1) / 1000,
+          Arrays.stream(counts, end - width, end).sum());
+    }
+    return HistogramSnapshot.builder()
+        .name(PREFIX + "commit_seconds")
+        .help("Time of this node's committed write transactions, from their last batch of requests")
+        .dataPoint(
+            HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                .classicHistogramBuckets(buckets.build())
+                .sum((double) latencies.getTotalNanos() / 1e9)
+                .build())
+        .build();
   }
 
   private void addLimiterCounters(String name, String description, RateLimiter limiter) {
@@ -136,6 +197,7 @@ final class NodeMetrics {
         .callback(
             callback ->
                 transactions
+                    .getInspector()
                     .getStoreMetrics()
                     .completeOnTimeout(Map.of(), STORE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                     .join()

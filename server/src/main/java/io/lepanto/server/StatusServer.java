@@ -1,8 +1,11 @@
 package io.lepanto.server;
 
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.lepanto.rpc.security.TlsContexts;
+import io.lepanto.server.console.ConsoleHandler;
+import io.lepanto.server.console.HttpResponses;
 import io.lepanto.server.security.HttpServers;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -15,9 +18,11 @@ import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Serves {@code /health}, {@code /status} and {@code /metrics}. None of them exposes user data. */
+/**
+ * Serves the console, and {@code /health}, {@code /status} and {@code /metrics}. Those three need
+ * no login and expose no user data.
+ */
 final class StatusServer implements AutoCloseable {
-  private static final String PLAIN_TEXT = "text/plain; charset=utf-8";
 
   private final HttpServer server;
   private final Supplier<NodeStatus> statusSupplier;
@@ -27,12 +32,16 @@ final class StatusServer implements AutoCloseable {
       InetSocketAddress address,
       @Nullable TlsContexts tls,
       Supplier<NodeStatus> statusSupplier,
-      PrometheusRegistry registry)
+      PrometheusRegistry registry,
+      ConsoleHandler console)
       throws IOException {
     this.statusSupplier = statusSupplier;
     this.registry = registry;
     server = HttpServers.createServer(address, tls);
-    server.createContext("/", this::handleRequest);
+    server.createContext("/", console);
+    addEndpoint("/health", this::sendHealth);
+    addEndpoint("/status", this::sendStatus);
+    addEndpoint("/metrics", this::sendMetrics);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.start();
   }
@@ -42,55 +51,40 @@ final class StatusServer implements AutoCloseable {
     server.stop(0);
   }
 
-  private void handleRequest(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      if (!exchange.getRequestMethod().equals("GET")) {
-        sendResponse(exchange, HttpURLConnection.HTTP_BAD_METHOD, PLAIN_TEXT, "only GET\n");
-        return;
-      }
-      switch (exchange.getRequestURI().getPath()) {
-        case "/health" -> sendHealth(exchange);
-        case "/status" ->
-            sendResponse(
-                exchange,
-                HttpURLConnection.HTTP_OK,
-                "application/json",
-                statusSupplier.get().formatJson() + "\n");
-        case "/metrics" -> sendMetrics(exchange);
-        default ->
-            sendResponse(
-                exchange,
-                HttpURLConnection.HTTP_NOT_FOUND,
-                PLAIN_TEXT,
-                "the paths are /health, /status and /metrics\n");
-      }
-    }
+  private void addEndpoint(String path, HttpHandler handler) {
+    server.createContext(
+        path,
+        exchange -> {
+          try (exchange) {
+            if (!exchange.getRequestURI().getPath().equals(path)) {
+              HttpResponses.sendText(exchange, HttpURLConnection.HTTP_NOT_FOUND, "no such path");
+            } else if (exchange.getRequestMethod().equals("GET")) {
+              handler.handle(exchange);
+            } else {
+              HttpResponses.sendText(exchange, HttpURLConnection.HTTP_BAD_METHOD, "only GET");
+            }
+          }
+        });
   }
 
   private void sendHealth(HttpExchange exchange) throws IOException {
     if (statusSupplier.get().serving()) {
-      sendResponse(exchange, HttpURLConnection.HTTP_OK, PLAIN_TEXT, "serving\n");
+      HttpResponses.sendText(exchange, HttpURLConnection.HTTP_OK, "serving");
     } else {
-      sendResponse(exchange, HttpURLConnection.HTTP_UNAVAILABLE, PLAIN_TEXT, "not serving\n");
+      HttpResponses.sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, "not serving");
     }
+  }
+
+  private void sendStatus(HttpExchange exchange) throws IOException {
+    byte[] body = (statusSupplier.get().formatJson() + "\n").getBytes(StandardCharsets.UTF_8);
+    HttpResponses.sendBytes(exchange, HttpURLConnection.HTTP_OK, "application/json", body);
   }
 
   private void sendMetrics(HttpExchange exchange) throws IOException {
     PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     writer.write(body, registry.scrape());
-    sendResponse(
-        exchange,
-        HttpURLConnection.HTTP_OK,
-        writer.getContentType(),
-        body.toString(StandardCharsets.UTF_8));
-  }
-
-  private static void sendResponse(
-      HttpExchange exchange, int statusCode, String contentType, String body) throws IOException {
-    byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
-    exchange.getResponseHeaders().set("Content-Type", contentType);
-    exchange.sendResponseHeaders(statusCode, bytes.length == 0 ? -1 : bytes.length);
-    exchange.getResponseBody().write(bytes);
+    HttpResponses.sendBytes(
+        exchange, HttpURLConnection.HTTP_OK, writer.getContentType(), body.toByteArray());
   }
 }

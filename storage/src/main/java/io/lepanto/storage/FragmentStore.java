@@ -3,6 +3,7 @@ package io.lepanto.storage;
 import io.lepanto.common.table.RowKeys;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +98,9 @@ public interface FragmentStore {
   CompletableFuture<Long> verifyChecksums();
 
   StoreMetrics getMetrics();
+
+  /** Returns the size of each table that has not been dropped, from metadata. */
+  List<TableSize> measureTables();
 
   /** Completes once the directory is no longer written. Open views stay readable. */
   CompletableFuture<Void> close();

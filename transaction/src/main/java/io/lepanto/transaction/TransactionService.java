@@ -5,14 +5,12 @@ import io.lepanto.common.table.TableSchema;
 import io.lepanto.replication.PlacementMap;
 import io.lepanto.replication.StateMachine;
 import io.lepanto.rpc.Rpc;
-import io.lepanto.storage.StoreMetrics;
 import io.lepanto.storage.engine.StorageEngine;
 import io.lepanto.transaction.gateway.Gateway;
 import io.lepanto.transaction.protocol.NodeContext;
 import io.lepanto.transaction.replica.ReplicaHost;
+import io.lepanto.transaction.replica.ReplicaInspector;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * The transaction layer of one node. Give {@link #getStateMachineFactory} to the replication layer,
@@ -61,9 +59,7 @@ public final class TransactionService {
     return replicas;
   }
 
-  /** Yields the storage metrics of each local copy, by fragment id. */
-  public CompletableFuture<Map<Integer, StoreMetrics>> getStoreMetrics() {
-    return node.scheduler()
-        .callOnLoop(() -> CompletableFuture.completedFuture(replicas.getStoreMetrics()));
+  public ReplicaInspector getInspector() {
+    return replicas.createInspector();
   }
 }

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
@@ -80,7 +81,12 @@ record Manifest(
   void writeManifest(Path directory) throws IOException {
     byte[] content = (GSON.toJson(this) + "\n").getBytes(StandardCharsets.UTF_8);
     Path temporaryFile = directory.resolve(CHECKSUM_FILE_NAME + ".tmp");
-    syncPath(Files.write(directory.resolve(FILE_NAME), content));
+    // It holds the password verifiers of all roles.
+    Path file =
+        Files.createFile(
+            directory.resolve(FILE_NAME),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    syncPath(Files.write(file, content));
     syncPath(Files.write(temporaryFile, formatChecksumLine(content)));
     syncPath(directory);
     Files.move(

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable state of the catalog. */
 public final class CatalogSnapshot implements Catalog {
-  static final CatalogSnapshot EMPTY = new CatalogSnapshot(Map.of(), AccessPolicy.EMPTY);
+  public static final CatalogSnapshot EMPTY = new CatalogSnapshot(Map.of(), AccessPolicy.EMPTY);
 
   private final Map<String, Relation> relationsByName;
   private final AccessPolicy policy;

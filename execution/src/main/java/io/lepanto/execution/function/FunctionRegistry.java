@@ -29,7 +29,8 @@ public final class FunctionRegistry {
 
   /** Returns whether a function may read {@link StatementContext#settings}. */
   public static boolean readsSettings(FunctionSignature signature) {
-    return SystemFunctions.SETTING_READERS.contains(signature.name());
+    return SystemFunctions.SETTING_READERS.contains(signature.name())
+        || SignalFunctions.NAMES.contains(signature.name());
   }
 
   /** Returns whether one call with small arguments can take too long for an event loop. */
@@ -56,6 +57,7 @@ public final class FunctionRegistry {
     DateTimeFunctions.define(definitions);
     ArrayFunctions.define(definitions);
     SystemFunctions.define(definitions);
+    SignalFunctions.define(definitions);
     CatalogFunctions.define(definitions);
     return definitions.getFunctions();
   }

@@ -50,6 +50,7 @@ final class KeyedTransaction {
   private static final int MAX_REQUEST_COUNT = 4 * KeyedPipeline.MAX_STATEMENT_COUNT;
 
   private final SessionState state;
+  private final SessionActivity activity;
   private final int initialChangeCount;
   private final long timestamp;
   private final List<Request> requests = new ArrayList<>();
@@ -59,8 +60,10 @@ final class KeyedTransaction {
   private @Nullable Binding binding;
   private Block block = Block.NONE;
   private long payloadBytes;
+  private boolean hasWrites;
 
-  KeyedTransaction(SessionState state) {
+  KeyedTransaction(SessionState state, SessionActivity activity) {
+    this.activity = activity;
     this.state = state;
     initialChangeCount = state.statements.getChangeCount();
     timestamp = state.getCurrentTimestamp();
@@ -125,6 +128,10 @@ final class KeyedTransaction {
     }
   }
 
+  boolean hasWrites() {
+    return hasWrites;
+  }
+
   private boolean prepareStatement(Request.Parse parse) {
     List<ParsedStatement> statements =
         state.services.compiler().findParsedText(parse.sql(), parse.parameterTypeOids());
@@ -181,6 +188,8 @@ final class KeyedTransaction {
         || executions.size() == KeyedPipeline.MAX_STATEMENT_COUNT) {
       return false;
     }
+    hasWrites |= !keyed.isReadOnly();
+    activity.setStatement(portal.prepared().statement());
     executions.add(new Execution(portal, responses.size(), state.statements.getChangeCount()));
     return invocations.add(
         new Invocation(keyed, state.createContext(portal.parameters(), timestamp, timestamp)));

@@ -3,6 +3,7 @@ package io.lepanto.execution.session;
 import io.lepanto.execution.catalog.system.SystemTables;
 import io.lepanto.execution.function.CatalogFunctions;
 import io.lepanto.execution.function.FunctionRegistry;
+import io.lepanto.execution.function.SignalFunctions;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.ExpressionTrees;
 import io.lepanto.sql.plan.Plan;
@@ -23,6 +24,7 @@ final class PlanFeatures {
   private boolean readsSettings;
   private boolean readsDescriptions;
   private boolean exportsSnapshot;
+  private boolean signalsSessions;
   private boolean hasJoin;
 
   PlanFeatures(Plan plan) {
@@ -46,6 +48,10 @@ final class PlanFeatures {
 
   boolean readsDescriptions() {
     return readsDescriptions;
+  }
+
+  boolean signalsSessions() {
+    return signalsSessions;
   }
 
   boolean exportsSnapshot() {
@@ -96,6 +102,7 @@ final class PlanFeatures {
     if (expression instanceof Expression.Call call) {
       readsSettings |= FunctionRegistry.readsSettings(call.function());
       readsDescriptions |= CatalogFunctions.DESCRIPTION_READERS.contains(call.function().name());
+      signalsSessions |= SignalFunctions.NAMES.contains(call.function().name());
       exportsSnapshot |= call.function().name().equals(EXPORT_SNAPSHOT);
     }
     ExpressionTrees.getOperands(expression).forEach(this::visitExpression);

@@ -18,8 +18,10 @@ import java.util.function.Function;
 final class PortalRunner {
   private final SessionState state;
   private final KeyedPipeline keyedPipeline;
+  private final SessionActivity activity;
 
-  PortalRunner(SessionState state, KeyedPipeline keyedPipeline) {
+  PortalRunner(SessionState state, KeyedPipeline keyedPipeline, SessionActivity activity) {
+    this.activity = activity;
     this.state = state;
     this.keyedPipeline = keyedPipeline;
   }
@@ -32,6 +34,7 @@ final class PortalRunner {
 
   CompletableFuture<Void> executePortal(Request.Execute execute) {
     Portal portal = state.portals.getPortal(execute.portalName());
+    activity.setStatement(portal.prepared().statement());
     Statement syntax = portal.prepared().statement().getSyntax();
     if (syntax == null) {
       state.responses.addResponse(Response.Signal.EMPTY_QUERY);

@@ -4,6 +4,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.execution.keyed.KeyedOutcome;
+import io.lepanto.execution.monitor.SessionStatus;
 import io.lepanto.execution.session.Response.Severity;
 import io.lepanto.execution.session.SessionMetrics.Event;
 import io.lepanto.execution.session.SessionTransaction.State;
@@ -36,6 +37,7 @@ public final class Session {
   private final KeyedPipeline keyedPipeline;
   private final StatementBinder binder;
   private final PortalRunner runner;
+  private final SessionActivity activity;
   private final SessionTimer statementTimer;
   private Settings reportedSettings;
 
@@ -61,7 +63,8 @@ public final class Session {
     state = new SessionState(services, cancelKey, settings, connection, this::handleClientTimeout);
     keyedPipeline = new KeyedPipeline(state);
     binder = new StatementBinder(state);
-    runner = new PortalRunner(state, keyedPipeline);
+    activity = new SessionActivity(services.environment().clock(), services.metrics());
+    runner = new PortalRunner(state, keyedPipeline, activity);
     statementTimer = new SessionTimer(services.environment(), this::handleStatementTimeout);
   }
 
@@ -116,6 +119,11 @@ public final class Session {
     finishSync();
   }
 
+  /** May be called from any thread. */
+  SessionStatus describeSession() {
+    return activity.describeSession(state.cancelKey.processId(), state.getTransaction());
+  }
+
   CancelKey getCancelKey() {
     return state.cancelKey;
   }
@@ -164,7 +172,8 @@ public final class Session {
   private void addToKeyedTransaction(Request request) {
     KeyedTransaction transaction = keyedTransaction;
     if (transaction == null) {
-      transaction = new KeyedTransaction(state);
+      activity.markActive();
+      transaction = new KeyedTransaction(state, activity);
       keyedTransaction = transaction;
       state.startClientTimer();
     }
@@ -225,6 +234,8 @@ public final class Session {
     transaction.addResponses(outcome);
     if (error != null) {
       reportError(error, true);
+    } else if (transaction.hasWrites()) {
+      activity.recordCommit();
     }
     finishSync();
   }
@@ -267,6 +278,7 @@ public final class Session {
   }
 
   private CompletableFuture<Void> runStep(Step step) {
+    activity.markActive();
     // A Query is repeated through the steps into which it is divided.
     if (!(step instanceof Request.Query || step instanceof Step.Continuation)) {
       state.replayLog.recordStep(step);
@@ -352,6 +364,10 @@ public final class Session {
       return;
     }
     boolean hasEnded = !transaction.equals(state.getTransaction());
+    // Of the steps that end a transaction, only a commit waits.
+    if (hasEnded && failure == null && transaction.hasWritten()) {
+      activity.recordCommit();
+    }
     if (reason != null && (failure == null ? !hasEnded : isAbort(failure))) {
       keyedPipeline.discardStatements();
       finishAction(step, reason);
@@ -421,6 +437,7 @@ public final class Session {
   }
 
   private void finishSync() {
+    activity.markIdle();
     isSkippingToSync = false;
     isBetweenTransactions =
         state.getTransaction().getState() == State.IMPLICIT && state.steps.isEmpty();

@@ -10,6 +10,8 @@ import io.lepanto.execution.catalog.CatalogWriter;
 import io.lepanto.execution.catalog.CopySelector;
 import io.lepanto.execution.dataflow.QueryCoordinator;
 import io.lepanto.execution.keyed.KeyedExecutor;
+import io.lepanto.execution.monitor.ClusterMonitor;
+import io.lepanto.execution.monitor.SessionStatus;
 import io.lepanto.execution.security.SessionRole;
 import io.lepanto.rpc.RequestType;
 import io.lepanto.rpc.Rpc;
@@ -19,8 +21,9 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * The sessions of a node, and what they share. Methods must be called on the event loop, except for
@@ -33,15 +36,18 @@ public final class SessionManager {
   private static final RequestType<CancelKey, CancelKey> CANCEL =
       new RequestType<>("session.cancel", CancelKey.class, CancelKey.class, TrafficClass.COMMIT);
   private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(2);
-  private static final int SESSION_INDEX_MASK = (1 << CancelKey.SESSION_INDEX_BITS) - 1;
+  private static final int SESSION_INDEX_MASK = (1 << SessionStatus.SESSION_INDEX_BITS) - 1;
 
   /** What the sessions of one node may use. */
   public record Limits(int maxSessionCount, long planCacheBytes) {}
 
+  /** The services behind the statements of operators. */
+  public record Administration(BackupService backup, ClusterMonitor monitor) {}
+
   private final SessionServices services;
   private final Rpc rpc;
   private final int maxSessionCount;
-  private final Map<Integer, Session> sessionsByProcessId = new ConcurrentHashMap<>();
+  private final NavigableMap<Integer, Session> sessionsByProcessId = new ConcurrentSkipListMap<>();
   private final SecureRandom random = new SecureRandom();
   private int lastSessionIndex;
   private volatile boolean isServing;
@@ -54,7 +60,7 @@ public final class SessionManager {
       CopySelector copies,
       QueryCoordinator coordinator,
       StatisticsProvider statistics,
-      BackupService backup,
+      Administration administration,
       Limits limits) {
     this.rpc = rpc;
     maxSessionCount = Math.min(limits.maxSessionCount(), SESSION_INDEX_MASK);
@@ -71,7 +77,8 @@ public final class SessionManager {
             new KeyedExecutor(
                 transactions, copies::selectFragment, environment.clock(), environment.nodeCount()),
             coordinator,
-            backup,
+            administration.backup(),
+            administration.monitor(),
             metrics);
     rpc.registerRequestHandler(
         CANCEL,
@@ -88,9 +95,7 @@ public final class SessionManager {
   /** Refuses new sessions, and ends the open ones with 57P01. */
   public void stopServing() {
     isServing = false;
-    DatabaseException reason =
-        new DatabaseException(
-            SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
+    DatabaseException reason = createTermination();
     List.copyOf(sessionsByProcessId.values()).forEach(session -> session.terminateSession(reason));
   }
 
@@ -152,6 +157,30 @@ public final class SessionManager {
         : Session.DONE;
   }
 
+  /** Describes the first {@code maxCount} sessions from {@code firstProcessId} on. Any thread. */
+  public List<SessionStatus> listSessions(int firstProcessId, int maxCount) {
+    return sessionsByProcessId.tailMap(firstProcessId).values().stream()
+        .limit(maxCount)
+        .map(Session::describeSession)
+        .toList();
+  }
+
+  /** Cancels the statement of a local session, or ends it. Returns whether the session exists. */
+  public boolean signalSession(int processId, boolean terminates) {
+    Session session = sessionsByProcessId.get(processId);
+    if (session != null && terminates) {
+      session.terminateSession(createTermination());
+    } else if (session != null) {
+      session.cancelStatement(Worker.createCancellation());
+    }
+    return session != null;
+  }
+
+  private static DatabaseException createTermination() {
+    return new DatabaseException(
+        SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
+  }
+
   private void cancelLocalStatement(CancelKey key) {
     Session session = sessionsByProcessId.get(key.processId());
     if (session != null && session.getCancelKey().equals(key)) {
@@ -160,7 +189,7 @@ public final class SessionManager {
   }
 
   private int allocateProcessId() {
-    int nodeBits = services.environment().nodeId() << CancelKey.SESSION_INDEX_BITS;
+    int nodeBits = services.environment().nodeId() << SessionStatus.SESSION_INDEX_BITS;
     do {
       lastSessionIndex = lastSessionIndex % SESSION_INDEX_MASK + 1;
     } while (sessionsByProcessId.containsKey(nodeBits | lastSessionIndex));

@@ -1,5 +1,6 @@
 package io.lepanto.execution.session;
 
+import io.lepanto.execution.monitor.LatencyHistogram;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** Counts what the sessions of a node have done. Thread-safe. */
@@ -25,6 +26,15 @@ public final class SessionMetrics {
   }
 
   private final AtomicLongArray counts = new AtomicLongArray(Event.values().length);
+
+  private final LatencyHistogram commitLatencies = new LatencyHistogram();
+
+  /**
+   * Returns the times of the transactions that wrote and committed. The event loop records them.
+   */
+  public LatencyHistogram getCommitLatencies() {
+    return commitLatencies;
+  }
 
   public long getCount(Event event) {
     return counts.get(event.ordinal());

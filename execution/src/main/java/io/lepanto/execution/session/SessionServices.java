@@ -6,6 +6,7 @@ import io.lepanto.execution.catalog.CatalogCache;
 import io.lepanto.execution.catalog.CatalogWriter;
 import io.lepanto.execution.dataflow.QueryCoordinator;
 import io.lepanto.execution.keyed.KeyedExecutor;
+import io.lepanto.execution.monitor.ClusterMonitor;
 import io.lepanto.transaction.TransactionManager;
 
 /** The components of a node that all its sessions share. */
@@ -18,4 +19,5 @@ record SessionServices(
     KeyedExecutor keyedExecutor,
     QueryCoordinator coordinator,
     BackupService backup,
+    ClusterMonitor monitor,
     SessionMetrics metrics) {}

@@ -12,6 +12,7 @@ import io.lepanto.execution.catalog.CatalogSnapshot;
 import io.lepanto.execution.catalog.CatalogWriter;
 import io.lepanto.execution.catalog.RestoreGuard;
 import io.lepanto.execution.catalog.system.ObjectDescriptions;
+import io.lepanto.execution.catalog.system.SystemContext;
 import io.lepanto.execution.catalog.system.SystemTables;
 import io.lepanto.execution.copy.CopyFormat;
 import io.lepanto.execution.copy.CopyOptions;
@@ -20,6 +21,7 @@ import io.lepanto.execution.copy.CopySource;
 import io.lepanto.execution.dataflow.QueryOrigin;
 import io.lepanto.execution.dataflow.QueryRequest;
 import io.lepanto.execution.dataflow.QueryResult;
+import io.lepanto.execution.function.SignalFunctions;
 import io.lepanto.execution.function.StatementContext;
 import io.lepanto.execution.operator.RowSource;
 import io.lepanto.execution.security.ScramVerifier;
@@ -256,27 +258,38 @@ final class WorkerStatement {
     Map<String, RowSource> allSources = new HashMap<>(sources);
     Map<String, String> settings = collectSettings(query.features());
     if (query.features().readsDescriptions() || !query.features().getSystemTableNames().isEmpty()) {
-      CatalogSnapshot catalog = readCatalog();
+      SystemContext system =
+          new SystemContext(
+              this::readCatalog,
+              inputs.settings().collectValues(),
+              services.monitor(),
+              inputs.session().getRole());
       for (String name : query.features().getSystemTableNames()) {
-        allSources.put(
-            name,
-            SystemTables.createSource(
-                name, catalog, catalog.getPolicy(), inputs.settings().collectValues()));
+        allSources.put(name, SystemTables.createSource(name, system));
       }
       if (query.features().readsDescriptions()) {
-        settings.putAll(ObjectDescriptions.describeObjects(catalog, catalog.getPolicy()));
+        settings.putAll(ObjectDescriptions.describeObjects(system));
       }
     }
-    QueryRequest request =
-        new QueryRequest(
-            query.plan(),
-            createContext(settings),
-            query.relations(),
-            inputs.settings().createQueryOptions(collectsStatistics),
-            returnsRows);
-    QueryOrigin origin =
-        new QueryOrigin(inputs.processId(), inputs.portal().prepared().statement().getText());
-    return services.coordinator().executeQuery(request, origin, transaction, allSources, results);
+    try (var _ =
+        query.features().signalsSessions()
+            ? SignalFunctions.registerSignaler(settings, this::signalSession)
+            : null) {
+      QueryRequest request =
+          new QueryRequest(
+              query.plan(),
+              createContext(settings),
+              query.relations(),
+              inputs.settings().createQueryOptions(collectsStatistics),
+              returnsRows);
+      QueryOrigin origin =
+          new QueryOrigin(inputs.processId(), inputs.portal().prepared().statement().getText());
+      return services.coordinator().executeQuery(request, origin, transaction, allSources, results);
+    }
+  }
+
+  private boolean signalSession(int processId, boolean terminates) {
+    return services.monitor().signalSession(readPrincipal(), processId, terminates);
   }
 
   private Map<String, String> collectSettings(PlanFeatures features) {

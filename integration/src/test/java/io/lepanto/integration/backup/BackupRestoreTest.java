@@ -1,6 +1,7 @@
 package io.lepanto.integration.backup;
 
 import static io.lepanto.integration.Jdbc.executeSql;
+import static io.lepanto.integration.Jdbc.queryValue;
 import static io.lepanto.integration.backup.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -51,7 +53,12 @@ class BackupRestoreTest {
       CREATE OR REPLACE VIEW old_heap AS SELECT a, b, c + 1 AS d FROM heap;
       CREATE TABLE regions (id integer PRIMARY KEY, name text NOT NULL) DISTRIBUTED REPLICATED;
       INSERT INTO regions VALUES (1, 'north'), (2, 'south');
-      CREATE TABLE empty (a integer, b bigint, PRIMARY KEY (a, b)) DISTRIBUTED BY (b)""";
+      CREATE TABLE empty (a integer, b bigint, PRIMARY KEY (a, b)) DISTRIBUTED BY (b);
+      CREATE ROLE analysts;
+      CREATE ROLE clerk LOGIN PASSWORD 'secret';
+      GRANT analysts TO clerk;
+      GRANT SELECT ON regions TO analysts;
+      GRANT SELECT (label) ON "Odd ""name""\" TO clerk""";
 
   private static final List<String> COMPARED_QUERIES =
       List.of(
@@ -123,6 +130,12 @@ class BackupRestoreTest {
                       connection,
                       "INSERT INTO \"Odd \"\"name\"\"\" (id, label) VALUES (0, 'label 5')"))
           .hasMessageContaining("duplicate key");
+      String url = "jdbc:postgresql://127.0.0.1:" + cluster.getClientPort(0) + "/lepanto";
+      try (Connection clerk = DriverManager.getConnection(url, "clerk", "secret")) {
+        assertThat(queryValue(clerk, "SELECT count(*) FROM regions")).isEqualTo("2");
+        assertThatThrownBy(() -> executeSql(clerk, "TABLE heap"))
+            .hasMessageContaining("permission denied");
+      }
     }
   }
 

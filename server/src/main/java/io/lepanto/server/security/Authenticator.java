@@ -6,6 +6,7 @@ import com.ongres.scram.common.ScramFunctions;
 import io.lepanto.execution.catalog.CatalogCache;
 import io.lepanto.execution.security.ScramVerifier;
 import io.lepanto.execution.security.SessionRole;
+import io.lepanto.sql.security.AccessPolicy;
 import io.lepanto.sql.security.Principal;
 import io.lepanto.sql.security.RoleDescriptor;
 import io.lepanto.transaction.protocol.Futures;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * that cannot log in gets a verifier that no password matches, with a salt that is equal on all
  * nodes, so a client cannot tell it from one that can.
  */
-public final class Authenticator {
+public final class Authenticator implements LoginService {
   /** {@code role} is null if no password matches {@code verifier}. */
   public record Account(ScramVerifier verifier, @Nullable SessionRole role) {}
 
@@ -51,7 +52,7 @@ public final class Authenticator {
         .thenApply(catalog -> createAccount(userName, catalog.getPolicy().findRole(userName)));
   }
 
-  /** Returns the user if it may log in with {@code password}. Blocks. */
+  @Override
   public Optional<Principal> verifyPassword(String userName, String password) {
     Account account = Futures.awaitResult(findAccount(userName));
     SessionRole role = account.role();
@@ -64,6 +65,17 @@ public final class Authenticator {
             : Futures.awaitResult(catalogCache.getCatalog())
                 .getPolicy()
                 .resolvePrincipal(role.id()));
+  }
+
+  @Override
+  public boolean canMonitor(long roleId) {
+    if (roleId == Principal.ADMINISTRATOR.id()) {
+      return true;
+    }
+    AccessPolicy policy =
+        catalogCache.getCatalog().handle((_, _) -> catalogCache.getLastPolicy()).join();
+    RoleDescriptor role = policy.findRole(roleId);
+    return role != null && role.canLogin() && policy.resolvePrincipal(roleId).canMonitor();
   }
 
   private Account createAccount(String userName, @Nullable RoleDescriptor role) {

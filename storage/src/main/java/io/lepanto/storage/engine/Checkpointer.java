@@ -21,6 +21,11 @@ final class Checkpointer {
   private static final double INGEST_RATE_FACTOR = 1.5;
   private static final double MIN_BYTES_PER_NANO = 0.016;
 
+  /** Deletions cause at most one checkpoint in this time, since each also flushes the memtables. */
+  private static final long RECLAIM_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final long MIN_RECLAIMED_BYTES = 128 << 10;
+
   private final StoreContents contents;
   private final StoreFiles files;
   private final NodeEnvironment environment;
@@ -47,6 +52,12 @@ final class Checkpointer {
 
   boolean isRunning() {
     return isRunning;
+  }
+
+  /** Returns whether a checkpoint is due to return the space of deleted rows or tables. */
+  boolean isReclaimDue() {
+    return contents.getDeletedBytes() >= MIN_RECLAIMED_BYTES
+        && environment.clock().getNanos() - lastStartNanos >= RECLAIM_INTERVAL_NANOS;
   }
 
   CompletableFuture<StoreCheckpoint> createCheckpoint(long logIndex, byte[] attachment) {
@@ -76,6 +87,7 @@ final class Checkpointer {
     private final double bytesPerNano;
     private final CompletableFuture<StoreCheckpoint> result = new CompletableFuture<>();
     private final long reclaimedBytes = contents.getReclaimableBytes();
+    private final long deletedBytes = contents.getDeletedBytes();
     private final long lease = files.acquireLease();
 
     PacedCheckpoint(CheckpointWriter writer, double bytesPerNano) {
@@ -111,6 +123,7 @@ final class Checkpointer {
       }
       isRunning = false;
       contents.addReclaimableBytes(-reclaimedBytes);
+      contents.addDeletedBytes(-deletedBytes);
       StoreCheckpoint checkpoint = installResult(written);
       files.releaseLease(lease);
       result.complete(checkpoint);

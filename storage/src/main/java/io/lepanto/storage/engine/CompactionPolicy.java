@@ -2,6 +2,9 @@ package io.lepanto.storage.engine;
 
 import io.lepanto.storage.file.DataFile;
 import io.lepanto.storage.segment.Segment;
+import io.lepanto.storage.table.DeleteVector;
+import io.lepanto.storage.table.GroupDeletes;
+import io.lepanto.storage.table.Run;
 import io.lepanto.storage.table.SegmentRun;
 import io.lepanto.storage.table.TableState;
 import java.util.ArrayList;
@@ -33,11 +36,19 @@ final class CompactionPolicy {
   /** A segment is rewritten once this share of its rows is invisible to every reader. */
   private static final double DEAD_SHARE = 0.25;
 
+  /** After a bulk deletion, a rewrite may write this many bytes for each that it frees. */
+  private static final int MAX_BULK_WRITE_AMPLIFICATION = 64;
+
   private CompactionPolicy() {}
 
   /** Returns the inputs of the next compaction, or none. */
   static List<SegmentRun> selectInputs(
       List<SegmentRun> runs, long horizon, Set<DataFile> sparseFiles) {
+    List<SegmentRun> deadRuns =
+        runs.stream().filter(run -> isDead(run, run.getDeleteVector(), horizon)).toList();
+    if (!deadRuns.isEmpty()) {
+      return deadRuns;
+    }
     NavigableMap<Integer, List<SegmentRun>> tiers = new TreeMap<>();
     for (SegmentRun run : runs) {
       if (run.getVersionCount() < LARGE_ROW_COUNT) {
@@ -60,6 +71,7 @@ final class CompactionPolicy {
 
     for (SegmentRun run : runs) {
       if (run.getDeleteVector().countDeletedRows(horizon) >= DEAD_SHARE * run.getVersionCount()
+          || isWorthPurgingBulkDeletions(run, horizon)
           || isWorthCopyingValues(run.getSegment(), sparseFiles)) {
         return List.of(run);
       }
@@ -81,6 +93,30 @@ final class CompactionPolicy {
     }
     usedBytes.entrySet().removeIf(entry -> entry.getValue() >= entry.getKey().getSize() / 2);
     return usedBytes.keySet();
+  }
+
+  /** Returns whether no reader sees any row of {@code run}, so that it is dropped unread. */
+  static boolean isDead(Run run, DeleteVector deletes, long horizon) {
+    return deletes.countDeletedRows(horizon) == run.getVersionCount();
+  }
+
+  /**
+   * Rows that are deleted one by one keep accumulating, so they can wait for {@link #DEAD_SHARE}.
+   * The rows of one statement, such as an expired period, may never be joined by more.
+   */
+  private static boolean isWorthPurgingBulkDeletions(SegmentRun run, long horizon) {
+    long rowCount = 0;
+    for (GroupDeletes group : run.getDeleteVector().groups()) {
+      rowCount += group.countBulkDeletions(horizon);
+    }
+    if (rowCount == 0) {
+      return false;
+    }
+    Segment segment = run.getSegment();
+    long freedBytes = segment.computeTotalBytes() / run.getVersionCount() * rowCount;
+    long rewrittenBytes =
+        segment.getFile().getSize() - segment.getWideValueBytes(segment.getFile());
+    return freedBytes >= rewrittenBytes / MAX_BULK_WRITE_AMPLIFICATION;
   }
 
   /** Returns whether the sparse files that a segment keeps alive outweigh its own file. */

@@ -125,7 +125,11 @@ final class Compactor {
               .toList();
       List<ResolvedRun> runs =
           DeleteResolver.resolveRuns(
-              ResolvedRun.captureRuns(inputs), frozenTombstones, BlockAccess.BACKGROUND);
+              ResolvedRun.captureRuns(inputs).stream()
+                  .filter(input -> !CompactionPolicy.isDead(input.run(), input.deletes(), horizon))
+                  .toList(),
+              frozenTombstones,
+              BlockAccess.BACKGROUND);
 
       return new RunMerger(
           files.getDirectory(), table.schema(), runs, horizon, sparseFiles::contains);
@@ -148,6 +152,10 @@ final class Compactor {
       for (SegmentRun input : inputs) {
         DataFile file = input.getSegment().getFile();
         contents.addReclaimableBytes(file.getSize() - input.getSegment().getWideValueBytes(file));
+      }
+      // A merge of small segments frees little. Any other compaction ran to free space.
+      if (inputs.size() == 1 || output == null) {
+        inputs.forEach(input -> contents.addDeletedBytes(input.getSegment().computeTotalBytes()));
       }
       finish();
       startIfDue();

@@ -13,6 +13,7 @@ import io.lepanto.storage.StagedChunk;
 import io.lepanto.storage.StorageConfiguration;
 import io.lepanto.storage.StoreCheckpoint;
 import io.lepanto.storage.StoreMetrics;
+import io.lepanto.storage.TableSize;
 import io.lepanto.storage.TableWrites;
 import io.lepanto.storage.WriteSet;
 import io.lepanto.storage.file.BlockAccess;
@@ -22,6 +23,7 @@ import io.lepanto.storage.file.StoreDirectory;
 import io.lepanto.storage.read.PointReader;
 import io.lepanto.storage.read.StoreState;
 import io.lepanto.storage.read.StoreView;
+import io.lepanto.storage.table.GroupDeletes;
 import io.lepanto.storage.table.TableState;
 import java.util.Iterator;
 import java.util.List;
@@ -191,6 +193,7 @@ final class LocalFragmentStore implements FragmentStore {
     return !checkpointer.isRunning()
         && (contents.getMemtableBytes() >= checkpointThresholdBytes
             || contents.getReclaimableBytes() >= RECLAIM_FACTOR * memtableLimitBytes
+            || checkpointer.isReclaimDue()
             || contents.getMaxMemtableCount() >= MAX_MEMTABLE_COUNT
             || !canAcceptBulkWrites());
   }
@@ -236,6 +239,17 @@ final class LocalFragmentStore implements FragmentStore {
             .sum();
     return new StoreMetrics(
         getUnflushedBytes(), files.getTotalBytes(), segmentCount, scannedBytes.sum());
+  }
+
+  @Override
+  public List<TableSize> measureTables() {
+    return contents.getState().tables().values().stream()
+        .filter(table -> table.dropTimestamp() == GroupDeletes.NEVER)
+        .map(
+            table ->
+                new TableSize(
+                    table.schema().tableId(), table.estimateRowCount(), table.estimateByteCount()))
+        .toList();
   }
 
   @Override

@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The current {@link StoreState} of a store, and the writes that change it. Event loop only. */
 final class StoreContents {
-  /** The assumed size of a row that a staged deletion removes. */
-  private static final int DELETED_ROW_BYTES = 32;
 
   private final StoreFiles files;
   private final PinnedLogFiles logFiles;
@@ -40,6 +38,7 @@ final class StoreContents {
   private long memtableBytes;
   private long maxMemtableCount;
   private long reclaimableBytes;
+  private long deletedBytes;
 
   StoreContents(StoreFiles files) {
     this.files = files;
@@ -94,12 +93,22 @@ final class StoreContents {
     reclaimableBytes += byteCount;
   }
 
+  /**
+   * Returns the approximate bytes that deletions since the start of the last checkpoint concern.
+   * Their space returns only after another: it resolves tombstones, and retires replaced files.
+   */
+  long getDeletedBytes() {
+    return deletedBytes;
+  }
+
+  void addDeletedBytes(long byteCount) {
+    deletedBytes += byteCount;
+  }
+
   void setHorizon(long horizon) {
     for (TableState table : state.tables().values()) {
       if (table.dropTimestamp() > state.horizon() && table.dropTimestamp() <= horizon) {
-        table
-            .getSegmentRuns()
-            .forEach(run -> reclaimableBytes += run.getSegment().computeTotalBytes());
+        deletedBytes += table.estimateByteCount();
       }
     }
     state = new StoreState(state.tables(), state.stagedSegments(), horizon);
@@ -152,8 +161,12 @@ final class StoreContents {
     }
     for (long stagedId : stagedIds) {
       Segment segment = state.getStagedSegment(stagedId);
-      reclaimableBytes +=
-          segment.getFooter().isDeletion() ? (long) DELETED_ROW_BYTES * segment.getRowCount() : 0;
+      TableState table = state.tables().get(segment.getSchema().tableId());
+      if (table != null && segment.getFooter().isDeletion()) {
+        long versionCount = table.runs().stream().mapToLong(Run::getVersionCount).sum();
+        deletedBytes +=
+            table.estimateByteCount() / Math.max(1, versionCount) * segment.getRowCount();
+      }
     }
     updateStagedSegments(segments -> stagedIds.forEach(segments::remove));
     return true;

@@ -14,6 +14,8 @@ public record GroupDeletes(int[] rows, long[] timestamps) {
 
   public static final GroupDeletes NONE = new GroupDeletes(new int[0], new long[0]);
 
+  private static final int MIN_BULK_ROW_COUNT = 32;
+
   /** Copies the first {@code count} entries of the arrays. */
   public static GroupDeletes copyOf(int[] rows, long[] timestamps, int count) {
     boolean isUniform =
@@ -54,6 +56,23 @@ public record GroupDeletes(int[] rows, long[] timestamps) {
       count += timestamp > from && timestamp <= to ? 1 : 0;
     }
     return timestamps.length == 1 ? count * rows.length : count;
+  }
+
+  /**
+   * Returns the number of deletions at or before {@code timestamp} that belong to a series of at
+   * least 32 by one transaction.
+   */
+  public int countBulkDeletions(long timestamp) {
+    int count = 0;
+    for (int start = 0, end; start < rows.length; start = end) {
+      end = timestamps.length == 1 ? rows.length : start + 1;
+      while (end < rows.length && timestamps[end] == timestamps[start]) {
+        end++;
+      }
+      count +=
+          end - start >= MIN_BULK_ROW_COUNT && timestamps[start] <= timestamp ? end - start : 0;
+    }
+    return count;
   }
 
   /** Returns the union. A row that both delete keeps the earlier timestamp. */

@@ -140,6 +140,18 @@ public record TableState(
     return Math.max(0, rowCount - unresolvedCount);
   }
 
+  /** Returns the size of all row versions, on disk or in memory. */
+  public long estimateByteCount() {
+    return runs.stream()
+        .mapToLong(
+            run ->
+                switch (run) {
+                  case Memtable memtable -> memtable.getSizeInBytes();
+                  case SegmentRun segmentRun -> segmentRun.getSegment().computeTotalBytes();
+                })
+        .sum();
+  }
+
   private boolean isUnresolved(Tombstones source) {
     return runs.stream()
         .anyMatch(run -> run.getDeleteVector().precedes(source.getGeneration(), source.getCount()));

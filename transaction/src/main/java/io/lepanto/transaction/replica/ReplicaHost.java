@@ -8,7 +8,6 @@ import io.lepanto.replication.StateMachine;
 import io.lepanto.rpc.RequestType;
 import io.lepanto.storage.FragmentStore;
 import io.lepanto.storage.ReadView;
-import io.lepanto.storage.StoreMetrics;
 import io.lepanto.storage.TableStatistics;
 import io.lepanto.storage.engine.StorageEngine;
 import io.lepanto.transaction.BulkWriter;
@@ -128,11 +127,8 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
     }
   }
 
-  /** Returns the storage metrics of each local copy, by fragment id. Runs on the event loop. */
-  public Map<Integer, StoreMetrics> getStoreMetrics() {
-    Map<Integer, StoreMetrics> metrics = new TreeMap<>();
-    replicas.forEach((id, replica) -> metrics.put(id, replica.getStore().getMetrics()));
-    return metrics;
+  public ReplicaInspector createInspector() {
+    return new ReplicaInspector(node.scheduler(), replicas);
   }
 
   CompletableFuture<ReadView> openView(TransactionHandle handle, int fragmentId) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The catalog as PostgreSQL's objects. OIDs derive from the catalog's own ids: a table has its
  * table id, a view its version, and a unique constraint the id of its hidden table.
  */
-record DatabaseState(Catalog catalog, AccessPolicy policy, Map<String, String> settings) {
+record DatabaseState(SystemContext context) {
   static final String OWNER_NAME = "lepanto";
   static final long OWNER_OID = 10;
   static final Map<String, Long> NAMESPACE_OIDS =
@@ -101,18 +101,30 @@ record DatabaseState(Catalog catalog, AccessPolicy policy, Map<String, String> s
     }
   }
 
+  Catalog catalog() {
+    return context.getCatalog();
+  }
+
+  AccessPolicy policy() {
+    return context.getCatalog().getPolicy();
+  }
+
+  Map<String, String> settings() {
+    return context.getSettings();
+  }
+
   long getOwnerId(Relation relation) {
-    return policy.getAccessList(relation.name()).ownerId();
+    return policy().getAccessList(relation.name()).ownerId();
   }
 
   String getOwnerName(Relation relation) {
-    return new AccessPrinter(policy).getRoleName(getOwnerId(relation));
+    return new AccessPrinter(policy()).getRoleName(getOwnerId(relation));
   }
 
   /** Returns the access list of a column or of the whole relation, or null if it has none. */
   @Nullable List<String> listAccessItems(ClassEntry entry, int columnIndex) {
     return entry.schema().equals(Catalog.USER_SCHEMA) && entry.relation() != null
-        ? new AccessPrinter(policy).formatItems(entry.name(), columnIndex)
+        ? new AccessPrinter(policy()).formatItems(entry.name(), columnIndex)
         : null;
   }
 
@@ -124,7 +136,7 @@ record DatabaseState(Catalog catalog, AccessPolicy policy, Map<String, String> s
           new ClassEntry(
               oid, table.schema(), table.name(), "v", table.columns(), table, OWNER_OID));
     }
-    for (Relation relation : catalog.listUserRelations()) {
+    for (Relation relation : catalog().listUserRelations()) {
       if (relation instanceof TableDescriptor table) {
         classes.add(createUserClass(table.schema().tableId(), "r", table));
       } else if (relation instanceof ViewDescriptor view) {
@@ -168,7 +180,7 @@ record DatabaseState(Catalog catalog, AccessPolicy policy, Map<String, String> s
   }
 
   private <T extends Relation> Stream<T> listRelations(Class<T> type) {
-    return catalog.listUserRelations().stream().filter(type::isInstance).map(type::cast);
+    return catalog().listUserRelations().stream().filter(type::isInstance).map(type::cast);
   }
 
   private static List<Constraint> listKeys(TableDescriptor table) {

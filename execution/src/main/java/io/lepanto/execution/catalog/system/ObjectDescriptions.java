@@ -3,7 +3,6 @@ package io.lepanto.execution.catalog.system;
 import io.lepanto.common.type.TypeOids;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.parser.Identifiers;
-import io.lepanto.sql.security.AccessPolicy;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -17,8 +16,8 @@ public final class ObjectDescriptions {
 
   private ObjectDescriptions() {}
 
-  public static Map<String, String> describeObjects(Catalog catalog, AccessPolicy policy) {
-    DatabaseState state = new DatabaseState(catalog, policy, Map.of());
+  public static Map<String, String> describeObjects(SystemContext context) {
+    DatabaseState state = new DatabaseState(context);
     ObjectDescriptions descriptions = new ObjectDescriptions();
     state
         .listClasses()
@@ -40,7 +39,10 @@ public final class ObjectDescriptions {
     state
         .listViews()
         .forEach(view -> descriptions.addText("viewdef", view.version(), view.querySql()));
-    policy.listRoles().forEach(role -> descriptions.addText("role", role.id(), role.name()));
+    state
+        .policy()
+        .listRoles()
+        .forEach(role -> descriptions.addText("role", role.id(), role.name()));
     state.listConstraints().forEach(descriptions::addConstraint);
     return descriptions.textsByKey;
   }

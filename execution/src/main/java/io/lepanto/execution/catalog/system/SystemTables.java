@@ -1,9 +1,7 @@
 package io.lepanto.execution.catalog.system;
 
 import io.lepanto.execution.operator.RowSource;
-import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.SystemTable;
-import io.lepanto.sql.security.AccessPolicy;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +13,11 @@ import org.jspecify.annotations.Nullable;
 /** The read-only tables that describe the database as PostgreSQL's clients expect. */
 public final class SystemTables {
   private static final Map<String, VirtualTable<?>> TABLES_BY_NAME =
-      Stream.concat(PgCatalogTables.defineTables(), InformationSchemaTables.defineTables())
+      Stream.of(
+              PgCatalogTables.defineTables(),
+              InformationSchemaTables.defineTables(),
+              MonitorTables.defineTables())
+          .<VirtualTable<?>>flatMap(tables -> tables)
           .collect(Collectors.toMap(table -> table.relation().getQualifiedName(), table -> table));
 
   private SystemTables() {}
@@ -37,9 +39,8 @@ public final class SystemTables {
   }
 
   /** Returns the rows of a system table. They can be produced any number of times. */
-  public static RowSource createSource(
-      String qualifiedName, Catalog catalog, AccessPolicy policy, Map<String, String> settings) {
+  public static RowSource createSource(String qualifiedName, SystemContext context) {
     return Objects.requireNonNull(TABLES_BY_NAME.get(qualifiedName))
-        .createSource(new DatabaseState(catalog, policy, settings));
+        .createSource(new DatabaseState(context));
   }
 }

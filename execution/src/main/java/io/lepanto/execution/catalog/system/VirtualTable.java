@@ -3,6 +3,7 @@ package io.lepanto.execution.catalog.system;
 import io.lepanto.common.format.ArrayValues;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.Values;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.operator.BatchConsumer;
 import io.lepanto.execution.operator.RowSource;
@@ -43,12 +44,13 @@ record VirtualTable<T>(
     return batch;
   }
 
-  /** Converts a string, boolean, integer or list of those to its scalar. */
+  /** Converts a string, boolean, number or list of those to its scalar. */
   private static @Nullable Object convertValue(@Nullable Object value) {
     return switch (value) {
       case null -> null;
       case String text -> ByteString.encodeUtf8(text);
       case Boolean flag -> flag ? 1L : 0L;
+      case Double number -> Values.encodeDouble(number);
       case Number number -> number.longValue();
       case List<?> elements ->
           ArrayValues.encode(elements.stream().map(VirtualTable::convertValue).toList());
@@ -99,6 +101,14 @@ record VirtualTable<T>(
 
     Builder<T> addInteger(String names, Function<T, @Nullable Object> accessor) {
       return addColumns(DataType.INTEGER, names, accessor);
+    }
+
+    Builder<T> addBigint(String names, Function<T, @Nullable Object> accessor) {
+      return addColumns(DataType.BIGINT, names, accessor);
+    }
+
+    Builder<T> addDouble(String names, Function<T, @Nullable Object> accessor) {
+      return addColumns(DataType.DOUBLE, names, accessor);
     }
 
     Builder<T> addSmallint(String names, Function<T, @Nullable Object> accessor) {

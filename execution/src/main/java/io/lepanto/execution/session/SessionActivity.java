@@ -1,0 +1,64 @@
+package io.lepanto.execution.session;
+
+import io.lepanto.common.io.Clock;
+import io.lepanto.execution.monitor.SessionStatus;
+
+/**
+ * What a session is doing, for {@code pg_stat_activity}, and how long its commits take. The event
+ * loop writes it. Other threads read it without synchronization, and may see a slightly old state.
+ */
+final class SessionActivity {
+  private final Clock clock;
+  private final SessionMetrics metrics;
+  private final long startMicros;
+  private boolean isActive;
+  private long activationNanos;
+  private String statementText = "";
+
+  SessionActivity(Clock clock, SessionMetrics metrics) {
+    this.clock = clock;
+    this.metrics = metrics;
+    startMicros = clock.getEpochMicros();
+    activationNanos = clock.getNanos();
+  }
+
+  /** Notes that the session serves a request. The first after a Sync starts an exchange. */
+  void markActive() {
+    if (!isActive) {
+      isActive = true;
+      activationNanos = clock.getNanos();
+    }
+  }
+
+  void markIdle() {
+    isActive = false;
+  }
+
+  void setStatement(ParsedStatement statement) {
+    statementText = statement.getText();
+  }
+
+  /** Counts a transaction that wrote, with the time since the current exchange began. */
+  void recordCommit() {
+    metrics.getCommitLatencies().recordDuration(clock.getNanos() - activationNanos);
+  }
+
+  SessionStatus describeSession(int processId, SessionTransaction transaction) {
+    String state =
+        isActive
+            ? "active"
+            : switch (transaction.getState()) {
+              case IMPLICIT -> "idle";
+              case EXPLICIT -> "idle in transaction";
+              case FAILED -> "idle in transaction (aborted)";
+            };
+    return new SessionStatus(
+        processId,
+        transaction.getSettings().getValue(Setting.SESSION_AUTHORIZATION),
+        transaction.getSettings().getValue(Setting.APPLICATION_NAME),
+        state,
+        startMicros,
+        clock.getEpochMicros() - (clock.getNanos() - activationNanos) / 1000,
+        SessionStatus.abbreviateQuery(statementText));
+  }
+}

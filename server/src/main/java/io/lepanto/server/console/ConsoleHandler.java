@@ -1,0 +1,166 @@
+package io.lepanto.server.console;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.gson.Gson;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import io.lepanto.execution.monitor.ClusterReport;
+import io.lepanto.server.security.LoginService;
+import io.lepanto.sql.security.Principal;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the console: its page, which holds no data, {@code POST /console/login} with Basic
+ * credentials, and {@code GET /console/state} with the token from that login.
+ *
+ * <p>All browsers of a node share one report a second, which costs each other node one request.
+ */
+public final class ConsoleHandler implements HttpHandler {
+
+  private record Asset(String resourceName, String contentType) {}
+
+  private static final Map<String, Asset> ASSETS_BY_PATH =
+      Map.of(
+          "/", new Asset("index.html", "text/html"),
+          "/console/console.css", new Asset("console.css", "text/css"),
+          "/console/console.js", new Asset("console.js", "text/javascript"),
+          "/console/drawing.js", new Asset("drawing.js", "text/javascript"));
+  private static final String SECURITY_POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:;"
+          + " form-action 'none'; frame-ancestors 'none'; base-uri 'none'";
+  private static final Duration TOKEN_LIFETIME = Duration.ofHours(12);
+  private static final int MAX_TOKEN_COUNT = 1000;
+  private static final Duration MAX_REPORT_AGE = Duration.ofMillis(900);
+  private static final Gson GSON = new Gson();
+
+  private final int nodeId;
+  private final IntFunction<ClusterReport> reportCollector;
+  private final LoginService logins;
+  private final Cache<String, Long> roleIdsByToken =
+      Caffeine.newBuilder().expireAfterWrite(TOKEN_LIFETIME).maximumSize(MAX_TOKEN_COUNT).build();
+
+  /** Checking a password is slow by design, so logins may use only one core. */
+  private final Object loginLock = new Object();
+
+  private byte @Nullable [] lastState;
+  private long lastStateNanos;
+
+  /** {@code reportCollector} receives the most queries to report for each node. */
+  public ConsoleHandler(
+      int nodeId, IntFunction<ClusterReport> reportCollector, LoginService logins) {
+    this.nodeId = nodeId;
+    this.reportCollector = reportCollector;
+    this.logins = logins;
+  }
+
+  @Override
+  public void handle(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String path = exchange.getRequestURI().getPath();
+      switch (exchange.getRequestMethod() + " " + path) {
+        case "POST /console/login" -> sendToken(exchange);
+        case "GET /console/state" -> sendState(exchange);
+        default -> sendAsset(exchange, ASSETS_BY_PATH.get(path));
+      }
+    }
+  }
+
+  private void sendToken(HttpExchange exchange) throws IOException {
+    String[] credentials = decodeCredentials(getAuthorization(exchange, "Basic "));
+    Optional<Principal> principal;
+    synchronized (loginLock) {
+      principal =
+          credentials.length == 2
+              ? logins.verifyPassword(credentials[0], credentials[1])
+              : Optional.empty();
+    }
+    if (principal.isEmpty()) {
+      HttpResponses.sendText(
+          exchange, HttpURLConnection.HTTP_UNAUTHORIZED, "Wrong role or password.");
+    } else if (!principal.get().canMonitor()) {
+      HttpResponses.sendText(
+          exchange,
+          HttpURLConnection.HTTP_FORBIDDEN,
+          "The role must be a superuser or a member of pg_monitor.");
+    } else {
+      String token = UUID.randomUUID().toString();
+      roleIdsByToken.put(token, principal.get().id());
+      HttpResponses.sendText(exchange, HttpURLConnection.HTTP_OK, token);
+    }
+  }
+
+  private void sendState(HttpExchange exchange) throws IOException {
+    Long roleId = roleIdsByToken.getIfPresent(getAuthorization(exchange, "Bearer "));
+    if (roleId == null || !logins.canMonitor(roleId)) {
+      HttpResponses.sendText(exchange, HttpURLConnection.HTTP_UNAUTHORIZED, "Sign in first.");
+      return;
+    }
+    byte[] state = getCompressedState();
+    exchange.getResponseHeaders().set("Content-Encoding", "gzip");
+    HttpResponses.sendBytes(exchange, HttpURLConnection.HTTP_OK, "application/json", state);
+  }
+
+  private synchronized byte[] getCompressedState() throws IOException {
+    long nowNanos = System.nanoTime();
+    if (lastState == null || nowNanos - lastStateNanos > MAX_REPORT_AGE.toNanos()) {
+      ClusterReport report = reportCollector.apply(ConsoleState.MAX_QUERY_COUNT);
+      String json = GSON.toJson(ConsoleState.describeCluster(nodeId, report));
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      try (OutputStream output = new GZIPOutputStream(bytes)) {
+        output.write(json.getBytes(StandardCharsets.UTF_8));
+      }
+      lastState = bytes.toByteArray();
+      lastStateNanos = System.nanoTime();
+    }
+    return lastState;
+  }
+
+  private static void sendAsset(HttpExchange exchange, @Nullable Asset asset) throws IOException {
+    if (asset == null || !exchange.getRequestMethod().equals("GET")) {
+      HttpResponses.sendText(
+          exchange,
+          HttpURLConnection.HTTP_NOT_FOUND,
+          "the paths are /, /health, /status and /metrics");
+      return;
+    }
+    try (InputStream content =
+        requireNonNull(ConsoleHandler.class.getResourceAsStream(asset.resourceName()))) {
+      exchange.getResponseHeaders().set("Content-Security-Policy", SECURITY_POLICY);
+      HttpResponses.sendBytes(
+          exchange,
+          HttpURLConnection.HTTP_OK,
+          asset.contentType() + "; charset=utf-8",
+          content.readAllBytes());
+    }
+  }
+
+  private static String getAuthorization(HttpExchange exchange, String scheme) {
+    String header = exchange.getRequestHeaders().getFirst("Authorization");
+    return header != null && header.startsWith(scheme) ? header.substring(scheme.length()) : "";
+  }
+
+  /** Returns the user name and the password, or fewer strings if {@code encoded} is malformed. */
+  private static String[] decodeCredentials(String encoded) {
+    try {
+      return new String(Base64.getDecoder().decode(encoded), StandardCharsets.UTF_8).split(":", 2);
+    } catch (IllegalArgumentException _) {
+      return new String[0];
+    }
+  }
+}
