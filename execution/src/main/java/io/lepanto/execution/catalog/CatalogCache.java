@@ -15,6 +15,7 @@ import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionManager;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +43,11 @@ public final class CatalogCache {
           "catalog.invalidate", Invalidation.class, Invalidation.class, TrafficClass.COMMIT);
   private static final Duration INVALIDATION_TIMEOUT = Duration.ofSeconds(1);
 
+  /** Bounds the time for which one call occupies the event loop of the fragment that it reads. */
+  private static final int PAGE_ROW_COUNT = 128;
+
+  private static final int MAX_PAGED_PASS_COUNT = 4;
+
   /** A read of the catalog that began after the invalidation {@code generation}. */
   private record Load(long generation, CompletableFuture<CatalogSnapshot> catalog) {}
 
@@ -51,6 +57,7 @@ public final class CatalogCache {
   private final CopySelector copies;
   private final AtomicLong generation = new AtomicLong();
   private volatile @Nullable Load lastLoad;
+  private volatile List<Row> lastRows = List.of();
   private volatile CatalogSnapshot lastCatalog = CatalogSnapshot.EMPTY;
 
   public CatalogCache(
@@ -132,10 +139,10 @@ public final class CatalogCache {
 
   /** Returns the catalog at the snapshot of {@code transaction}, whatever has changed since. */
   public CompletableFuture<CatalogSnapshot> readSnapshotCatalog(Transaction transaction) {
-    byte[] request = CatalogProcedures.encodeRequest(new CatalogRequest.ReadRows());
+    byte[] request = CatalogProcedures.encodeRequest(CatalogRequest.ReadRows.ALL);
     return transaction
         .readSnapshot(List.of(new ProcedureCall(copies.selectFragment(), request)))
-        .thenApply(results -> decodeCatalog(results.getFirst().response()));
+        .thenApply(results -> decodeCatalog(decodeRows(results.getFirst().response())));
   }
 
   private boolean isUsable(Load load) {
@@ -148,9 +155,7 @@ public final class CatalogCache {
       long currentGeneration = generation.get();
       load =
           new Load(
-              currentGeneration,
-              readLatest(new CatalogRequest.ReadRows())
-                  .thenApply(response -> lastCatalog = decodeCatalog(response)));
+              currentGeneration, readRows(1).thenApply(rows -> lastCatalog = decodeCatalog(rows)));
       lastLoad = load;
     }
     return load.catalog();
@@ -164,10 +169,45 @@ public final class CatalogCache {
         .thenApply(ProcedureResult::response);
   }
 
-  private CatalogSnapshot decodeCatalog(byte[] response) {
+  /**
+   * Reads the catalog in pages. Several pages are one state only if they equal an earlier read,
+   * since versions are never reused. If DDL keeps preventing that, one call reads everything.
+   */
+  private CompletableFuture<List<Row>> readRows(int passNumber) {
+    int pageRowCount = passNumber > MAX_PAGED_PASS_COUNT ? Integer.MAX_VALUE : PAGE_ROW_COUNT;
+    List<Row> earlierRows = lastRows;
+    return readPages(new ArrayList<>(), pageRowCount)
+        .thenCompose(
+            rows -> {
+              lastRows = rows;
+              return rows.size() < pageRowCount || rows.equals(earlierRows)
+                  ? CompletableFuture.completedFuture(rows)
+                  : readRows(passNumber + 1);
+            });
+  }
+
+  /** Appends to {@code rows} all that follow them. */
+  private CompletableFuture<List<Row>> readPages(List<Row> rows, int pageRowCount) {
+    String lastName = rows.isEmpty() ? "" : rows.getLast().name();
+    return readLatest(new CatalogRequest.ReadRows(lastName, pageRowCount))
+        .thenCompose(
+            response -> {
+              List<Row> page = decodeRows(response);
+              rows.addAll(page);
+              return page.size() < pageRowCount
+                  ? CompletableFuture.completedFuture(rows)
+                  : readPages(rows, pageRowCount);
+            });
+  }
+
+  private static List<Row> decodeRows(byte[] response) {
+    return RecordCodec.of(Rows.class).decode(response).rows();
+  }
+
+  private CatalogSnapshot decodeCatalog(List<Row> rows) {
     Map<String, Relation> relations = new LinkedHashMap<>();
     Map<String, SecurityEntry> entries = new HashMap<>();
-    for (Row row : RecordCodec.of(Rows.class).decode(response).rows()) {
+    for (Row row : rows) {
       if (row.name().startsWith(SecurityEntry.KEY_PREFIX)) {
         entries.put(row.name(), RelationCodec.decodeEntry(row.definition()));
         continue;

@@ -58,7 +58,7 @@ public final class CatalogProcedures implements ProcedureHandler {
       return statementHandler.runProcedure(context, request);
     }
     return switch (REQUEST_CODEC.read(new BinaryReader(request, 1, request.length - 1))) {
-      case CatalogRequest.ReadRows _ -> createResult(Rows.class, readRows(context));
+      case CatalogRequest.ReadRows page -> createResult(Rows.class, readRows(context, page));
       case CatalogRequest.ReadVersion(String name) ->
           createResult(
               CatalogRequest.Version.class,
@@ -88,11 +88,14 @@ public final class CatalogProcedures implements ProcedureHandler {
     return new ProcedureResult(RecordCodec.of(type).encode(response), false);
   }
 
-  private static Rows readRows(ProcedureContext context) {
+  private static Rows readRows(ProcedureContext context, CatalogRequest.ReadRows page) {
+    // No name is before that of the counter, so the range never includes it.
+    KeyRange range =
+        new KeyRange(
+            KeyRange.computeSuccessor(CatalogTable.encodeKey(page.lastName())), ALL_ROWS.high());
     return new Rows(
-        context.getRows(TABLE_ID, ALL_ROWS, LockMode.SHARED, Integer.MAX_VALUE).stream()
+        context.getRows(TABLE_ID, range, LockMode.SHARED, page.maxCount()).stream()
             .map(CatalogProcedures::decodeRow)
-            .filter(row -> !row.name().equals(COUNTER_NAME))
             .toList());
   }
 

@@ -7,8 +7,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What {@link CatalogProcedures} can do at a fragment. */
 public sealed interface CatalogRequest {
-  /** Returns every row as {@link Rows}. */
-  record ReadRows() implements CatalogRequest {}
+  /**
+   * Returns as {@link Rows} the first {@code maxCount} rows whose name is after {@code lastName}.
+   */
+  record ReadRows(String lastName, int maxCount) implements CatalogRequest {
+    static final ReadRows ALL = new ReadRows("", Integer.MAX_VALUE);
+  }
 
   /** Returns the version of one row as {@link Version}. */
   record ReadVersion(String name) implements CatalogRequest {}

@@ -3,7 +3,6 @@ package io.lepanto.execution.dataflow;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.execution.dataflow.Distribution.Fixed;
-import io.lepanto.execution.dataflow.Distribution.Hashed;
 import io.lepanto.execution.exchange.Exchange;
 import io.lepanto.execution.expression.LimitBounds;
 import io.lepanto.execution.operator.BatchSink;
@@ -15,7 +14,6 @@ import io.lepanto.execution.operator.aggregate.AggregationSpecification;
 import io.lepanto.execution.operator.aggregate.HashAggregation;
 import io.lepanto.execution.operator.sort.Sort;
 import io.lepanto.execution.operator.sort.SortColumn;
-import io.lepanto.execution.operator.window.Window;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.Plan;
@@ -25,7 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -143,7 +140,8 @@ final class PlanExecutor implements AutoCloseable {
           expressions.expandRows(expand, execute(expand.input(), Demand.ALL_ROWS));
       case PlanNode.Join join -> executeJoin(join, demand);
       case PlanNode.Aggregate aggregate -> executeAggregate(aggregate, demand);
-      case PlanNode.Window window -> executeWindow(window);
+      case PlanNode.Window window ->
+          new WindowExecutor(task, window).evaluateWindow(execute(window.input(), Demand.ALL_ROWS));
       case PlanNode.UnionAll union -> executeUnion(union, demand);
       case PlanNode.Sort sort -> executeSort(sort, Limit.UNLIMITED, demand);
       case PlanNode.Limit limit -> executeLimit(limit, demand);
@@ -209,20 +207,6 @@ final class PlanExecutor implements AutoCloseable {
         aggregate.getOutputs(),
         distribution == Fixed.GATEWAY ? redistributor.keepOnGateway(result) : result,
         distribution);
-  }
-
-  private DistributedRows executeWindow(PlanNode.Window window) {
-    DistributedRows input = execute(window.input(), Demand.ALL_ROWS);
-    List<Column> key = window.partitionBy();
-    Function<RowSource, RowSource> evaluate = source -> Window.evaluate(context, window, source);
-    List<Column> columns = window.getOutputs();
-    if (input.distribution().groupsBy(key)) {
-      return new DistributedRows(columns, evaluate.apply(input.source()), input.distribution());
-    }
-    return key.isEmpty()
-        ? new DistributedRows(columns, redistributor.gather(input, evaluate), Fixed.GATEWAY)
-        : new DistributedRows(
-            columns, redistributor.repartition(input, key, evaluate), Hashed.createOn(key));
   }
 
   private DistributedRows executeUnion(PlanNode.UnionAll union, Demand demand) {

@@ -29,6 +29,13 @@ final class ArrayFunctions {
           int subscript = call.getInt(1);
           return subscript < 1 || subscript > elements.size() ? null : elements.get(subscript - 1);
         });
+    functions.define(
+        "lepanto_array_slice(any[], int4, int4) any[]",
+        call -> {
+          List<@Nullable Object> elements = call.getArray(0);
+          int start = Math.clamp(call.getInt(1) - 1L, 0, elements.size());
+          return elements.subList(start, Math.clamp(call.getInt(2), start, elements.size()));
+        });
     functions.define("cardinality(any[]) int4", call -> call.getArray(0).size());
     functions.define(
         "array_length array_upper(any[], int4) int4",

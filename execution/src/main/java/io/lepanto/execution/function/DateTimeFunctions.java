@@ -11,7 +11,11 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoField;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The functions that construct, shift and normalize dates, timestamps and intervals. */
 final class DateTimeFunctions {
@@ -74,6 +78,36 @@ final class DateTimeFunctions {
     }
     functions.define(
         "to_timestamp(float8) timestamptz", call -> convertUnixSeconds(call.getDouble(0)));
+    for (String type : List.of("timestamp", "timestamptz")) {
+      functions.defineNullable(
+          "overlaps(T, T, T, T) bool".replace("T", type), DateTimeFunctions::testOverlap);
+    }
+  }
+
+  /** A period includes its start but not its end. One unknown bound may leave the result open. */
+  private static @Nullable Boolean testOverlap(Arguments call) {
+    List<List<Long>> periods = new ArrayList<>();
+    for (int first : List.of(0, 2)) {
+      periods.add(
+          IntStream.of(first, first + 1)
+              .filter(index -> !call.isNull(index))
+              .mapToObj(call::getLong)
+              .sorted()
+              .toList());
+    }
+    if (periods.stream().anyMatch(List::isEmpty)) {
+      return null;
+    }
+    periods.sort(Comparator.comparing(List::getFirst));
+    long laterStart = periods.getLast().getFirst();
+    List<Long> earlier = periods.getFirst();
+    boolean areComplete = earlier.size() == 2 && periods.getLast().size() == 2;
+    if (laterStart == earlier.getFirst()) {
+      return areComplete ? Boolean.TRUE : null;
+    } else if (laterStart < earlier.getLast()) {
+      return true;
+    }
+    return areComplete ? Boolean.FALSE : null;
   }
 
   private static long createDate(Arguments call) {

@@ -97,12 +97,25 @@ final class DecimalArithmetic {
     long[] leftValues = left.getUnscaledValues();
     long[] rightValues = right.getUnscaledValues();
     long[] sums = result.getUnscaledValues();
+    if (hasRoomForSum(leftValues, count, leftFactor)
+        && hasRoomForSum(rightValues, count, rightFactor)) {
+      for (int index = 0; index < count; index++) {
+        sums[index] = leftValues[index] * leftFactor + rightValues[index] * rightFactor;
+      }
+      return;
+    }
     for (int index = 0; index < count; index++) {
       sums[index] =
           Math.addExact(
               Math.multiplyExact(leftValues[index], leftFactor),
               Math.multiplyExact(rightValues[index], rightFactor));
     }
+  }
+
+  /** Returns whether every scaled value is below 2^62, so that the unchecked loop is exact. */
+  private static boolean hasRoomForSum(long[] values, int count, long factor) {
+    return IntegerArithmetic.countSignificantBits(values, count)
+        < Long.numberOfLeadingZeros(Math.abs(factor)) - 1;
   }
 
   private static void multiplyCompact(

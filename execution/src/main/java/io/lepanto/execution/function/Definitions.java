@@ -47,7 +47,15 @@ final class Definitions {
 
   /** Defines a function that is NULL if an argument is. */
   void define(String declaration, RowKernel.RowFunction function) {
-    add(declaration, Kernel.NullHandling.REMOVED, call -> RowKernel.create(call, function));
+    defineCostlyKernel(declaration, call -> RowKernel.create(call, function));
+  }
+
+  /** Defines a function that is NULL if an argument is, and costs more than a table lookup. */
+  void defineCostlyKernel(String declaration, Function<Expression.Call, Kernel> kernelFactory) {
+    add(
+        declaration,
+        Kernel.NullHandling.REMOVED,
+        call -> DistinctValueKernel.wrapKernel(call, kernelFactory.apply(call)));
   }
 
   /** Defines a function that is also called with NULL arguments. */

@@ -77,7 +77,14 @@ final class IntegerArithmetic {
     }
   }
 
+  /** The unchecked loop vectorizes, and is exact if the operands have at most 62 bits together. */
   static void multiply(long[] left, long[] right, long[] result, int count) {
+    if (countSignificantBits(left, count) + countSignificantBits(right, count) < Long.SIZE - 1) {
+      for (int index = 0; index < count; index++) {
+        result[index] = left[index] * right[index];
+      }
+      return;
+    }
     for (int index = 0; index < count; index++) {
       result[index] = Math.multiplyExact(left[index], right[index]);
     }
@@ -110,5 +117,14 @@ final class IntegerArithmetic {
     return left == 0 || right == 0
         ? 0
         : Math.absExact(Math.multiplyExact(left / computeGcd(left, right), right));
+  }
+
+  /** Returns the least n for which all values are between -2^n and 2^n. It vectorizes. */
+  static int countSignificantBits(long[] values, int count) {
+    long combinedBits = 0;
+    for (int index = 0; index < count; index++) {
+      combinedBits |= values[index] ^ (values[index] >> (Long.SIZE - 1));
+    }
+    return Long.SIZE - Long.numberOfLeadingZeros(combinedBits);
   }
 }

@@ -13,10 +13,8 @@ final class PatternFunctions {
   private PatternFunctions() {}
 
   static void define(Definitions functions) {
-    defineOperator(
-        functions,
-        "~~",
-        call -> call.applyToBytes(0, call.getParsed(1, LikePattern::new)::matches));
+    functions.defineCostlyKernel("~~(text, text) bool", call -> new LikeKernel(call, false));
+    functions.defineCostlyKernel("!~~(text, text) bool", call -> new LikeKernel(call, true));
     defineOperator(functions, "~~*", PatternFunctions::matchesIgnoringCase);
     defineOperator(functions, "~", call -> RegexFunctions.matches(call, ""));
     defineOperator(functions, "~*", call -> RegexFunctions.matches(call, "i"));

@@ -6,6 +6,7 @@ import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Utf8;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.LongVector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -74,9 +75,8 @@ final class StringFunctions {
   private static void defineSlicing(Definitions functions) {
     functions.define(
         "substr substring(text, int4) text", call -> slice(call, call.getLong(1), Long.MAX_VALUE));
-    functions.define(
-        "substr substring(text, int4, int4) text",
-        call -> slice(call, call.getLong(1), getSubstringEnd(call)));
+    functions.defineKernel(
+        "substr substring(text, int4, int4) text", StringFunctions::copySubstrings);
     functions.define("left(text, int4) text", call -> slice(call, 1, getKeptLength(call) + 1));
     functions.define(
         "right(text, int4) text",
@@ -138,6 +138,26 @@ final class StringFunctions {
 
   private static DatabaseException createNegativeLengthError() {
     return new DatabaseException(SqlState.SUBSTRING_ERROR, "negative substring length not allowed");
+  }
+
+  private static void copySubstrings(
+      ColumnVector[] arguments, ColumnVector output, StatementContext context) {
+    BytesVector texts = (BytesVector) arguments[0];
+    long[] positions = ((LongVector) arguments[1]).getValues();
+    long[] counts = ((LongVector) arguments[2]).getValues();
+    byte[] data = texts.getData();
+    int[] lengths = texts.getLengths();
+    for (int row = 0; row < output.getSize(); row++) {
+      if (counts[row] < 0) {
+        throw createNegativeLengthError();
+      }
+      long firstPosition = Math.max(1, positions[row]);
+      int limit = texts.getStarts()[row] + lengths[row];
+      int start = Utf8.skipCharacters(data, texts.getStarts()[row], limit, firstPosition - 1);
+      int end =
+          Utf8.skipCharacters(data, start, limit, positions[row] + counts[row] - firstPosition);
+      ((BytesVector) output).setBytes(row, data, start, end - start);
+    }
   }
 
   private static void concatenate(

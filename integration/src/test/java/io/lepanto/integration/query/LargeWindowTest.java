@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares with PostgreSQL the windows whose partitions span many blocks and several nodes. Half of
@@ -111,6 +112,21 @@ class LargeWindowTest {
           .as("strategy=%s", strategy)
           .isEqualTo(expected);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "row_number() OVER (PARTITION BY part ORDER BY fine DESC, id)",
+        "row_number() OVER (PARTITION BY id / 2 ORDER BY label, id)",
+        "rank() OVER (PARTITION BY coarse ORDER BY label)",
+        "rank() OVER (ORDER BY coarse)"
+      })
+  void keepsFirstRanksLikePostgres(String rank) throws SQLException {
+    String query =
+        "SELECT r, count(*), sum(id) FROM (SELECT id, %s AS r FROM large_window) t WHERE r <= 9 GROUP BY r ORDER BY r"
+            .formatted(rank);
+    answersLikePostgres(query);
   }
 
   @Test

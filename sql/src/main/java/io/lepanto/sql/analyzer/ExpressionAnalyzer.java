@@ -265,12 +265,19 @@ final class ExpressionAnalyzer {
               .formatted(TypeRules.getBaseType(array.getType())),
           array.position());
     }
-    Operand index = analyzeOperand(subscript.index());
-    Expression integerIndex = coercer.coerceArgument(index, DataType.INTEGER, "array subscript");
-    return functions.resolveCall(
-        "array_subscript",
-        List.of(array, new Operand(integerIndex, index.position())),
-        array.position());
+    Operand index = analyzeIndex(subscript.index());
+    return subscript.lastIndex() == null
+        ? functions.resolveCall("array_subscript", List.of(array, index), array.position())
+        : functions.resolveCall(
+            "lepanto_array_slice",
+            List.of(array, index, analyzeIndex(subscript.lastIndex())),
+            array.position());
+  }
+
+  private Operand analyzeIndex(ValueExpression expression) {
+    Operand index = analyzeOperand(expression);
+    return new Operand(
+        coercer.coerceArgument(index, DataType.INTEGER, "array subscript"), index.position());
   }
 
   private Expression analyzeFieldSelection(FieldSelection selection) {
@@ -394,7 +401,12 @@ final class ExpressionAnalyzer {
                   .toList(),
               array.position());
     }
-    Operand value = analyzeOperand(operand);
+    Operand value =
+        BitStringAnalyzer.isBitString(operand)
+            ? new Operand(
+                new BitStringAnalyzer(this, functions).prepareCast(operand, type),
+                operand.position())
+            : analyzeOperand(operand);
     String sourceIdType = findObjectIdType(operand);
     if (sourceIdType != null && TypeRules.isInteger(value.getType()) != TypeRules.isInteger(type)) {
       value =

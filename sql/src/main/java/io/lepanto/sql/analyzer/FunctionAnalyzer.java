@@ -162,6 +162,10 @@ final class FunctionAnalyzer {
         yield new Coalesce(coercer.coerceAll(operands, type), type);
       }
       case "nullif" -> analyzeNullIf(call);
+      case "bit_count" ->
+          arguments.size() == 1 && BitStringAnalyzer.isBitString(arguments.getFirst())
+              ? new BitStringAnalyzer(expressions, this).countBits(arguments.getFirst())
+              : null;
       case "grouping" -> addGroupingCall(call);
       case ArrayExpansion.PAIR_FUNCTION -> {
         requireArguments(call, arguments.size() == 1);

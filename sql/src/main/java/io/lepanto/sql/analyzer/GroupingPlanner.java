@@ -6,6 +6,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.analyzer.QueryLevel.AggregateUse;
+import io.lepanto.sql.analyzer.QueryLevel.GroupModeUse;
 import io.lepanto.sql.analyzer.QueryLevel.GroupPositionUse;
 import io.lepanto.sql.analyzer.QueryLevel.GroupingUse;
 import io.lepanto.sql.analyzer.QueryLevel.Origin;
@@ -157,10 +158,13 @@ final class GroupingPlanner {
         projection.buildPlan(), List.copyOf(keyOutputs.values()), List.copyOf(calls));
   }
 
-  /** Computes the ranks and counts that percentiles need, with windows over the groups. */
+  /**
+   * Computes the ranks and counts that percentiles and modes need, with windows over the groups.
+   */
   private void addGroupPositions() {
     Map<Column, GroupPositionUse> positions = scope.level().getUses(GroupPositionUse.class);
-    if (positions.isEmpty()) {
+    Map<Column, GroupModeUse> modes = scope.level().getUses(GroupModeUse.class);
+    if (positions.isEmpty() && modes.isEmpty()) {
       return;
     }
     if (sets.size() > 1) {
@@ -177,9 +181,26 @@ final class GroupingPlanner {
               WindowPlanner.createPartitionCall(
                   context, use.isRank() ? "row_number" : "count", arguments, window));
         });
+    Map<Column, WindowUse> modeWindows = new LinkedHashMap<>();
+    modes.forEach(
+        (output, use) -> {
+          List<Expression> value = List.of(use.key().expression());
+          Column frequency = context.createColumn("frequency", DataType.BIGINT);
+          List<Expression> valueKeys = Stream.concat(keys.stream(), value.stream()).toList();
+          windows.put(
+              frequency,
+              WindowPlanner.createPartitionCall(
+                  context, "count", value, new WindowUse.Definition(valueKeys, List.of())));
+          List<Ordering> order =
+              List.of(new Ordering(new ColumnReference(frequency), true, false), use.key());
+          modeWindows.put(
+              output,
+              WindowPlanner.createPartitionCall(
+                  context, "first_value", value, new WindowUse.Definition(keys, order)));
+        });
+    PlanNode ranked = WindowPlanner.addWindows(context, projection.buildPlan(), windows);
     projection =
-        new ProjectionBuilder(
-            context, WindowPlanner.addWindows(context, projection.buildPlan(), windows));
+        new ProjectionBuilder(context, WindowPlanner.addWindows(context, ranked, modeWindows));
   }
 
   private AggregateCall projectCall(Column output, AggregateUse use) {

@@ -4,6 +4,7 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.Values;
 import io.lepanto.sql.analyzer.QueryLevel.AggregateUse;
+import io.lepanto.sql.analyzer.QueryLevel.GroupModeUse;
 import io.lepanto.sql.analyzer.QueryLevel.GroupPositionUse;
 import io.lepanto.sql.analyzer.QueryLevel.Origin;
 import io.lepanto.sql.ast.SortItem;
@@ -22,9 +23,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lowers {@code percentile_cont} and {@code percentile_disc}. A window ranks the rows of each
- * group, and ordinary aggregates then pick the rows at the required ranks, so no group is held in
- * memory.
+ * Lowers {@code percentile_cont}, {@code percentile_disc} and {@code mode}. A window ranks the rows
+ * of each group, and ordinary aggregates then pick the rows at the required ranks, so no group is
+ * held in memory.
  */
 final class PercentileAnalyzer {
   private final AnalysisContext context;
@@ -40,15 +41,16 @@ final class PercentileAnalyzer {
   Expression analyzeCall(FunctionCall call) {
     boolean isContinuous = call.name().equals("percentile_cont");
     int position = call.position();
-    if (!(isContinuous || call.name().equals("percentile_disc"))
-        || call.arguments().size() != 1
+    boolean isMode = call.name().equals("mode");
+    if (!(isContinuous || isMode || call.name().equals("percentile_disc"))
+        || call.arguments().size() != (isMode ? 0 : 1)
         || call.orderBy().size() != 1
         || call.window() != null) {
       throw AnalysisErrors.createUnsupported(
-          "WITHIN GROUP in anything but a percentile of one column", position);
+          "WITHIN GROUP in anything but a percentile or the mode of one column", position);
     }
     SortItem item = call.orderBy().getFirst();
-    Expression fraction = analyzeFraction(call.arguments().getFirst());
+    Expression fraction = isMode ? null : analyzeFraction(call.arguments().getFirst());
     Expression value =
         isContinuous
             ? analyzeNumber(item.expression())
@@ -63,6 +65,9 @@ final class PercentileAnalyzer {
             functions.findOwningLevel(List.of(value), "aggregate functions", position),
             new Ordering(value, item.isDescending(), false),
             position);
+    if (fraction == null) {
+      return group.selectMode();
+    }
     return isContinuous ? interpolateValues(group, fraction) : selectFirstCovering(group, fraction);
   }
 
@@ -143,6 +148,12 @@ final class PercentileAnalyzer {
           level.addUse(new GroupPositionUse(key, isRank), Origin.INPUT, column, false, position),
           DataType.DOUBLE,
           false);
+    }
+
+    Expression selectMode() {
+      Column column = context.createColumn("mode", key.expression().type());
+      return addAggregate(
+          level.addUse(new GroupModeUse(key), Origin.INPUT, column, false, position), null);
     }
 
     Expression selectValue(Expression rank) {

@@ -36,6 +36,9 @@ final class QueryLevel {
    */
   record GroupPositionUse(Ordering key, boolean isRank) {}
 
+  /** The most frequent value of {@code key} in a row's group; of several, the first. */
+  record GroupModeUse(Ordering key) {}
+
   /** The kinds of column that an expression of this level can refer to. */
   enum Origin {
     INPUT,

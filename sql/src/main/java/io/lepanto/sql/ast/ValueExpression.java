@@ -93,8 +93,12 @@ public sealed interface ValueExpression {
   record ArrayConstructor(List<ValueExpression> elements, int position)
       implements ValueExpression {}
 
-  /** {@code array[index]}. */
-  record Subscript(ValueExpression array, ValueExpression index, int position)
+  /** {@code array[index]}, or the slice {@code array[index:lastIndex]}. */
+  record Subscript(
+      ValueExpression array,
+      ValueExpression index,
+      @Nullable ValueExpression lastIndex,
+      int position)
       implements ValueExpression {}
 
   /** {@code (operand).field}. */

@@ -1,9 +1,12 @@
 package io.lepanto.sql.optimizer;
 
 import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.TypeKind;
 import io.lepanto.sql.plan.AggregateCall;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.Call;
+import io.lepanto.sql.plan.Expression.Cast;
 import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression.Constant;
 import io.lepanto.sql.plan.PlanNode;
@@ -14,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,14 +49,53 @@ final class AggregatePlanner {
         && PlanProperties.isUnique(original.groupColumns(), input)) {
       return Plans.selectColumns(input, original.groupColumns());
     }
-    List<AggregateCall> calls =
-        original.aggregates().stream().map(call -> simplifyCall(context, original, call)).toList();
-    Aggregate aggregate = new Aggregate(input, original.groupColumns(), calls);
-    if (calls.stream().noneMatch(AggregateCall::isDistinct)) {
-      return aggregate;
+    // Each distinct call is computed once; its key is the call with a placeholder as its output.
+    Map<AggregateCall, AggregateCall> calls = new LinkedHashMap<>();
+    Map<Column, Expression> results = new LinkedHashMap<>();
+    Function<AggregateCall, Expression> addCall =
+        call -> {
+          AggregateCall simple = simplifyCall(context, original, call);
+          AggregateCall key = simple.withOutput(new Column(-1, "", simple.output().type()));
+          return new ColumnReference(calls.computeIfAbsent(key, _ -> simple).output());
+        };
+    for (AggregateCall call : original.aggregates()) {
+      Expression result =
+          isExactAverage(call) ? splitAverage(context, call, addCall) : addCall.apply(call);
+      if (!result.equals(new ColumnReference(call.output()))) {
+        results.put(call.output(), result);
+      }
     }
-    return Plans.selectColumns(
-        new AggregatePlanner(context, aggregate).splitLevels(), original.getOutputs());
+    Aggregate aggregate =
+        new Aggregate(input, original.groupColumns(), List.copyOf(calls.values()));
+    PlanNode planned =
+        calls.values().stream().anyMatch(AggregateCall::isDistinct)
+            ? new AggregatePlanner(context, aggregate).splitLevels()
+            : aggregate;
+    return Plans.selectColumns(Plans.appendColumns(planned, results), original.getOutputs());
+  }
+
+  private static boolean isExactAverage(AggregateCall call) {
+    return call.function().name().equals("avg")
+        && PlanProperties.EXACT_KINDS.contains(call.arguments().getFirst().type().kind());
+  }
+
+  /** A sum and a count can be shared with other calls, and merged. Without rows the sum is NULL. */
+  private static Expression splitAverage(
+      PlanningContext context, AggregateCall call, Function<AggregateCall, Expression> addCall) {
+    List<Expression> operands = new ArrayList<>();
+    for (String name : List.of("sum", "count")) {
+      Expression part =
+          addCall.apply(
+              context
+                  .createAggregate(name, call.arguments(), call.filter())
+                  .withDistinct(call.isDistinct()));
+      operands.add(
+          part.type().kind() == TypeKind.NUMERIC ? part : new Cast(part, DataType.NUMERIC, false));
+    }
+    return new Call(
+        context.getFunction("/", List.of(DataType.NUMERIC, DataType.NUMERIC)),
+        List.copyOf(operands),
+        call.output().type());
   }
 
   private static AggregateCall simplifyCall(
@@ -72,7 +115,17 @@ final class AggregatePlanner {
     return call.withDistinct(isDistinct);
   }
 
-  private static boolean isMergeable(AggregateCall call) {
+  /** Returns the aggregate that merges results of a call that {@link #isMergeable}. */
+  static String getMergeFunction(AggregateCall call) {
+    String name = call.function().name();
+    // Unlike sum(bigint), $sum yields a bigint.
+    return call.output().type().equals(DataType.BIGINT)
+            && (name.equals("count") || name.equals("sum"))
+        ? "$sum"
+        : name;
+  }
+
+  static boolean isMergeable(AggregateCall call) {
     String name = call.function().name();
     return IDEMPOTENT_FUNCTIONS.contains(name)
         || name.equals("count")
@@ -91,17 +144,7 @@ final class AggregatePlanner {
       return splitWithCopies(distinctCalls, plainCalls, distinctInputs);
     }
     distinctCalls.forEach(call -> outerCalls.add(call.withDistinct(false)));
-    for (AggregateCall call : plainCalls) {
-      // Unlike sum(bigint), $sum yields a bigint.
-      String name = call.function().name();
-      addTwoLevelCall(
-          call,
-          call.output().type().equals(DataType.BIGINT)
-                  && (name.equals("count") || name.equals("sum"))
-              ? "$sum"
-              : name,
-          null);
-    }
+    plainCalls.forEach(call -> addTwoLevelCall(call, getMergeFunction(call), null));
     List<Column> innerKeys =
         Plans.concatenate(aggregate.groupColumns(), distinctInputs.getFirst()).stream()
             .distinct()

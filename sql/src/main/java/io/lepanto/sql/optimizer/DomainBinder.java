@@ -30,6 +30,7 @@ import io.lepanto.sql.plan.PlanNode.Window;
 import io.lepanto.sql.plan.PlanNode.With;
 import io.lepanto.sql.plan.PlanTrees;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -119,7 +120,9 @@ final class DomainBinder {
         remaining.add(conjunct);
       }
     }
-    if (innerValues.size() < outerColumns.size() || isCorrelated(input)) {
+    if (innerValues.size() < outerColumns.size()
+        || isCorrelated(input)
+        || spansJoin(input, Expressions.listColumns(List.copyOf(innerValues.values())))) {
       Bound bound = bindPlan(input);
       return new Bound(
           Plans.addFilter(bound.plan(), bindExpressions(conjuncts, bound.keys())), bound.keys());
@@ -133,6 +136,19 @@ final class DomainBinder {
     keys.forEach(key -> remaining.add(new Not(new IsNull(new ColumnReference(key)))));
     PlanNode withKeys = Plans.appendColumns(input, Plans.zipColumns(keys, values));
     return new Bound(Plans.addFilter(withKeys, bindExpressions(remaining, keys)), keys);
+  }
+
+  /**
+   * Returns whether {@code columns} come from different inputs of a join. Without the domain, the
+   * subquery would then be evaluated for every combination of their values.
+   */
+  private static boolean spansJoin(PlanNode plan, List<Column> columns) {
+    return Plans.listNodes(plan).stream()
+        .anyMatch(
+            node ->
+                node instanceof Join
+                    && node.getInputs().stream()
+                        .noneMatch(input -> Collections.disjoint(input.getOutputs(), columns)));
   }
 
   private Bound bindRowWise(Unary node, Bound input) {
@@ -222,11 +238,12 @@ final class DomainBinder {
     List<Expression> conjuncts =
         new ArrayList<>(List.of(new Comparison(ComparisonOperator.GREATER, rank, zero)));
     if (limit.count() != null) {
+      Expression isWithinLimit =
+          new Comparison(ComparisonOperator.LESS_OR_EQUAL, rank, limit.count());
       conjuncts.add(
-          new Or(
-              List.of(
-                  new IsNull(limit.count()),
-                  new Comparison(ComparisonOperator.LESS_OR_EQUAL, rank, limit.count()))));
+          PlanProperties.isNeverNull(limit.count(), _ -> false)
+              ? isWithinLimit
+              : new Or(List.of(new IsNull(limit.count()), isWithinLimit)));
     }
     return new Bound(
         Plans.addFilter(numbered, bindExpressions(conjuncts, input.keys())), input.keys());

@@ -57,12 +57,33 @@ final class ExpressionSimplifier {
       case Not not -> negateCondition(not.operand());
       case Comparison comparison -> foldConstants(simplifyComparison(comparison));
       case Case choice -> simplifyCase(choice);
+      case InList(ColumnReference operand, List<Expression> candidates)
+          when variesByRow(candidates) ->
+          compareWithEach(ComparisonOperator.EQUAL, operand, candidates);
+      case ArrayAny(ComparisonOperator operator, ColumnReference operand, Call array)
+          when array.function().name().equals("array_constructor")
+              && variesByRow(array.arguments()) ->
+          compareWithEach(operator, operand, array.arguments());
       case Call call
           when PlanProperties.isStrict(call)
               && call.arguments().stream().anyMatch(ExpressionSimplifier::isNull) ->
           new Constant(call.type(), null);
       default -> foldConstants(expression);
     };
+  }
+
+  private static boolean variesByRow(List<Expression> candidates) {
+    return !Expressions.listColumns(candidates).isEmpty();
+  }
+
+  /** Comparisons of columns are vectorized, unlike a search in a list that each row has anew. */
+  private Expression compareWithEach(
+      ComparisonOperator operator, Expression operand, List<Expression> candidates) {
+    return combineOperands(
+        false,
+        candidates.stream()
+            .map(candidate -> simplifyComparison(new Comparison(operator, operand, candidate)))
+            .toList());
   }
 
   private Expression foldConstants(Expression expression) {

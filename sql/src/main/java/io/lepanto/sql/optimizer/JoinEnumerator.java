@@ -1,5 +1,6 @@
 package io.lepanto.sql.optimizer;
 
+import io.lepanto.common.type.Representation;
 import io.lepanto.sql.optimizer.StatisticsProvider.ColumnEstimate;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,27 +40,47 @@ final class JoinEnumerator {
   private static final double SCAN_COST = 0.3;
 
   private static final double OUTPUT_COST = 1;
+  private static final double EXPRESSION_NODE_COST = 0.1;
   private static final double REPARTITION_COST = 4;
   private static final double BROADCAST_COST = 64;
 
   /** Discourages joins without a key, whose cost explodes if an input was underestimated. */
   private static final double NESTED_LOOP_PAIR_COST = 100;
 
-  /** A join tree over a set of leaves. */
-  record Candidate(PlanNode plan, BitSet leaves, Estimate estimate, double cost) {}
+  /** The costs of building and moving a row are for this many bytes; half of each is per byte. */
+  private static final double NOMINAL_ROW_BYTES = 32;
+
+  private static final double STRING_BYTES = 32;
+
+  /** A join tree over a set of leaves, whose used columns have {@code rowBytes} in all. */
+  record Candidate(PlanNode plan, BitSet leaves, Estimate estimate, double rowBytes, double cost) {
+    /** Returns the number of nominal rows that cost as much to copy as these rows. */
+    double getVolume() {
+      return estimate.rowCount() * (1 + rowBytes / NOMINAL_ROW_BYTES) / 2;
+    }
+  }
 
   private final JoinGraph graph;
   private final List<Candidate> leaves = new ArrayList<>();
   private final Map<Column, ColumnEstimate> columns = new HashMap<>();
   private final double[] leafRowCounts;
 
-  JoinEnumerator(JoinGraph graph, CardinalityEstimator estimator) {
+  JoinEnumerator(JoinGraph graph, CardinalityEstimator estimator, Set<Column> usedColumns) {
     this.graph = graph;
     for (PlanNode leaf : graph.getLeaves()) {
       BitSet leafSet = new BitSet();
       leafSet.set(leaves.size());
       Estimate estimate = estimator.estimatePlan(leaf);
-      leaves.add(new Candidate(leaf, leafSet, estimate, 0));
+      double rowBytes =
+          leaf.getOutputs().stream()
+              .filter(usedColumns::contains)
+              .mapToDouble(
+                  column ->
+                      column.type().getRepresentation() == Representation.BYTES
+                          ? STRING_BYTES
+                          : Long.BYTES)
+              .sum();
+      leaves.add(new Candidate(leaf, leafSet, estimate, rowBytes, 0));
       columns.putAll(estimate.columns());
     }
     leafRowCounts = leaves.stream().mapToDouble(leaf -> leaf.estimate().rowCount()).toArray();
@@ -102,7 +124,7 @@ final class JoinEnumerator {
       BitSet joinedLeaves = Objects.requireNonNull(next).leaves();
       remaining.removeIf(leaf -> leaf.leaves().intersects(joinedLeaves));
       // The cost so far is common to all later choices, and would only drown their differences.
-      tree = new Candidate(next.plan(), joinedLeaves, next.estimate(), 0);
+      tree = new Candidate(next.plan(), joinedLeaves, next.estimate(), next.rowBytes(), 0);
     }
     return tree;
   }
@@ -126,7 +148,7 @@ final class JoinEnumerator {
     Estimate left = probe.estimate();
     Estimate right = build.estimate();
     double rowCount = CardinalityEstimator.estimateMatches(left, right, keys, residual);
-    Movement movement = chooseMovement(left, right, keys);
+    Movement movement = chooseMovement(probe, build, keys);
     double cost =
         probe.cost()
             + build.cost()
@@ -134,8 +156,9 @@ final class JoinEnumerator {
             + SCAN_COST * left.rowCount()
             + Math.min(left.rowCount(), rowCount)
             + (hasUniqueKey(build, keys) ? UNIQUE_BUILD_COST : REPEATED_BUILD_COST)
-                * right.rowCount()
+                * build.getVolume()
             + OUTPUT_COST * rowCount
+            + estimateResidualCost(left, right, keys, residual)
             + (keys.isEmpty() ? NESTED_LOOP_PAIR_COST * left.rowCount() * right.rowCount() : 0);
     BitSet joinedLeaves = (BitSet) probe.leaves().clone();
     joinedLeaves.or(build.leaves());
@@ -147,7 +170,18 @@ final class JoinEnumerator {
             columns,
             movement.distribution(),
             left.isReplicated() && right.isReplicated()),
+        probe.rowBytes() + build.rowBytes(),
         cost);
+  }
+
+  /** The other conjuncts are evaluated for every pair of rows whose keys match. */
+  private static double estimateResidualCost(
+      Estimate probe, Estimate build, List<Equality> keys, List<Expression> residual) {
+    return residual.isEmpty()
+        ? 0
+        : CardinalityEstimator.estimateMatches(probe, build, keys, List.of())
+            * (OUTPUT_COST
+                + EXPRESSION_NODE_COST * residual.stream().mapToInt(Plans::countNodes).sum());
   }
 
   private static boolean hasUniqueKey(Candidate build, List<Equality> keys) {
@@ -160,7 +194,9 @@ final class JoinEnumerator {
   private record Movement(double cost, List<Column> distribution) {}
 
   /** Predicts the executor's run-time choice between staying, broadcasting and repartitioning. */
-  private Movement chooseMovement(Estimate probe, Estimate build, List<Equality> keys) {
+  private Movement chooseMovement(Candidate probeTree, Candidate buildTree, List<Equality> keys) {
+    Estimate probe = probeTree.estimate();
+    Estimate build = buildTree.estimate();
     if (build.isReplicated() || probe.isReplicated()) {
       return new Movement(0, build.isReplicated() ? probe.distribution() : build.distribution());
     }
@@ -168,12 +204,13 @@ final class JoinEnumerator {
     List<Integer> buildKeys = matchDistribution(build, keys, Equality::right);
     if (!probeKeys.isEmpty()) {
       return new Movement(
-          probeKeys.equals(buildKeys) ? 0 : REPARTITION_COST * build.rowCount(),
+          probeKeys.equals(buildKeys) ? 0 : REPARTITION_COST * buildTree.getVolume(),
           probe.distribution());
     }
-    double broadcastCost = BROADCAST_COST * build.rowCount();
+    double broadcastCost = BROADCAST_COST * buildTree.getVolume();
     double repartitionCost =
-        REPARTITION_COST * (probe.rowCount() + (buildKeys.isEmpty() ? build.rowCount() : 0));
+        REPARTITION_COST
+            * (probeTree.getVolume() + (buildKeys.isEmpty() ? buildTree.getVolume() : 0));
     if (keys.isEmpty() || broadcastCost < repartitionCost) {
       return new Movement(broadcastCost, probe.distribution());
     }

@@ -9,6 +9,7 @@ import io.lepanto.sql.plan.PlanNode.Join;
 import io.lepanto.sql.plan.PlanNode.JoinKey;
 import io.lepanto.sql.plan.PlanTrees;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,22 +24,39 @@ final class JoinPlanner {
   private final PlanningContext context;
   private final CardinalityEstimator estimator;
 
-  private JoinPlanner(PlanningContext context, CardinalityEstimator estimator) {
+  /** The columns that some operator reads, which determine the width of a join's rows. */
+  private final Set<Column> usedColumns = new HashSet<>();
+
+  private JoinPlanner(PlanningContext context, CardinalityEstimator estimator, PlanNode root) {
     this.context = context;
     this.estimator = estimator;
+    for (PlanNode node : Plans.listNodes(ColumnPruner.pruneColumns(root))) {
+      if (!(node instanceof Join)) {
+        usedColumns.addAll(node.getOutputs());
+      }
+    }
   }
 
   static PlanNode planJoins(PlanningContext context, StatisticsProvider statistics, PlanNode root) {
-    JoinPlanner planner = new JoinPlanner(context, new CardinalityEstimator(statistics, root));
+    if (Plans.listNodes(root).stream().noneMatch(Join.class::isInstance)) {
+      return root;
+    }
+    CardinalityEstimator estimator = new CardinalityEstimator(statistics, root);
+    JoinPlanner planner = new JoinPlanner(context, estimator, root);
+    PlanNode plan =
+        Plans.rewriteBottomUp(root, node -> SemiJoinPushdown.rewriteNode(estimator, node));
+    plan = planner.orderJoins(plan);
+    plan = Plans.rewriteBottomUp(plan, new AggregatePushdown(context, estimator)::rewriteNode);
+    plan = Plans.rewriteBottomUp(plan, planner::lowerFullJoin);
     return Plans.rewriteBottomUp(
-        Plans.rewriteBottomUp(planner.orderJoins(root), planner::lowerFullJoin),
-        node -> node instanceof Join join ? planner.extractKeys(join) : node);
+        plan, node -> node instanceof Join join ? planner.extractKeys(join) : node);
   }
 
   private PlanNode orderJoins(PlanNode node) {
     if (node instanceof Join join && join.type() == JoinType.INNER) {
       JoinGraph graph = new JoinGraph(join, this::orderJoins);
-      JoinEnumerator.Candidate best = new JoinEnumerator(graph, estimator).findBestOrder();
+      JoinEnumerator.Candidate best =
+          new JoinEnumerator(graph, estimator, usedColumns).findBestOrder();
       estimator.recordEstimate(best.plan(), best.estimate());
       return Plans.selectColumns(
           Plans.addFilter(best.plan(), graph.getTopConjuncts()), join.getOutputs());

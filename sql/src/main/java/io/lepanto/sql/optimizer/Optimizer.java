@@ -5,6 +5,7 @@ import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.Plan;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.Aggregate;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -36,9 +37,14 @@ public final class Optimizer {
             signaturesByName, statement.parameterTypes().size(), statement.nextId());
     PlanNode root =
         new SubqueryRemoval(context).removeSubqueries(simplifier.simplifyPlan(statement.root()));
-    List<PlanNode> initPlans =
-        context.getInitPlans().stream().map(initPlan -> optimizePlan(context, initPlan)).toList();
-    return new Plan(statement.parameterTypes(), initPlans, optimizePlan(context, root));
+    List<PlanNode> plans = new ArrayList<>(context.getInitPlans());
+    plans.add(root);
+    plans.replaceAll(plan -> optimizePlan(context, plan));
+    SubplanSharing.shareSubplans(context, plans);
+    return new Plan(
+        statement.parameterTypes(),
+        List.copyOf(plans.subList(0, plans.size() - 1)),
+        plans.getLast());
   }
 
   private PlanNode optimizePlan(PlanningContext context, PlanNode original) {
@@ -60,6 +66,7 @@ public final class Optimizer {
                 Plans.selectColumns(
                     new KeyCanonicalizer(context).rewriteNode(node), node.getOutputs()));
     plan = ColumnPruner.pruneColumns(plan);
-    return Plans.rewriteBottomUp(plan, PlanCleanup::mergeWithInput);
+    plan = Plans.rewriteBottomUp(plan, PlanCleanup::mergeWithInput);
+    return Plans.rewriteBottomUp(plan, RankLimits::rewriteNode);
   }
 }

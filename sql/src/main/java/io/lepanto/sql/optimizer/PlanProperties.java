@@ -1,5 +1,7 @@
 package io.lepanto.sql.optimizer;
 
+import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.TypeKind;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.And;
@@ -38,11 +40,28 @@ import org.jspecify.annotations.Nullable;
 
 /** Proves facts about the rows of a plan. A false answer means only that there is no proof. */
 final class PlanProperties {
+  /** The types that convert to numeric without loss. */
+  static final Set<TypeKind> EXACT_KINDS =
+      Set.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.NUMERIC);
+
   private PlanProperties() {}
 
   /** Returns whether a NULL argument makes {@code call} NULL. Signatures do not declare that. */
   static boolean isStrict(Call call) {
     return call.function().isOperator() && !call.function().name().equals("||");
+  }
+
+  /** Returns whether {@code expression} is free of errors and side effects for every row. */
+  static boolean cannotFail(Expression expression) {
+    boolean isNumeric = expression.type().equals(DataType.NUMERIC);
+    boolean isSafeOperation =
+        switch (expression) {
+          case Call call -> isNumeric && List.of("+", "-", "*").contains(call.function().name());
+          case Cast cast -> isNumeric && EXACT_KINDS.contains(cast.operand().type().kind());
+          default -> ExpressionTrees.getSubquery(expression) == null;
+        };
+    return isSafeOperation
+        && ExpressionTrees.getOperands(expression).stream().allMatch(PlanProperties::cannotFail);
   }
 
   /** Returns whether {@code expression} is NULL whenever all of {@code columns} are. */
@@ -152,7 +171,7 @@ final class PlanProperties {
     }
     return ((type == JoinType.INNER || type == JoinType.LEFT)
             && isUniqueThroughProbe(columns, join.left(), join.right(), join.condition()))
-        || (type == JoinType.INNER
+        || ((type == JoinType.INNER || type == JoinType.RIGHT)
             && isUniqueThroughProbe(columns, join.right(), join.left(), join.condition()));
   }
 

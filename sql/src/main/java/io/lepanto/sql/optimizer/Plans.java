@@ -32,6 +32,9 @@ import java.util.stream.Stream;
 
 /** Constructors and queries for plan nodes that several passes use. */
 final class Plans {
+  /** Bounds the growth of an expression from inlining the expressions of nested projections. */
+  static final int MAX_INLINED_NODE_COUNT = 200;
+
   private Plans() {}
 
   static <T> List<T> concatenate(Collection<? extends T> first, Collection<? extends T> second) {

@@ -6,10 +6,13 @@ import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression.Comparison;
 import io.lepanto.sql.plan.Expression.ComparisonOperator;
 import io.lepanto.sql.plan.Expression.Constant;
+import io.lepanto.sql.plan.Expression.IsNull;
+import io.lepanto.sql.plan.Expression.Not;
 import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.Aggregate;
+import io.lepanto.sql.plan.PlanNode.Expand;
 import io.lepanto.sql.plan.PlanNode.Filter;
 import io.lepanto.sql.plan.PlanNode.Join;
 import io.lepanto.sql.plan.PlanNode.Project;
@@ -36,8 +39,6 @@ import java.util.function.ToIntFunction;
  * join keys. A volatile conjunct stays where it is.
  */
 final class PredicatePushdown {
-  /** Bounds the growth of a conjunct from inlining the expressions of nested projections. */
-  private static final int MAX_INLINED_NODE_COUNT = 200;
 
   private final ExpressionSimplifier simplifier;
 
@@ -59,7 +60,9 @@ final class PredicatePushdown {
     return switch (node) {
       case Scan scan -> {
         List<Expression> all =
-            Plans.concatenate(Expressions.splitConjuncts(scan.filter()), conjuncts);
+            Plans.selectMatching(
+                Plans.concatenate(Expressions.splitConjuncts(scan.filter()), conjuncts),
+                conjunct -> !isImpliedByTable(conjunct, scan));
         yield new Scan(
             scan.table(),
             scan.tableColumns(),
@@ -75,6 +78,7 @@ final class PredicatePushdown {
             Plans.selectMatching(own, Expressions::isVolatile));
       }
       case Project project -> pushThroughProject(project, conjuncts);
+      case Expand expand -> pushThroughExpand(expand, conjuncts);
       case Sort sort -> pushOnColumns(sort, conjuncts, sort.getOutputs());
       case Window window -> pushOnColumns(window, conjuncts, window.partitionBy());
       case Aggregate aggregate when !aggregate.groupColumns().isEmpty() ->
@@ -100,6 +104,12 @@ final class PredicatePushdown {
     };
   }
 
+  private static boolean isImpliedByTable(Expression conjunct, Scan scan) {
+    return conjunct instanceof Not(IsNull(ColumnReference(Column column)))
+        && scan.tableColumns().contains(column)
+        && !scan.table().columns().get(scan.tableColumns().indexOf(column)).isNullable();
+  }
+
   /** Puts first the equalities and then the other restrictions, which are cheap and cannot fail. */
   private static List<Expression> orderByCost(List<Expression> conjuncts) {
     ToIntFunction<Expression> getRank =
@@ -122,6 +132,22 @@ final class PredicatePushdown {
         PlanTrees.replaceInput(node, input), Plans.selectMatching(conjuncts, canPush.negate()));
   }
 
+  /** Pushes the conjuncts whose columns are the same input column in every projection. */
+  private PlanNode pushThroughExpand(Expand expand, List<Expression> conjuncts) {
+    Map<Column, Expression> sources =
+        Plans.zipColumns(expand.columns(), expand.projections().getFirst());
+    sources.values().removeIf(source -> !(source instanceof ColumnReference));
+    for (List<Expression> projection : expand.projections()) {
+      sources.entrySet().retainAll(Plans.zipColumns(expand.columns(), projection).entrySet());
+    }
+    Predicate<Expression> canPush = conjunct -> Expressions.usesOnly(conjunct, sources.keySet());
+    PlanNode input =
+        pushConjuncts(
+            expand.input(), Plans.substituteAll(Plans.selectMatching(conjuncts, canPush), sources));
+    return Plans.addFilter(
+        PlanTrees.replaceInput(expand, input), Plans.selectMatching(conjuncts, canPush.negate()));
+  }
+
   private PlanNode pushThroughProject(Project project, List<Expression> conjuncts) {
     Map<Column, Expression> definitions = Plans.getDefinitions(project);
     List<Expression> pushed = new ArrayList<>();
@@ -132,7 +158,7 @@ final class PredicatePushdown {
         pushed.add(conjunct);
       } else if (Expressions.isVolatile(inlined)
           || Plans.countNodes(inlined)
-              > Math.max(MAX_INLINED_NODE_COUNT, Plans.countNodes(conjunct))) {
+              > Math.max(Plans.MAX_INLINED_NODE_COUNT, Plans.countNodes(conjunct))) {
         kept.add(conjunct);
       } else {
         pushed.addAll(Expressions.splitConjuncts(simplifier.simplifyExpression(inlined)));

@@ -95,7 +95,10 @@ final class Selectivity {
   private static double estimateRange(Comparison comparison, Estimate input) {
     double fractionBelow = interpolateBound(comparison, input);
     if (Double.isNaN(fractionBelow)) {
-      return comparison.left() instanceof ColumnReference ? RANGE : OPAQUE;
+      boolean isStored =
+          comparison.left() instanceof ColumnReference(Column column)
+              && input.columns().containsKey(column);
+      return isStored ? RANGE : OPAQUE;
     }
     boolean isUpperBound =
         comparison.operator() == ComparisonOperator.LESS

@@ -23,16 +23,20 @@ import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.Aggregate;
 import io.lepanto.sql.plan.PlanNode.CteScan;
+import io.lepanto.sql.plan.PlanNode.Expand;
 import io.lepanto.sql.plan.PlanNode.Filter;
 import io.lepanto.sql.plan.PlanNode.Join;
 import io.lepanto.sql.plan.PlanNode.Limit;
 import io.lepanto.sql.plan.PlanNode.Project;
 import io.lepanto.sql.plan.PlanNode.Sort;
+import io.lepanto.sql.plan.PlanNode.UnionAll;
 import io.lepanto.sql.plan.PlanNode.Values;
 import io.lepanto.sql.plan.PlanNode.With;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -232,6 +236,7 @@ final class SubqueryAttacher {
     return switch (query) {
       case Project project -> isRowGenerator(project.input());
       case Join join -> join.type() == JoinType.LATERAL && isRowGenerator(join.left());
+      case UnionAll union -> union.inputs().stream().allMatch(input -> findRow(input) != null);
       default -> hasExactlyOneRow(query);
     };
   }
@@ -249,6 +254,8 @@ final class SubqueryAttacher {
     } else if (query instanceof Project project) {
       attachRows(project.input());
       definitions.putAll(getNewDefinitions(project));
+    } else if (query instanceof UnionAll union) {
+      attachValues(union);
     } else if (query instanceof Join lateral) {
       attachRows(lateral.left());
       plan = Plans.rebuildJoin(lateral, plan, lateral.right(), List.of());
@@ -256,5 +263,35 @@ final class SubqueryAttacher {
       plan = join.decorrelateGroups(definitions).createJoin(JoinType.LEFT, List.of(), null);
     }
     plan = Plans.appendColumns(plan, definitions);
+  }
+
+  /** Returns the outputs of {@code query} if it is one row of expressions, and otherwise null. */
+  private static @Nullable List<Expression> findRow(PlanNode query) {
+    return switch (query) {
+      case Values values when values.rows().size() == 1 -> values.rows().getFirst();
+      case Project project
+          when project.input() instanceof Values values
+              && values.columns().isEmpty()
+              && values.rows().size() == 1 ->
+          project.expressions();
+      default -> null;
+    };
+  }
+
+  /** Repeats each row for each row of a VALUES list, which is how SQL turns columns into rows. */
+  private void attachValues(UnionAll union) {
+    List<Column> outerColumns = plan.getOutputs();
+    List<Column> copies = Plans.concatenate(context.copyColumns(outerColumns), union.columns());
+    List<List<Expression>> projections = new ArrayList<>();
+    for (PlanNode input : union.inputs()) {
+      projections.add(
+          Plans.concatenate(
+              Expressions.createReferences(outerColumns), Objects.requireNonNull(findRow(input))));
+    }
+    plan =
+        new Project(
+            new Expand(plan, copies, List.copyOf(projections)),
+            Plans.concatenate(outerColumns, union.columns()),
+            Expressions.createReferences(copies));
   }
 }

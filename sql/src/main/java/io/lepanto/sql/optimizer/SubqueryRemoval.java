@@ -24,7 +24,9 @@ import io.lepanto.sql.plan.PlanTrees;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Removes all subqueries, LATERAL references and set operations from a plan, innermost first. An
@@ -40,11 +42,34 @@ final class SubqueryRemoval {
   /** Returns an equivalent plan with the same outputs. */
   PlanNode removeSubqueries(PlanNode plan) {
     return Plans.rewriteBottomUp(
-        plan,
+        Plans.rewriteBottomUp(plan, SubqueryRemoval::filterBeforeLateralJoin),
         node ->
             Plans.selectColumns(
                 rewriteNode(PlanTrees.mapExpressions(node, this::extractInitPlans)),
                 node.getOutputs()));
+  }
+
+  /** A lateral subquery may be evaluated for all rows of its left input, so filters go first. */
+  private static PlanNode filterBeforeLateralJoin(PlanNode node) {
+    if (!(node instanceof Filter(Join join, Expression condition))
+        || (join.type() != JoinType.INNER && join.type() != JoinType.LEFT)
+        || Collections.disjoint(Plans.findFreeColumns(join.right()), join.left().getOutputs())) {
+      return node;
+    }
+    Map<Boolean, List<Expression>> conjuncts =
+        Expressions.splitConjuncts(condition).stream()
+            .collect(
+                Collectors.partitioningBy(
+                    conjunct ->
+                        !hasSubquery(conjunct)
+                            && PredicateInference.isEvaluableOn(
+                                conjunct, join.left().getOutputs())));
+    PlanNode left =
+        filterBeforeLateralJoin(
+            Plans.addFilter(join.left(), conjuncts.getOrDefault(true, List.of())));
+    return Plans.addFilter(
+        Plans.rebuildJoin(join, left, join.right(), Expressions.splitConjuncts(join.condition())),
+        conjuncts.getOrDefault(false, List.of()));
   }
 
   private Expression extractInitPlans(Expression original) {

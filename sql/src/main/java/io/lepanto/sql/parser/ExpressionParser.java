@@ -1,5 +1,7 @@
 package io.lepanto.sql.parser;
 
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
 import io.lepanto.sql.ast.Query;
 import io.lepanto.sql.ast.SortItem;
 import io.lepanto.sql.ast.ValueExpression;
@@ -242,7 +244,20 @@ final class ExpressionParser {
   private ValueExpression parsePattern(ValueExpression operand, int position) {
     boolean isNegated = tokens.acceptTokens("not");
 
-    tokens.refuseKeywords("overlaps");
+    if (!isNegated && tokens.acceptTokens("overlaps")) {
+      OperatorCall pair =
+          (OperatorCall) parseRightOperand("overlaps", operand, Precedence.PATTERN, position);
+      if (pair.operands().stream().anyMatch(period -> period.getFields().size() != 2)) {
+        throw new DatabaseException(
+                SqlState.SYNTAX_ERROR,
+                "wrong number of parameters on one side of OVERLAPS expression")
+            .withPosition(position);
+      }
+      return new FunctionCall(
+          "overlaps",
+          pair.operands().stream().flatMap(period -> period.getFields().stream()).toList(),
+          position);
+    }
     String prefix = isNegated ? "!" : "";
     return switch (tokens.expectAny("between", "in", "like", "ilike", "similar")) {
       case "similar" -> negateIf(isNegated, parseSimilar(operand, position));

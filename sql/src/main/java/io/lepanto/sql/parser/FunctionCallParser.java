@@ -12,12 +12,18 @@ import io.lepanto.sql.ast.WindowSpecification;
 import io.lepanto.sql.parser.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Parses function calls, including the SQL standard's forms with keywords between arguments. */
 final class FunctionCallParser {
   private static final Set<String> FUNCTION_SCHEMAS =
       Set.of("pg_catalog", "information_schema", "public");
+
+  private static final List<String> INTERVAL_PARAMETERS =
+      List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
 
   private final TokenStream tokens;
   private final ExpressionParser expressions;
@@ -72,6 +78,8 @@ final class FunctionCallParser {
     List<SortItem> orderBy = List.of();
     if (tokens.isAt("*")) {
       arguments = List.of(new Wildcard(List.of(), tokens.readToken().position()));
+    } else if (name.equals("make_interval") && !tokens.isAt(")")) {
+      arguments = parseIntervalArguments();
     } else if (!tokens.isAt(")")) {
       isDistinct = !tokens.acceptTokens("all") && tokens.acceptTokens("distinct");
       arguments = tokens.parseList(this::parseArgument);
@@ -100,6 +108,39 @@ final class FunctionCallParser {
   private ValueExpression parseArgument() {
     tokens.refuseKeywords("variadic");
     return expressions.parseExpression();
+  }
+
+  /** The parameters of make_interval default to zero, and are usually given by name. */
+  private List<ValueExpression> parseIntervalArguments() {
+    NavigableMap<Integer, ValueExpression> argumentsByIndex = new TreeMap<>();
+    boolean hasName = false;
+    int position;
+    do {
+      position = tokens.getPosition();
+      boolean isNamed =
+          tokens.peekToken(1).matchesText("=>") || tokens.peekToken(1).matchesText(":");
+      int index = argumentsByIndex.size();
+      if (isNamed) {
+        index = INTERVAL_PARAMETERS.indexOf(tokens.readLabel());
+        if (!tokens.acceptTokens("=>")) {
+          tokens.expectTokens(":", "=");
+        }
+      }
+      if (index < 0
+          || (hasName && !isNamed)
+          || argumentsByIndex.put(index, parseArgument()) != null) {
+        throw new DatabaseException(
+                index < 0 ? SqlState.UNDEFINED_FUNCTION : SqlState.SYNTAX_ERROR,
+                "make_interval takes positional arguments, and then at most once each of "
+                    + INTERVAL_PARAMETERS)
+            .withPosition(position);
+      }
+      hasName |= isNamed;
+    } while (tokens.acceptTokens(","));
+    ValueExpression zero = new NumberLiteral("0", position);
+    return IntStream.rangeClosed(0, argumentsByIndex.lastKey())
+        .mapToObj(index -> argumentsByIndex.getOrDefault(index, zero))
+        .toList();
   }
 
   private List<ValueExpression> parseExtractArguments() {

@@ -90,11 +90,23 @@ final class OperandParser {
         result = new FieldSelection(result, tokens.readLabel(), operand.position());
       } else {
         tokens.expectTokens("[");
-        tokens.refuseFeature(tokens.isAt(":"), "an array slice");
-        ValueExpression index = expressions.parseExpression();
-        tokens.refuseFeature(tokens.isAt(":"), "an array slice");
+        ValueExpression index =
+            tokens.isAt(":")
+                ? new NumberLiteral("1", tokens.getPosition())
+                : expressions.parseExpression();
+        ValueExpression lastIndex = null;
+        if (tokens.acceptTokens(":")) {
+          lastIndex =
+              tokens.isAt("]")
+                  ? new NumberLiteral(Integer.toString(Integer.MAX_VALUE), tokens.getPosition())
+                  : expressions.parseExpression();
+        }
         tokens.expectTokens("]");
-        result = new Subscript(result, index, operand.position());
+        tokens.refuseFeature(
+            result instanceof Subscript previous
+                && (lastIndex != null || previous.lastIndex() != null),
+            "a slice of a multidimensional array");
+        result = new Subscript(result, index, lastIndex, operand.position());
       }
     }
     return result;

@@ -161,10 +161,24 @@ public sealed interface PlanNode {
     }
   }
 
-  /** Appends one column for each call. */
+  /**
+   * Appends one column for each call.
+   *
+   * @param maxRank if positive, the only call is a rank, and rows whose rank is larger may be
+   *     omitted
+   */
   record Window(
-      PlanNode input, List<Column> partitionBy, List<SortKey> orderBy, List<WindowCall> calls)
+      PlanNode input,
+      List<Column> partitionBy,
+      List<SortKey> orderBy,
+      List<WindowCall> calls,
+      long maxRank)
       implements Unary {
+    public Window(
+        PlanNode input, List<Column> partitionBy, List<SortKey> orderBy, List<WindowCall> calls) {
+      this(input, partitionBy, orderBy, calls, 0);
+    }
+
     @Override
     public List<Column> getOutputs() {
       return Stream.concat(input.getOutputs().stream(), calls.stream().map(WindowCall::output))

@@ -66,7 +66,8 @@ public final class PlanTrees {
           new Aggregate(input, aggregate.groupColumns(), aggregate.aggregates());
       case Expand expand -> new Expand(input, expand.columns(), expand.projections());
       case Window window ->
-          new Window(input, window.partitionBy(), window.orderBy(), window.calls());
+          new Window(
+              input, window.partitionBy(), window.orderBy(), window.calls(), window.maxRank());
       case Sort sort -> new Sort(input, sort.keys());
       case Limit limit -> new Limit(input, limit.count(), limit.offset());
       case Write write ->

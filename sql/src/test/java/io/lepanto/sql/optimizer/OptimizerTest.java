@@ -70,6 +70,44 @@ class OptimizerTest {
   }
 
   @Test
+  void aggregatesBeforeAJoinOnlyIfNoArgumentCanFail() {
+    String query =
+        "SELECT c.id, %s FROM customers c LEFT JOIN orders ON customer = c.id GROUP BY c.id";
+    assertThat(explainStatement(query.formatted("count(total)")))
+        .containsExactly(
+            "Hash Join RIGHT ON customer = id",
+            "Aggregate count := count(total) GROUP BY customer",
+            "Scan orders (customer, total)",
+            "Scan customers (id)");
+    assertThat(explainStatement(query.replace("LEFT", "").formatted("sum(total + 1)")).getFirst())
+        .startsWith("Aggregate");
+    assertThat(explainStatement(query.replace("LEFT", "").formatted("sum(total + 1)")))
+        .filteredOn(line -> line.startsWith("Aggregate"))
+        .hasSize(1);
+  }
+
+  @Test
+  void sharesAGroupingWithAnInitPlanOnlyIfItIsTheSame() {
+    String totals = "(SELECT sum(total) AS s FROM orders WHERE total > %d GROUP BY customer) t";
+    String query = "SELECT s FROM " + totals + " WHERE s = (SELECT max(s) FROM " + totals + ")";
+    assertThat(explainStatement(query.formatted(1, 1)))
+        .filteredOn(line -> line.startsWith("Scan"))
+        .hasSize(1);
+    assertThat(explainStatement(query.formatted(1, 2)))
+        .filteredOn(line -> line.startsWith("Scan"))
+        .hasSize(2);
+  }
+
+  @Test
+  void turnsLateralValuesIntoCopiesOfEachRow() {
+    assertThat(
+            explainStatement(
+                "SELECT v FROM orders, LATERAL (VALUES (customer), (total)) t(v) WHERE id = 5"))
+        .noneMatch(line -> line.contains("Join"))
+        .endsWith("Filter: id = 5");
+  }
+
+  @Test
   void findsAJoinKeyInsideADisjunction() {
     assertThat(
             explainStatement(
@@ -120,8 +158,7 @@ class OptimizerTest {
             "Hash Join LEFT ON id = correlation_key",
             "Scan orders (id)",
             "Aggregate count := count() GROUP BY correlation_key",
-            "Scan lines (id)",
-            "Filter: NOT (id IS NULL)");
+            "Scan lines (id)");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.sql.TestDatabase;
 import io.lepanto.sql.analyzer.AnalyzedStatement;
+import io.lepanto.sql.optimizer.StatisticsProvider.ColumnEstimate;
 import io.lepanto.sql.optimizer.StatisticsProvider.TableEstimate;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expressions;
@@ -30,6 +31,8 @@ import java.util.Set;
 final class TestOptimizer {
   private static final Map<String, Double> ROW_COUNTS =
       Map.of("orders", 1e7, "lines", 4e7, "customers", 1e5, "regions", 20.0);
+  private static final List<ColumnEstimate> ORDER_COLUMNS =
+      List.of(new ColumnEstimate(1e7, 0, null, null), new ColumnEstimate(1e5, 0, null, null));
 
   private final TestDatabase database =
       new TestDatabase(
@@ -44,7 +47,10 @@ final class TestOptimizer {
           _ -> {
             throw DatabaseException.createUnsupported("evaluation without the executor");
           },
-          table -> new TableEstimate(ROW_COUNTS.getOrDefault(table.name(), 1.0), List.of()));
+          table ->
+              new TableEstimate(
+                  ROW_COUNTS.getOrDefault(table.name(), 1.0),
+                  table.name().equals("orders") ? ORDER_COLUMNS : List.of()));
 
   TestDatabase getDatabase() {
     return database;

@@ -147,7 +147,7 @@ public final class Window extends ForwardingConsumer {
   }
 
   /** Returns a view of {@code consumer} that ignores {@link BatchConsumer#finish}. */
-  private static BatchConsumer keepOpen(BatchConsumer consumer) {
+  static BatchConsumer keepOpen(BatchConsumer consumer) {
     return new ForwardingConsumer(consumer) {
       @Override
       public void accept(RowBatch batch) {
