@@ -53,7 +53,9 @@ public final class FailureDetector {
   /** Leaves time to refuse the fragment of two silent nodes within a second. */
   private static final long LONG_WORK_TIMEOUT_NANOS = Duration.ofMillis(750).toNanos();
 
-  private static final long LONG_WORK_DISK_ALLOWANCE_NANOS = Duration.ofMillis(1_500).toNanos();
+  /** The further delay that a log write or an event loop may have during long transactions. */
+  private static final long LONG_WORK_ALLOWANCE_NANOS = Duration.ofMillis(1_500).toNanos();
+
   private static final int MAX_STABILITY_DOUBLINGS = 3;
   private static final long SUSPICION_MEMORY_NANOS = Duration.ofSeconds(20).toNanos();
 
@@ -135,6 +137,7 @@ public final class FailureDetector {
   private final long stabilityNanos;
   private final List<Peer> peers;
   private volatile long lastTickNanos;
+  private volatile long maxEventLoopDelayNanos = MAX_EVENT_LOOP_DELAY_NANOS;
   private boolean hasOnlyLongTransactions;
   private OptionalLong departureStartNanos = OptionalLong.empty();
 
@@ -241,6 +244,11 @@ public final class FailureDetector {
     lastTickNanos = nowNanos;
     timeout.decay(TICK_NANOS + latenessNanos);
     hasOnlyLongTransactions = host.hasOnlyLongTransactions();
+    maxEventLoopDelayNanos =
+        MAX_EVENT_LOOP_DELAY_NANOS
+            + (hasOnlyLongTransactions
+                ? LONG_WORK_ALLOWANCE_NANOS
+                : timeout.getNanos() - timeout.getMinimumNanos());
     environment.admission().adjustLimits();
     ownDiskStallNanos = Math.max(host.getDiskStallNanos(), ownDiskStallNanos * 9 / 10);
     for (Peer peer : peers) {
@@ -272,10 +280,10 @@ public final class FailureDetector {
     long stallNanos = nowNanos - lastWatchdogNanos - WATCHDOG_INTERVAL.toNanos();
     lastWatchdogNanos = nowNanos;
     if (stallNanos > TICK_NANOS) {
-      environment.eventLoop().execute(() -> timeout.recordOwnStall(nowNanos, stallNanos));
+      environment.eventLoop().execute(() -> timeout.recordStall(nowNanos, stallNanos));
     }
     long delayNanos = nowNanos - lastTickNanos;
-    if (delayNanos < WATCHDOG_INTERVAL.toNanos() || delayNanos > MAX_EVENT_LOOP_DELAY_NANOS) {
+    if (delayNanos < WATCHDOG_INTERVAL.toNanos() || delayNanos > maxEventLoopDelayNanos) {
       return;
     }
     for (Peer peer : peers) {
@@ -332,6 +340,9 @@ public final class FailureDetector {
     Peer peer = peers.get(sourceNodeId);
     if (!heartbeat.sender().equals(findIdentity(sourceNodeId))) {
       handleLossOfContact(peer);
+    } else if (getDistance(peer) <= NEARBY_DISTANCE) {
+      // Measured at the last tick, so that a delay of this event loop does not count.
+      timeout.recordPeerStall(getNanos(), getLatenessNanos(peer, lastTickNanos));
     }
     boolean wasLive = peer.isLive;
     peer.heartbeat = heartbeat;
@@ -373,7 +384,7 @@ public final class FailureDetector {
     // Nodes that share a device stall together, and then no failover can help.
     long diskAllowanceNanos =
         Math.max(
-            hasLongWork ? LONG_WORK_DISK_ALLOWANCE_NANOS : MIN_DISK_ALLOWANCE_NANOS,
+            hasLongWork ? LONG_WORK_ALLOWANCE_NANOS : MIN_DISK_ALLOWANCE_NANOS,
             2 * ownDiskStallNanos);
     long diskDelayNanos = heartbeat == null ? 0 : heartbeat.diskStallNanos() - diskAllowanceNanos;
     boolean isHealthy = Math.max(latenessNanos, diskDelayNanos) <= timeoutNanos;

@@ -9,8 +9,8 @@ import java.util.Deque;
  * evidence raise it above its minimum, and both expire:
  *
  * <ul>
- *   <li>Repeated stalls of this process. Its peers are probably as short of CPU, and a failover to
- *       this node would gain nothing. One or two stalls, however long, are no evidence.
+ *   <li>Repeated stalls of this process or of its peers. The machines are short of CPU, and a
+ *       failover would gain nothing. One or two stalls, however long, are no evidence.
  *   <li>False alarms: the peer was back so soon that waiting would have been as fast.
  * </ul>
  */
@@ -22,9 +22,12 @@ final class SuspicionTimeout {
   /** Collector pauses of this length occur on a machine that meets its latency budget. */
   private static final long ORDINARY_STALL_NANOS = Duration.ofMillis(30).toNanos();
 
-  private static final long STALL_WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long STALL_WINDOW_NANOS = Duration.ofSeconds(20).toNanos();
   private static final int IGNORED_STALL_COUNT = 2;
   private static final int STALL_MARGIN = 6;
+
+  /** A peer that was silent for more timeouts than this has really failed. */
+  private static final int MAX_PEER_STALL_TIMEOUTS = 4;
 
   private record Stall(long endNanos, long durationNanos) {}
 
@@ -45,8 +48,15 @@ final class SuspicionTimeout {
     return minimumNanos;
   }
 
-  /** Records that no thread of this process ran for {@code durationNanos}. */
-  void recordOwnStall(long nowNanos, long durationNanos) {
+  /** Records the lateness of a heartbeat that has just arrived. */
+  void recordPeerStall(long nowNanos, long latenessNanos) {
+    if (latenessNanos > minimumNanos && latenessNanos < MAX_PEER_STALL_TIMEOUTS * getNanos()) {
+      recordStall(nowNanos, latenessNanos);
+    }
+  }
+
+  /** Records that no thread of a process ran for {@code durationNanos}. */
+  void recordStall(long nowNanos, long durationNanos) {
     if (durationNanos <= ORDINARY_STALL_NANOS) {
       return;
     }
