@@ -47,7 +47,7 @@ final class WarmUp implements AutoCloseable {
       List.of(
           "INSERT INTO orders VALUES"
               + " ($1, (SELECT id FROM stores WHERE id = $2 AND state = 'active'), $3)",
-          "INSERT INTO items VALUES ($1, $2, $3)",
+          "INSERT INTO items VALUES ($1, $2, $3), ($1, $4, $5)",
           "UPDATE budgets SET amount = amount - $1 WHERE id = $2 RETURNING amount",
           "SELECT store, at FROM orders WHERE id = $1");
 
@@ -180,11 +180,17 @@ final class WarmUp implements AutoCloseable {
       client.addExecution("s3", List.of(nextOrderId));
     } else {
       long orderId = kind == 1 ? nextOrderId : ++nextOrderId;
-      client.addExecution("s0", List.of(orderId, 1, "2000-01-02 03:04:05.678"));
-      for (int item = random.nextInt(3); item >= 0; item--) {
-        byte[] data = new byte[1 << random.nextInt(12)];
+      client.addExecution("s0", List.of(orderId, 1, "2000-01-02 03:04:05.678+00"));
+      for (int item = 2 * random.nextInt(2); item >= 0; item -= 2) {
+        byte[] data = new byte[1 << random.nextInt(13)];
         random.nextBytes(data);
-        client.addExecution("s1", List.of(orderId, Integer.toString(item), data));
+        // A driver prepares each statement on each new connection.
+        String name = kind % 4 == 0 ? "" : "s1";
+        if (name.isEmpty()) {
+          client.addParse(name, STATEMENTS.get(1));
+        }
+        client.addExecution(
+            name, List.of(orderId, Integer.toString(item), data, Integer.toString(item + 1), data));
       }
       if (kind % 3 == 0) {
         client.addExecution("s2", List.of("1", random.nextLong(BUDGET_COUNT)));

@@ -53,6 +53,12 @@ public interface Transaction {
   /** Returns what other nodes need to scan for the next statement. Takes the snapshot if needed. */
   CompletableFuture<TransactionHandle> getHandle();
 
+  /**
+   * From now until its commit begins, the transaction is aborted within about a second if another
+   * waits for its locks. Its next write or its commit then fails with 40001.
+   */
+  void allowPreemption();
+
   /** Commits. Whatever the result, the transaction has ended. */
   CompletableFuture<Void> commit();
 

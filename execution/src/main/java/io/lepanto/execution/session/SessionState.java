@@ -36,6 +36,8 @@ final class SessionState {
   final ReplayLog replayLog;
 
   private final SessionTimer clientTimer;
+  private final SessionTimer preemptionTimer;
+  private long clientWaitStartNanos;
   private SessionTransaction transaction;
   private @Nullable CopyInput copyInput;
   private @Nullable Cancellation commitCancellation;
@@ -55,6 +57,7 @@ final class SessionState {
     replayLog = new ReplayLog(responses);
     clientTimer = new SessionTimer(services.environment(), onClientTimeout);
     transaction = new SessionTransaction(services.transactions(), startupSettings);
+    preemptionTimer = new SessionTimer(services.environment(), () -> transaction.allowPreemption());
   }
 
   EventLoop getEventLoop() {
@@ -82,14 +85,23 @@ final class SessionState {
   /** Limits how long the session waits for its client while it holds locks or buffers. */
   void startClientTimer() {
     clientTimer.startTimer(getSettings().getIdleTimeout());
+    if (transaction.isOpen() && !preemptionTimer.isRunning()) {
+      clientWaitStartNanos = services.environment().clock().getNanos();
+      preemptionTimer.startTimer(transaction.getPreemptionDelay());
+    }
   }
 
   void closeTimers() {
     clientTimer.close();
+    preemptionTimer.close();
   }
 
   void stopClientTimer() {
     clientTimer.stopTimer();
+    if (preemptionTimer.isRunning()) {
+      preemptionTimer.stopTimer();
+      transaction.addClientWait(services.environment().clock().getNanos() - clientWaitStartNanos);
+    }
   }
 
   /** Returns what the expressions of the portal's statement can observe, except for settings. */

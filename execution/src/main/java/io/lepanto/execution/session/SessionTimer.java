@@ -34,6 +34,10 @@ final class SessionTimer {
     }
   }
 
+  boolean isRunning() {
+    return isRunning;
+  }
+
   void stopTimer() {
     isRunning = false;
   }

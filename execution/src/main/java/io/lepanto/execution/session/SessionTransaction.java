@@ -9,6 +9,7 @@ import io.lepanto.sql.analyzer.AnalyzedDefinition.CatalogChange;
 import io.lepanto.sql.security.SecurityEntry;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionManager;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -43,6 +44,7 @@ final class SessionTransaction {
   private boolean hasStatement;
   private boolean hasWritten;
   private long startTimestamp;
+  private long clientWaitNanos;
   private @Nullable Transaction abortedAttempt;
   private @Nullable Transaction transaction;
   private volatile List<CatalogChange> catalogChanges = List.of();
@@ -97,6 +99,26 @@ final class SessionTransaction {
           abortedAttempt == null ? manager.beginTransaction() : manager.beginRetry(abortedAttempt);
     }
     return transaction;
+  }
+
+  void addClientWait(long nanos) {
+    clientWaitNanos += nanos;
+  }
+
+  /**
+   * Returns how much longer it may wait for its client and keep its locks, or zero for no limit.
+   */
+  Duration getPreemptionDelay() {
+    Duration timeout = currentSettings.getPreemptionTimeout();
+    return timeout.isZero()
+        ? timeout
+        : Duration.ofNanos(Math.max(1, timeout.toNanos() - clientWaitNanos));
+  }
+
+  void allowPreemption() {
+    if (transaction != null) {
+      transaction.allowPreemption();
+    }
   }
 
   CompletableFuture<Void> commit() {

@@ -37,6 +37,7 @@ enum Setting {
   LC_COLLATE("C", null),
   LC_CTYPE("C", null),
   LOAD_SPREADING("on", acceptBoolean()),
+  LOCK_PREEMPTION_TIMEOUT("30s", SettingValues.DURATION::normalizeValue),
   LOCK_TIMEOUT("0", acceptOnly("0")),
   MAX_IDENTIFIER_LENGTH(Integer.toString(SyntaxLimits.MAX_IDENTIFIER_BYTES), null),
   MAX_INDEX_KEYS("32", null),

@@ -18,6 +18,7 @@ final class Settings {
   private final ZoneId timeZone;
   private final Duration statementTimeout;
   private final Duration idleTimeout;
+  private final Duration preemptionTimeout;
 
   private Settings(EnumMap<Setting, String> changedValues, SessionRole role) {
     this.role = role;
@@ -25,6 +26,7 @@ final class Settings {
     timeZoneName = getValue(Setting.TIMEZONE);
     timeZone = DateTimes.parseTimeZone(timeZoneName);
     statementTimeout = parseDuration(Setting.STATEMENT_TIMEOUT);
+    preemptionTimeout = parseDuration(Setting.LOCK_PREEMPTION_TIMEOUT);
     idleTimeout = parseDuration(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT);
   }
 
@@ -75,6 +77,14 @@ final class Settings {
   /** Returns how long an open transaction may wait for its client, or zero for no timeout. */
   Duration getIdleTimeout() {
     return idleTimeout;
+  }
+
+  /**
+   * Returns how long a transaction may wait for its client, in all, before its locks yield to other
+   * transactions, or zero if they never do.
+   */
+  Duration getPreemptionTimeout() {
+    return preemptionTimeout;
   }
 
   boolean showsSeverity(Response.Severity severity) {

@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -141,8 +142,7 @@ final class StatementCompiler {
   /** Plans {@code statement} on a worker. */
   CompletableFuture<CompiledQuery> compileQuery(
       ParsedStatement statement, SessionTransaction transaction) {
-    return Worker.startTask(
-        environment.eventLoop(),
+    Supplier<CompiledQuery> task =
         () -> {
           CatalogSnapshot cached = Futures.awaitResult(catalogCache.getCatalog());
           try {
@@ -152,7 +152,10 @@ final class StatementCompiler {
             // An error has no version check, so it must not rest on a cache that missed DDL.
             return getPermittedQuery(statement, readCatalog(transaction), transaction.getRole());
           }
-        });
+        };
+    return statement.getText().length() <= MAX_INLINE_TEXT_LENGTH
+        ? Worker.startPlanning(environment.eventLoop(), task)
+        : Worker.startTask(environment.eventLoop(), task);
   }
 
   /** Returns the catalog with all DDL that has been acknowledged so far. Blocks. */

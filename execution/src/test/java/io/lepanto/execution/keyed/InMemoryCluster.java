@@ -135,6 +135,9 @@ final class InMemoryCluster implements TransactionManager {
     public void rollback() {}
 
     @Override
+    public void allowPreemption() {}
+
+    @Override
     public CompletableFuture<Snapshot> getSnapshot() {
       throw new UnsupportedOperationException();
     }

@@ -123,6 +123,34 @@ final class CancellationTest {
   }
 
   @Test
+  void preemptsLocksOfSlowClientOnlyForWaiter() throws IOException {
+    client.runQuery("SET lock_preemption_timeout = 1");
+    client.runQuery("BEGIN; UPDATE cancelled SET amount = 10 WHERE id = 0");
+    try (WireClient waiter = WireClient.connect(cluster, 1)) {
+      assertThat(waiter.runQuery("INSERT INTO cancelled VALUES (1, 0)")).contains("C INSERT 0 1");
+      assertThat(client.runQuery("COMMIT")).containsExactly("C COMMIT", "Z I");
+
+      client.runQuery("BEGIN; UPDATE cancelled SET amount = 20 WHERE id = 0");
+      assertThat(
+              waiter.runQuery(
+                  "UPDATE cancelled SET amount = amount + 1 WHERE id = 0 RETURNING amount"))
+          .contains("D[11]");
+    }
+    assertThat(client.runQuery("COMMIT")).containsExactly("E ERROR 40001", "Z I");
+  }
+
+  @Test
+  void disconnectsClientThatNeverSendsSync() throws IOException {
+    client.runQuery("SET idle_in_transaction_session_timeout = 2000");
+    List<String> insert =
+        List.of("Parse - INSERT INTO cancelled VALUES ($1, 0)", "Bind - - 7", "Execute -");
+    for (byte[] message : new Conversation("no Sync", insert).encodeMessages()) {
+      client.sendBytes(message);
+    }
+    assertThat(client.readUntilClosed()).containsExactly("E FATAL 25P03");
+  }
+
+  @Test
   void disconnectsClientThatStopsReading() throws IOException {
     try (WireClient stalled = WireClient.connect(cluster, 1)) {
       stalled.runQuery("SET idle_in_transaction_session_timeout = 100");

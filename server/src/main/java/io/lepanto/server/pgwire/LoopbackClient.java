@@ -74,7 +74,10 @@ public final class LoopbackClient implements AutoCloseable {
     writeMessage('P');
   }
 
-  /** Adds a Bind and an Execute. A Long, Integer or byte[] is sent in binary, the rest as text. */
+  /**
+   * Adds a Bind and an Execute, and for the unnamed statement a Describe between them. A Long,
+   * Integer or byte[] is sent in binary, the rest as text.
+   */
   public void addExecution(String statementName, List<Object> parameters) throws IOException {
     writeStrings("", statementName);
     body.writeShort(parameters.size());
@@ -93,6 +96,10 @@ public final class LoopbackClient implements AutoCloseable {
     }
     body.writeShort(0);
     writeMessage('B');
+    if (statementName.isEmpty()) {
+      writeStrings("P");
+      writeMessage('D');
+    }
     writeStrings("");
     body.writeInt(0);
     writeMessage('E');

@@ -44,7 +44,9 @@ public final class Gateway implements TransactionManager {
     node.rpc()
         .registerRequestHandler(
             Messages.PROBE,
-            (_, id) -> CompletableFuture.completedFuture(new ProbeResult(state.isActive(id))));
+            (_, probe) ->
+                CompletableFuture.completedFuture(
+                    new ProbeResult(state.keepsLocks(probe.transactionId(), probe.hasWaiters()))));
     snapshots.start();
   }
 

@@ -16,6 +16,7 @@ final class GatewayState {
   private final long incarnation;
   private final AtomicLong lastTransactionSequence = new AtomicLong();
   private final Set<TransactionId> activeTransactionIds = new HashSet<>();
+  private final Set<TransactionId> preemptibleTransactionIds = new HashSet<>();
   private final SequencedSet<Long> openCommitSequences = new LinkedHashSet<>();
   private long lastCommitSequence;
 
@@ -35,15 +36,23 @@ final class GatewayState {
 
   void deactivateTransaction(TransactionId id) {
     activeTransactionIds.remove(id);
+    preemptibleTransactionIds.remove(id);
   }
 
-  boolean isActive(TransactionId id) {
-    return activeTransactionIds.contains(id);
+  /** Makes the probes of {@code id} fail at participants for which others wait. */
+  void allowPreemption(TransactionId id) {
+    preemptibleTransactionIds.add(id);
+  }
+
+  boolean keepsLocks(TransactionId id, boolean hasWaiters) {
+    return activeTransactionIds.contains(id)
+        && !(hasWaiters && preemptibleTransactionIds.contains(id));
   }
 
   /** Returns a commit sequence whose outcome deciders keep until {@link #finishCommit}. */
   long startCommit(TransactionId id) {
     activateTransaction(id);
+    preemptibleTransactionIds.remove(id);
     openCommitSequences.add(++lastCommitSequence);
     return lastCommitSequence;
   }

@@ -150,6 +150,16 @@ final class OpenTransaction implements Transaction {
   }
 
   @Override
+  public void allowPreemption() {
+    scheduler.dispatch(
+        () -> {
+          if (endError == null) {
+            state.allowPreemption(id);
+          }
+        });
+  }
+
+  @Override
   public CompletableFuture<Void> commit() {
     return scheduler.callOnLoop(this::startCommit);
   }
@@ -170,6 +180,7 @@ final class OpenTransaction implements Transaction {
     endError = new DatabaseException(SqlState.NO_ACTIVE_SQL_TRANSACTION, "transaction has ended");
     if (participantFragmentIds.isEmpty()) {
       // A transaction that only read the snapshot is serialized at the snapshot.
+      state.deactivateTransaction(id);
       releaseSnapshot();
       return CompletableFuture.allOf();
     }

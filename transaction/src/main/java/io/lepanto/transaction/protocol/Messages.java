@@ -35,8 +35,8 @@ public final class Messages {
       new RequestType<>("transaction.barrier", Barrier.class, BarrierPosition.class, COMMIT);
   public static final RequestType<Push, PushResult> PUSH =
       new RequestType<>("transaction.push", Push.class, PushResult.class, COMMIT);
-  public static final RequestType<TransactionId, ProbeResult> PROBE =
-      new RequestType<>("transaction.probe", TransactionId.class, ProbeResult.class, COMMIT);
+  public static final RequestType<Probe, ProbeResult> PROBE =
+      new RequestType<>("transaction.probe", Probe.class, ProbeResult.class, COMMIT);
   public static final MessageType<Pin> PIN =
       new MessageType<>("transaction.pin", Pin.class, COMMIT);
 
@@ -167,6 +167,9 @@ public final class Messages {
 
   /** The answer to {@link Push}: the commit timestamp, or {@link #NO_TIMESTAMP}. */
   public record PushResult(long commitTimestamp) {}
+
+  /** Asks a gateway whether a participant should keep its locks. */
+  public record Probe(TransactionId transactionId, boolean hasWaiters) {}
 
   /** Whether a gateway is still working on a transaction. */
   public record ProbeResult(boolean isActive) {}

@@ -150,8 +150,9 @@ final class Supervisor {
     }
     participant.probeTick = tick;
     int gatewayNodeId = participant.id.gatewayNodeId();
+    Messages.Probe probe = new Messages.Probe(participant.id, !participant.waits.isEmpty());
     scheduler.addCallbacks(
-        term.node().rpc().sendRequest(gatewayNodeId, Messages.PROBE, participant.id, PROBE_TIMEOUT),
+        term.node().rpc().sendRequest(gatewayNodeId, Messages.PROBE, probe, PROBE_TIMEOUT),
         result -> onProbed(participant, result.isActive()),
         _ -> onProbed(participant, false));
   }
@@ -161,7 +162,7 @@ final class Supervisor {
     if (isActive) {
       recordContact(participant.id);
     } else {
-      evictParticipant(participant, "a lost gateway");
+      evictParticipant(participant, "a lost gateway or an idle client");
     }
   }
 
