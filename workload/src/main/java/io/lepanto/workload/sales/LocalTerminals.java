@@ -30,8 +30,8 @@ final class LocalTerminals implements TerminalGroup {
   /** Every fourth terminal sells for draw 40 until it closes. */
   private static final int CLOSING_DRAW_PERIOD = 4;
 
-  /** A login blocks its thread and derives a key, so it must not occupy the terminals' carriers. */
-  private static final int LOGIN_THREAD_COUNT = 4 * Runtime.getRuntime().availableProcessors();
+  /** Logins have threads of their own, since a queue of them would hold up the purchases. */
+  private static final int LOGIN_THREAD_COUNT = Runtime.getRuntime().availableProcessors();
 
   private static final int MAX_REDIRECT_COUNT = 1000;
 
@@ -44,6 +44,7 @@ final class LocalTerminals implements TerminalGroup {
 
   LocalTerminals(ServerDatabase database, Dataset dataset, SalesOptions options, Part part) {
     endpoints = database.getEndpoints();
+    KeyDerivationCache.installCache();
     retryPolicy = options.retryPolicy();
     SalesTransactions transactions =
         new SalesTransactions(database.getDialect(), dataset, options.receiptBytes());
