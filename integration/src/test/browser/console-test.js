@@ -77,7 +77,7 @@ async function checkRealCluster() {
   await waitForText("#problems", "Down: node 3");
   await waitForText("#problems", "Scanning more than their own share: nodes 0–2, 4–7");
   await waitForText("#summary", "Degraded");
-  assert.ok((await measureCoveringShare()) > 0.03);
+  assert.ok((await measureCoveringShare()) > 0.01);
   await saveScreenshot("8-nodes-one-down");
 
   process.kill(Number(nodePids[4]), "SIGKILL");

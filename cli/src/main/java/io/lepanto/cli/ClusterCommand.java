@@ -70,6 +70,11 @@ final class ClusterCommand {
         NodeConfiguration.LOOPBACK_ADDRESS,
         cluster.getClientPort(0),
         LocalCluster.USER_NAME);
+    System.out.printf(
+        "The console is at %s://%s:%d/%n",
+        cluster.getAccess().findAuthorityFile().isPresent() ? "https" : "http",
+        NodeConfiguration.LOOPBACK_ADDRESS,
+        cluster.getHttpPort(0));
   }
 
   @Command(name = "stop", description = "Stop every node. The data stays.")

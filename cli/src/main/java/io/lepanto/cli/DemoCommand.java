@@ -1,11 +1,17 @@
 package io.lepanto.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lepanto.cli.cluster.ClusterSettings;
+import io.lepanto.cli.cluster.LocalCluster;
+import io.lepanto.server.NodeConfiguration;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code lepanto demo}: draw night on a temporary cluster, with new data sized to the machine. */
 @Command(name = "demo", description = "Run draw night on a small temporary cluster.")
@@ -20,6 +26,11 @@ final class DemoCommand implements Callable<Integer> {
   private static final int PRINTED_ROW_COUNT = 5;
   private static final int MAX_SEED = 1_000_000;
 
+  @Option(
+      names = "--keep-running",
+      description = "Keep the cluster and its console running afterwards, until Ctrl-C.")
+  boolean keepsRunning;
+
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
     long memoryMegabytes = ClusterSettings.getMachineMemoryMegabytes();
@@ -32,8 +43,9 @@ final class DemoCommand implements Callable<Integer> {
             MAX_USED_CORES);
     int nodeCount = coreCount < 8 ? 3 : 5;
     DrawNightCommand benchmark = new DrawNightCommand();
-    benchmark.target.nodeCount = nodeCount;
-    benchmark.target.limits.memoryMegabytes =
+    TargetOptions target = new TargetOptions();
+    target.nodeCount = nodeCount;
+    target.limits.memoryMegabytes =
         Math.clamp(
             memoryMegabytes / 2 / nodeCount, MIN_NODE_MEMORY_MEGABYTES, MAX_NODE_MEMORY_MEGABYTES);
     benchmark.data.ticketCount = (long) TICKETS_PER_CORE * coreCount;
@@ -41,6 +53,28 @@ final class DemoCommand implements Callable<Integer> {
     benchmark.rate = RATE_PER_CORE * coreCount;
     benchmark.terminalCount = TERMINALS_PER_CORE * coreCount;
     benchmark.printedRowCount = PRINTED_ROW_COUNT;
-    return benchmark.call();
+    try (LocalCluster cluster = requireNonNull(target.openCluster())) {
+      Path directory = requireNonNull(cluster.getPasswordFile().getParent());
+      printConsoleAddress(cluster);
+      benchmark.target.servers.clusterDirectory = directory;
+      int exitCode = benchmark.call();
+      if (keepsRunning) {
+        printConsoleAddress(cluster);
+        System.out.printf(
+            "Run SQL with: lepanto sql --dir %s%nCtrl-C stops the cluster and removes its data.%n",
+            directory);
+        Thread.currentThread().join();
+      }
+      return exitCode;
+    }
+  }
+
+  private static void printConsoleAddress(LocalCluster cluster) {
+    System.out.printf(
+        "Console: http://%s:%d/ (role %s, password in %s)%n",
+        NodeConfiguration.LOOPBACK_ADDRESS,
+        cluster.getHttpPort(0),
+        LocalCluster.USER_NAME,
+        cluster.getPasswordFile());
   }
 }

@@ -26,8 +26,9 @@ public record QueryStatus(
       long spilledBytes,
       long peakMemoryBytes) {}
 
+  /** Returns the progress of the slowest node, for which the result waits. */
   public double getProgress() {
-    return tasks.stream().mapToDouble(TaskStatus::progress).average().orElse(0);
+    return tasks.stream().mapToDouble(TaskStatus::progress).min().orElse(0);
   }
 
   public LongSummaryStatistics summarizeTasks(ToLongFunction<TaskStatus> measure) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeOids;
@@ -144,7 +145,12 @@ final class StatementCompiler {
       ParsedStatement statement, SessionTransaction transaction) {
     Supplier<CompiledQuery> task =
         () -> {
-          CatalogSnapshot cached = Futures.awaitResult(catalogCache.getCatalog());
+          CatalogSnapshot cached;
+          try {
+            cached = Futures.awaitResult(catalogCache.getCatalog());
+          } catch (DatabaseException unavailability) {
+            return compileWithoutCatalog(statement, transaction.getRole(), unavailability);
+          }
           try {
             return getPermittedQuery(
                 statement, transaction.viewCatalog(cached), transaction.getRole());
@@ -173,6 +179,19 @@ final class StatementCompiler {
     CompiledQuery query = getOrCompile(statement, catalog);
     query.permits().checkPermitted(catalog.getPolicy(), role);
     return query;
+  }
+
+  /** Lets an operator read the system tables while no fragment serves the catalog. */
+  private CompiledQuery compileWithoutCatalog(
+      ParsedStatement statement, SessionRole role, DatabaseException unavailability) {
+    if (unavailability.getSqlState() != SqlState.CANNOT_CONNECT_NOW) {
+      throw unavailability;
+    }
+    try {
+      return getPermittedQuery(statement, CatalogSnapshot.EMPTY, role);
+    } catch (DatabaseException _) {
+      throw unavailability;
+    }
   }
 
   private CompiledQuery getOrCompile(ParsedStatement statement, CatalogSnapshot catalog) {

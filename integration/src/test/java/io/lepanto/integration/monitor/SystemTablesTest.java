@@ -189,6 +189,8 @@ class SystemTablesTest {
           .contains("lepanto_nodes_down 2.0", "lepanto_fragments_unavailable 1.0");
 
       cluster.killNodes(1, 4);
+      assertThat(startStatement(operator, "CREATE TABLE other (id bigint)").get())
+          .isEqualTo("57P03");
 
       try (Connection newcomer = cluster.openConnection(0)) {
         assertThat(readRows(newcomer, "node_id", "lepanto_nodes WHERE state <> 'down'"))

@@ -60,6 +60,7 @@ import {
  * @property {(node: ClusterNode) => number} getValue
  * @property {(value: number) => string} formatValue
  * @property {(maximum: number) => number} chooseScale
+ * @property {number} [ownLimit] the value above which a node works for a failed one
  */
 
 /** @typedef {Partial<Pick<ClusterState, "commitRate" | "commitP50Millis" | "commitP99Millis">>} Point */
@@ -79,6 +80,7 @@ const MEASURES = {
     getValue: (node) => node.scanShare,
     formatValue: (value) => `${value.toFixed(2)}×`,
     chooseScale: (maximum) => Math.max(1.25, maximum),
+    ownLimit: 1,
   },
   cpu: {
     getValue: (node) => node.load?.cpuPercent ?? 0,
@@ -175,10 +177,7 @@ function formatMatches(noun, elements, predicate) {
 
 /** @param {ClusterNode} node */
 function getNodeColor(node) {
-  if (node.state === "up") {
-    return node.scanShare > 1 ? "covering" : "up";
-  }
-  return node.state === "recovering" ? "recovering" : "down";
+  return node.state === "unresponsive" ? "down" : node.state;
 }
 
 /**
@@ -242,6 +241,7 @@ function showRing({ nodes }) {
   const ringNodes = nodes.map((node) => ({
     color: getNodeColor(node),
     value: measure.getValue(node),
+    ownValue: Math.min(measure.getValue(node), measure.ownLimit ?? Number.POSITIVE_INFINITY),
     valueText: node.load ? measure.formatValue(measure.getValue(node)) : node.state,
     isMarked: node.state !== "up",
   }));
@@ -262,7 +262,7 @@ function showNodeDetail({ nodes }) {
     ? [
         `scan share ${scanShare.toFixed(2)}×`,
         `CPU ${load.cpuPercent}%`,
-        `${load.sessionCount.toLocaleString("en")} sessions`,
+        `sessions ${load.sessionCount.toLocaleString("en")}`,
         `${load.commitRate.toLocaleString("en")} commits/s`,
         `disk ${formatBytes(load.diskBytesPerSecond)}/s`,
         `network ${formatBytes(load.networkBytesPerSecond)}/s`,

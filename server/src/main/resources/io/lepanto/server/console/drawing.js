@@ -4,6 +4,7 @@
  * @typedef {object} RingNode
  * @property {string} color
  * @property {number} value the length of its bar, in the unit of the ring's scale
+ * @property {number} ownValue the part of `value` that is not work for a failed node
  * @property {string} valueText
  * @property {boolean} isMarked whether it needs the operator's attention
  */
@@ -19,6 +20,16 @@ export const HISTORY_LENGTH = 120;
 const FULL_TURN = 2 * Math.PI;
 const MAX_LABELLED_NODE_COUNT = 24;
 const MAX_MARKER_LABEL_COUNT = 12;
+const PAINT_ORDER = [
+  "background",
+  "up-bar",
+  "recovering-bar",
+  "down-bar",
+  "covering",
+  "up",
+  "recovering",
+  "down",
+];
 
 // Radii of the ring, as shares of half the canvas.
 const BAND_INNER_RADIUS = 0.46;
@@ -80,31 +91,52 @@ export function drawRing(canvas, nodes, scale, captions) {
   const radius = width / 2;
   const step = FULL_TURN / nodes.length;
   const isLabelled = nodes.length <= MAX_LABELLED_NODE_COUNT;
-  // Sectors narrower than a few pixels overlap slightly, since gaps would cause moire patterns.
-  const halfAngle = step * radius > 12 ? step / 2 - 2.5 / radius : step * 0.65;
+  const halfAngle = step / 2 - (step * radius > 12 ? 2.5 / radius : 0);
   const getAngle = (/** @type {number} */ nodeId) => nodeId * step - FULL_TURN / 4;
   /** @type {(nodeId: number, share: number) => [number, number]} */
   const getPosition = (nodeId, share) => [
     Math.cos(getAngle(nodeId)) * share * radius,
     Math.sin(getAngle(nodeId)) * share * radius,
   ];
+  // Sectors of one color form one path, since separate fills leave moire patterns between them.
+  /** @type {Map<string, Path2D>} */
+  const pathsByColor = new Map();
   /** @type {(nodeId: number, inner: number, outer: number, color: string, half?: number) => void} */
-  const fillSector = (nodeId, inner, outer, color, half = halfAngle) => {
+  const addSector = (nodeId, inner, outer, color, half = halfAngle) => {
     const angle = getAngle(nodeId);
-    context.beginPath();
-    context.arc(0, 0, outer * radius, angle - half, angle + half);
-    context.arc(0, 0, inner * radius, angle + half, angle - half, true);
-    context.fillStyle = getColor(color);
-    context.fill();
+    const sector = new Path2D();
+    sector.arc(0, 0, outer * radius, angle - half, angle + half);
+    sector.arc(0, 0, inner * radius, angle + half, angle - half, true);
+    const path = pathsByColor.get(color) ?? new Path2D();
+    path.addPath(sector);
+    pathsByColor.set(color, path);
   };
+  const getBarRadius = (/** @type {number} */ value) =>
+    BAR_INNER_RADIUS + Math.min(1, value / scale) * (BAR_OUTER_RADIUS - BAR_INNER_RADIUS);
   context.translate(radius, radius);
   context.textAlign = "center";
 
   for (const [nodeId, node] of nodes.entries()) {
-    const length = Math.min(1, node.value / scale) * (BAR_OUTER_RADIUS - BAR_INNER_RADIUS);
-    fillSector(nodeId, BAR_INNER_RADIUS, BAR_OUTER_RADIUS, "background");
-    fillSector(nodeId, BAR_INNER_RADIUS, BAR_INNER_RADIUS + length, `${node.color}-bar`);
-    fillSector(nodeId, BAND_INNER_RADIUS, BAND_OUTER_RADIUS, node.color);
+    addSector(nodeId, BAR_INNER_RADIUS, BAR_OUTER_RADIUS, "background");
+    addSector(nodeId, BAR_INNER_RADIUS, getBarRadius(node.ownValue), `${node.color}-bar`);
+    if (node.value > node.ownValue) {
+      addSector(nodeId, getBarRadius(node.ownValue), getBarRadius(node.value), "covering");
+    }
+    addSector(nodeId, BAND_INNER_RADIUS, BAND_OUTER_RADIUS, node.color);
+    // One sector among a thousand is too thin to notice, so a marked node gets a longer needle.
+    if (node.isMarked && !isLabelled) {
+      addSector(
+        nodeId,
+        BAND_INNER_RADIUS - 0.02,
+        0.88,
+        node.color,
+        Math.max(halfAngle, 1.5 / radius),
+      );
+    }
+  }
+  for (const color of PAINT_ORDER) {
+    context.fillStyle = getColor(color);
+    context.fill(pathsByColor.get(color) ?? new Path2D());
   }
 
   if (isLabelled) {
@@ -112,26 +144,24 @@ export function drawRing(canvas, nodes, scale, captions) {
     for (const [nodeId, node] of nodes.entries()) {
       drawText(context, `${nodeId}`, getPosition(nodeId, bandRadius), "background", "700 14px");
       const color = node.isMarked ? node.color : "text";
-      drawText(context, node.valueText, getPosition(nodeId, 0.7), color, "600 13px");
+      drawText(context, node.valueText, getPosition(nodeId, 0.68), color, "600 13px");
     }
   } else {
     const tickInterval = roundUpScale(nodes.length / 12);
     for (let nodeId = 0; nodeId <= nodes.length - tickInterval / 2; nodeId += tickInterval) {
       drawText(context, `${nodeId}`, getPosition(nodeId, 0.4), "muted", "11px");
     }
-    // One sector among a thousand is too thin to notice, so a marked node gets a longer needle.
     const markedIds = [...nodes.keys()].filter((nodeId) => nodes[nodeId]?.isMarked);
     let labelledId = Number.NEGATIVE_INFINITY;
     for (const nodeId of markedIds) {
       const color = nodes[nodeId]?.color ?? "down";
-      fillSector(nodeId, BAND_INNER_RADIUS - 0.02, 0.9, color, Math.max(halfAngle, 1.5 / radius));
       if (markedIds.length <= MAX_MARKER_LABEL_COUNT && (nodeId - labelledId) * step > 0.13) {
         drawText(context, `${nodeId}`, getPosition(nodeId, 0.95), color, "700 13px");
         labelledId = nodeId;
       }
     }
   }
-  drawText(context, captions[0], [0, -0.07 * radius], "text", `700 ${0.115 * radius}px`);
+  drawText(context, captions[0], [0, -0.07 * radius], "text", `700 ${0.09 * radius}px`);
   drawText(context, captions[1], [0, 0.05 * radius], "muted", "14px");
   drawText(context, captions[2], [0, 0.05 * radius + 22], "muted", "12px");
 }
