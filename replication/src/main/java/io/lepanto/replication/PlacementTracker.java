@@ -7,6 +7,7 @@ import io.lepanto.replication.register.FragmentConfiguration;
 import io.lepanto.replication.register.FragmentGroup;
 import io.lepanto.rpc.MessageType;
 import io.lepanto.rpc.Rpc;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -23,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class PlacementTracker implements PlacementMap {
   private static final int TICKS_PER_REPETITION = 20;
 
+  /**
+   * The least time between two publications, for each node. One takes time linear in the node
+   * count, and a starting cluster has several changes for each node.
+   */
+  private static final long PUBLICATION_SPACING_NANOS = 5_000;
+
   record Announcement(List<FragmentConfiguration> configurations) {}
 
   private static final MessageType<Announcement> ANNOUNCE =
@@ -36,6 +43,7 @@ final class PlacementTracker implements PlacementMap {
   private Consumer<FragmentConfiguration> configurationListener = _ -> {};
   private volatile Placement placement;
   private boolean isPublicationScheduled;
+  private long nextPublicationNanos;
   private long tickCount;
 
   PlacementTracker(NodeEnvironment environment, Rpc rpc) {
@@ -48,6 +56,7 @@ final class PlacementTracker implements PlacementMap {
     }
     liveRuns.put(environment.nodeId(), new NodeIdentity(environment.nodeId(), 0, 0));
     placement = createPlacement();
+    nextPublicationNanos = environment.clock().getNanos();
   }
 
   /** Starts receiving announcements. {@code listener} learns each later configuration at once. */
@@ -115,12 +124,19 @@ final class PlacementTracker implements PlacementMap {
   private void schedulePublication() {
     if (!isPublicationScheduled) {
       isPublicationScheduled = true;
-      environment.eventLoop().execute(this::publishPlacement);
+      long delayNanos = nextPublicationNanos - environment.clock().getNanos();
+      if (delayNanos > 0) {
+        environment.eventLoop().schedule(Duration.ofNanos(delayNanos), this::publishPlacement);
+      } else {
+        environment.eventLoop().execute(this::publishPlacement);
+      }
     }
   }
 
   private void publishPlacement() {
     isPublicationScheduled = false;
+    nextPublicationNanos =
+        environment.clock().getNanos() + PUBLICATION_SPACING_NANOS * environment.nodeCount();
     Placement newPlacement = createPlacement();
     if (!newPlacement.equals(placement)) {
       placement = newPlacement;
