@@ -44,6 +44,25 @@ public final class ArrayKernels {
     return sum;
   }
 
+  /**
+   * Stores one bit of {@code orderMask} for each pair: bit 0 if the left value is less, bit 1 if
+   * they are equal, and bit 2 if it is greater.
+   */
+  public static void compareValues(
+      long[] left, long[] right, int count, int orderMask, long[] output) {
+    int start = SimdSupport.getPrefixLength(count);
+    if (start > 0) {
+      SimdKernels.compareValues(left, right, start, orderMask, output);
+    }
+    for (int index = start; index < count; index++) {
+      int bitIndex =
+          1
+              + Selections.isAtMost(right[index], left[index])
+              - Selections.isAtMost(left[index], right[index]);
+      output[index] = (orderMask >> bitIndex) & 1;
+    }
+  }
+
   /** Sets {@code values[i]} to {@code replacement} where {@code flags[i]} is true. */
   public static void replaceFlagged(int[] values, boolean[] flags, int count, int replacement) {
     int start = SimdSupport.getPrefixLength(count);

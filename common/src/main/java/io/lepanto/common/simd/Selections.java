@@ -73,7 +73,7 @@ public final class Selections {
   }
 
   /** Returns 1 if {@code left <= right} and otherwise 0, by arithmetic that cannot be a branch. */
-  public static int isAtMost(long left, long right) {
+  static int isAtMost(long left, long right) {
     long difference = right - left;
     return (int) (~(difference ^ ((right ^ left) & (difference ^ right))) >>> 63);
   }

@@ -161,6 +161,17 @@ final class SimdKernels {
     return sum.reduceLanes(VectorOperators.ADD);
   }
 
+  static void compareValues(long[] left, long[] right, int count, int orderMask, long[] output) {
+    for (int index = 0; index < count; index += LONG_LANES) {
+      LongVector leftValues = LongVector.fromArray(LONGS, left, index);
+      LongVector rightValues = LongVector.fromArray(LONGS, right, index);
+      LongVector.broadcast(LONGS, (orderMask >> 1) & 1)
+          .blend(orderMask & 1, leftValues.lt(rightValues))
+          .blend((orderMask >> 2) & 1, rightValues.lt(leftValues))
+          .intoArray(output, index);
+    }
+  }
+
   static void replaceFlagged(int[] values, boolean[] flags, int count, int replacement) {
     for (int index = 0; index < count; index += INT_LANES) {
       IntVector.fromArray(INTS, values, index)

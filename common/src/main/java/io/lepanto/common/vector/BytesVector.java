@@ -14,6 +14,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BytesVector extends ColumnVector {
   private static final int MAX_DATA_BYTES = Integer.MAX_VALUE - 16;
+
+  /** The capacity that a batch of ordinary rows needs, which no listener is asked about. */
+  private static final int UNREPORTED_BYTES = 16 << 20;
 
   /** A value of up to this many bytes is copied or compared as two longs, if the arrays allow. */
   private static final int SHORT_BYTES = 2 * Long.BYTES;
@@ -51,6 +55,8 @@ public final class BytesVector extends ColumnVector {
   private @Nullable StringPool pool;
 
   private int pooledCount;
+
+  private @Nullable LongConsumer growthListener;
 
   /** Whether {@code lengths} has yet to be derived from the starts of a pooled vector. */
   private volatile boolean areLengthsStale;
@@ -172,6 +178,11 @@ public final class BytesVector extends ColumnVector {
   public void resetShared(int newSize, byte[] sharedData) {
     reset(newSize);
     shareData(sharedData);
+  }
+
+  /** Passes each later growth of a large vector, in bytes, to a listener that may refuse it. */
+  public void setGrowthListener(LongConsumer listener) {
+    growthListener = listener;
   }
 
   void shareData(byte[] sharedData) {
@@ -317,9 +328,11 @@ public final class BytesVector extends ColumnVector {
           "column vector is too large: requiredBytes=%d, limitBytes=%d"
               .formatted(requiredBytes, MAX_DATA_BYTES));
     }
-    ownedData =
-        Arrays.copyOf(
-            ownedData, Math.clamp(2L * ownedData.length, (int) requiredBytes, MAX_DATA_BYTES));
+    int capacity = Math.clamp(2L * ownedData.length, (int) requiredBytes, MAX_DATA_BYTES);
+    if (growthListener != null && capacity > UNREPORTED_BYTES) {
+      growthListener.accept(capacity - Math.max(ownedData.length, UNREPORTED_BYTES));
+    }
+    ownedData = Arrays.copyOf(ownedData, capacity);
     data = ownedData;
   }
 

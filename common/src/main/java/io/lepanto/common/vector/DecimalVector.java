@@ -37,6 +37,11 @@ public final class DecimalVector extends ColumnVector {
     return Math.max(scale, 0);
   }
 
+  /** Returns whether both vectors are compact, with unscaled values that can be compared. */
+  public boolean hasScaleOf(DecimalVector other) {
+    return isCompact() && other.isCompact() && getScale() == other.getScale();
+  }
+
   /** Returns the values of a compact vector times 10^scale, for reading or writing. */
   public long[] getUnscaledValues() {
     return unscaledValues;
@@ -92,8 +97,9 @@ public final class DecimalVector extends ColumnVector {
                 ? Hashing.hashDecimal(unscaledValues[index], getScale())
                 : Hashing.hashDecimal(wideValues[index]);
       }
-      hashes[index] = Hashing.absorbWord(hashes[index], word);
+      hashes[index] += word;
     }
+    mixHashes(hashes);
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.lepanto.execution.expression.ExpressionEvaluator;
 import io.lepanto.execution.expression.Projection;
 import io.lepanto.execution.expression.RowFilter;
 import io.lepanto.execution.function.StatementContext;
+import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.execution.operator.Columns;
 import io.lepanto.execution.operator.ForwardingConsumer;
 import io.lepanto.execution.operator.RowSource;
@@ -71,7 +72,7 @@ final class ExpressionOperators {
     return input.withSource(
         input.mapBatches(
             () -> {
-              RowFilter filter = RowFilter.compile(condition, input.columns());
+              RowFilter filter = RowFilter.compile(condition, input.columns(), createReservation());
               return batch -> filter.filter(batch, statement);
             }));
   }
@@ -81,7 +82,8 @@ final class ExpressionOperators {
     RowSource source =
         input.mapBatches(
             () -> {
-              Projection projection = Projection.compile(node.expressions(), input.columns());
+              Projection projection =
+                  Projection.compile(node.expressions(), input.columns(), createReservation());
               return batch -> projection.project(batch, statement);
             });
     return new DistributedRows(
@@ -124,6 +126,11 @@ final class ExpressionOperators {
 
   private ZoneId getTimeZone() {
     return DateTimes.parseTimeZone(task.getStatementContext().timeZone());
+  }
+
+  /** Returns a reservation that lasts until the query ends. */
+  private MemoryReservation createReservation() {
+    return task.getContext().getMemoryAccount().createReservation();
   }
 
   private DistributedRows placeOnGateway(PlanNode.Leaf node, RowSource source) {

@@ -79,7 +79,8 @@ final class ScanDriver {
     representations = Columns.getRepresentations(scan.tableColumns());
     for (Expression conjunct : Expressions.splitConjuncts(scan.filter())) {
       List<Column> usedColumns = Expressions.listColumns(List.of(conjunct));
-      RowFilter filter = RowFilter.compile(conjunct, usedColumns);
+      RowFilter filter =
+          RowFilter.compile(conjunct, usedColumns, context.getMemoryAccount().createReservation());
       steps.add(
           new FilterStep(
               new RowView(representations, Columns.findIndexes(scan.tableColumns(), usedColumns)),

@@ -9,6 +9,7 @@ import io.lepanto.execution.dataflow.Distribution.Fixed;
 import io.lepanto.execution.dataflow.Distribution.Hashed;
 import io.lepanto.execution.dataflow.NodeStatistics.Counter;
 import io.lepanto.execution.expression.ScanConstraints;
+import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.execution.operator.BatchConsumer;
 import io.lepanto.execution.operator.Columns;
 import io.lepanto.execution.operator.RowSource;
@@ -31,6 +32,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class ScanExecutor implements AutoCloseable {
   /** Below this many rows for each driver, starting another costs more than it saves. */
   private static final int MIN_ROWS_PER_DRIVER = 4 * RowBatch.TARGET_ROW_COUNT;
+
+  /** A block of numbers, and the vectors that a pipeline makes of it. */
+  private static final int COLUMN_BUFFER_BYTES = 256 << 10;
 
   private record FragmentMorsel(ReadView view, Morsel morsel) {}
 
@@ -128,6 +132,8 @@ final class ScanExecutor implements AutoCloseable {
         context.runDrivers(
             driverCount,
             _ -> {
+              MemoryReservation buffers = context.getMemoryAccount().createReservation();
+              buffers.forceReserve(COLUMN_BUFFER_BYTES * (scan.columns().size() + 1L));
               BatchConsumer consumer = consumers.get();
               ScanDriver driver = new ScanDriver(specification, context, consumer);
               IdentityHashMap<ReadView, ScanCursor> cursors = new IdentityHashMap<>();
@@ -138,6 +144,7 @@ final class ScanExecutor implements AutoCloseable {
                 driver.scanMorsel(
                     cursors.computeIfAbsent(next.view(), ReadView::createCursor), next.morsel());
               }
+              buffers.close();
               consumer.finish();
               for (ScanCursor cursor : cursors.values()) {
                 statistics.addCount(Counter.READ_BYTES, cursor.getBytesRead());

@@ -55,6 +55,11 @@ final class CallNode extends Node {
     return result;
   }
 
+  @Override
+  List<ColumnVector> getResultVectors() {
+    return List.of(result, nonNullResult);
+  }
+
   private boolean applySpeculatively(StatementContext context) {
     try {
       kernel.apply(arguments, result, context);

@@ -34,6 +34,11 @@ final class CaseNode extends Node {
     return result;
   }
 
+  @Override
+  List<ColumnVector> getResultVectors() {
+    return List.of(result);
+  }
+
   private void evaluateBranch(Node branch, Frame frame, RowSubset subset) {
     if (!subset.isEmpty()) {
       scatter(subset.evaluate(branch, frame), subset.getPositions(), result);

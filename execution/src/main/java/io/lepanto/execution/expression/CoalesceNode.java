@@ -32,4 +32,9 @@ final class CoalesceNode extends Node {
     }
     return result;
   }
+
+  @Override
+  List<ColumnVector> getResultVectors() {
+    return List.of(result);
+  }
 }

@@ -1,6 +1,6 @@
 package io.lepanto.execution.expression;
 
-import io.lepanto.common.simd.Selections;
+import io.lepanto.common.simd.ArrayKernels;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
@@ -76,6 +76,10 @@ final class ComparisonNode extends Node {
     int orderMask = Comparisons.getOrderMask(operator);
     if (leftValues instanceof LongVector longs) {
       compareLongs(longs.getValues(), ((LongVector) rightValues).getValues(), orderMask);
+    } else if (leftValues instanceof DecimalVector decimals
+        && rightValues instanceof DecimalVector other
+        && decimals.hasScaleOf(other)) {
+      compareLongs(decimals.getUnscaledValues(), other.getUnscaledValues(), orderMask);
     } else if (leftValues instanceof BytesVector strings
         && KeyTypes.isCanonical(type)
         && Comparisons.testOrder(orderMask, -1) == Comparisons.testOrder(orderMask, 1)) {
@@ -98,14 +102,8 @@ final class ComparisonNode extends Node {
   }
 
   private void compareLongs(long[] leftValues, long[] rightValues, int orderMask) {
-    long[] output = result.getValues();
-    for (int index = 0; index < result.getSize(); index++) {
-      int bitIndex =
-          1
-              + Selections.isAtMost(rightValues[index], leftValues[index])
-              - Selections.isAtMost(leftValues[index], rightValues[index]);
-      output[index] = (orderMask >> bitIndex) & 1;
-    }
+    ArrayKernels.compareValues(
+        leftValues, rightValues, result.getSize(), orderMask, result.getValues());
   }
 
   /** Decides equality, or inequality, without reading the bytes of values whose lengths differ. */

@@ -9,25 +9,40 @@ import io.lepanto.execution.function.Casts;
 import io.lepanto.execution.function.FunctionRegistry;
 import io.lepanto.execution.function.Kernel;
 import io.lepanto.execution.function.ScalarFunction;
+import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.KeyTypes;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /** Turns one {@link Expression} into a tree of {@link Node}s. */
 final class ExpressionCompiler {
   private final List<Column> layout;
+  private final LongConsumer growthListener;
   private final BitSet usedColumns = new BitSet();
 
   /** Counts the column references and volatile calls compiled so far. */
   private int rowDependencyCount;
 
+  /** Whether an enclosing expression is a {@link PooledPredicateNode}. */
+  private boolean isInStringPredicate;
+
   /** Compiles against batches whose columns are {@code layout}. */
   ExpressionCompiler(List<Column> layout) {
     this.layout = layout;
+    growthListener = _ -> {};
+  }
+
+  /** The nodes reserve memory when their string results grow large. */
+  ExpressionCompiler(List<Column> layout, MemoryReservation reservation) {
+    this.layout = layout;
+    growthListener =
+        byteCount -> reservation.reserve(byteCount, "the strings that an expression computes");
   }
 
   /** Returns the ascending indexes in the layout of the columns that compiled nodes read. */
@@ -36,8 +51,25 @@ final class ExpressionCompiler {
   }
 
   Node compile(Expression expression) {
+    if (isInStringPredicate || !expression.type().equals(DataType.BOOLEAN)) {
+      return compileUncached(expression);
+    }
+    List<Column> columns = Expressions.listColumns(List.of(expression));
+    if (columns.size() != 1
+        || columns.getFirst().type().getRepresentation() != Representation.BYTES
+        || Expressions.isVolatile(expression)) {
+      return compileUncached(expression);
+    }
+    isInStringPredicate = true;
+    Node predicate = compileUncached(expression);
+    isInStringPredicate = false;
+    return new PooledPredicateNode(predicate, compileColumn(columns.getFirst()).getColumnIndex());
+  }
+
+  private Node compileUncached(Expression expression) {
     int previousDependencyCount = rowDependencyCount;
     Node node = createNode(expression);
+    node.setGrowthListener(growthListener);
     boolean isInvariant = rowDependencyCount == previousDependencyCount;
     return isInvariant && !(node instanceof ScalarNode)
         ? ScalarNode.wrap(expression.type().getRepresentation(), node)
@@ -85,7 +117,7 @@ final class ExpressionCompiler {
     };
   }
 
-  private Node compileColumn(Column column) {
+  private ColumnNode compileColumn(Column column) {
     for (int index = 0; index < layout.size(); index++) {
       if (layout.get(index).id() == column.id()) {
         rowDependencyCount++;

@@ -27,8 +27,12 @@ public final class ExpressionEvaluator {
 
   /** Compiles {@code expression} for batches whose columns are {@code layout}. */
   public static ExpressionEvaluator compile(Expression expression, List<Column> layout) {
+    return compile(expression, new ExpressionCompiler(layout));
+  }
+
+  static ExpressionEvaluator compile(Expression expression, ExpressionCompiler compiler) {
     return new ExpressionEvaluator(
-        new ExpressionCompiler(layout).compile(expression), expression.type().getRepresentation());
+        compiler.compile(expression), expression.type().getRepresentation());
   }
 
   /** Returns the scalar, or null for NULL, of an expression that has no column reference. */

@@ -18,7 +18,11 @@ record Frame(RowBatch batch, StatementContext context) {
 
   /** Returns a read-only selection that starts with every row of the batch. */
   int[] getAllRows() {
-    int rowCount = batch.getRowCount();
-    return rowCount <= ROW_INDEXES.length ? ROW_INDEXES : IntStream.range(0, rowCount).toArray();
+    return getIdentity(batch.getRowCount());
+  }
+
+  /** Returns a read-only array that starts with the indexes 0 to {@code count - 1}. */
+  static int[] getIdentity(int count) {
+    return count <= ROW_INDEXES.length ? ROW_INDEXES : IntStream.range(0, count).toArray();
   }
 }

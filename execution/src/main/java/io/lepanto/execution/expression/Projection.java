@@ -4,6 +4,7 @@ import io.lepanto.common.vector.ColumnLoader;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.function.StatementContext;
+import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import java.util.List;
@@ -22,9 +23,19 @@ public final class Projection implements ColumnLoader {
 
   /** Compiles {@code expressions} for batches whose columns are {@code layout}. */
   public static Projection compile(List<Expression> expressions, List<Column> layout) {
+    return compile(expressions, new ExpressionCompiler(layout));
+  }
+
+  /** Like the other overload, but large string results fail with 53200 unless they get memory. */
+  public static Projection compile(
+      List<Expression> expressions, List<Column> layout, MemoryReservation reservation) {
+    return compile(expressions, new ExpressionCompiler(layout, reservation));
+  }
+
+  private static Projection compile(List<Expression> expressions, ExpressionCompiler compiler) {
     return new Projection(
         expressions.stream()
-            .map(expression -> ExpressionEvaluator.compile(expression, layout))
+            .map(expression -> ExpressionEvaluator.compile(expression, compiler))
             .toList());
   }
 

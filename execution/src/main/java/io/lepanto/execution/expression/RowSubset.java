@@ -1,5 +1,6 @@
 package io.lepanto.execution.expression;
 
+import io.lepanto.common.simd.Selections;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
 
@@ -12,10 +13,8 @@ final class RowSubset {
   /** Replaces the content with all of {@code allRows[0, rowCount)}. */
   void setRows(int[] allRows, int rowCount) {
     reset(rowCount);
-    for (int position = 0; position < rowCount; position++) {
-      rows[position] = allRows[position];
-      positions[position] = position;
-    }
+    System.arraycopy(allRows, 0, rows, 0, rowCount);
+    System.arraycopy(Frame.getIdentity(rowCount), 0, positions, 0, rowCount);
     count = rowCount;
   }
 
@@ -37,29 +36,29 @@ final class RowSubset {
     long[] values = condition.getValues();
     boolean[] nulls = condition.getNulls();
     removed.reset(count);
-    int keptCount = 0;
-    for (int index = 0; index < count; index++) {
-      int removedCount = index - keptCount;
-      removed.rows[removedCount] = rows[index];
-      removed.positions[removedCount] = positions[index];
-      rows[keptCount] = rows[index];
-      positions[keptCount] = positions[index];
-      keptCount += (int) ((values[index] ^ value) & 1) | (nulls[index] ? 1 : 0);
+    removed.count = Selections.selectRange(values, nulls, count, value, value, rows, removed.rows);
+    if (removed.count == 0) {
+      return;
     }
-    removed.count = count - keptCount;
-    count = keptCount;
+    Selections.selectRange(values, nulls, count, value, value, positions, removed.positions);
+    if (condition.mayHaveNulls()) {
+      int keptCount = 0;
+      for (int index = 0; index < count; index++) {
+        rows[keptCount] = rows[index];
+        positions[keptCount] = positions[index];
+        keptCount += (int) ((values[index] ^ value) & 1) | (nulls[index] ? 1 : 0);
+      }
+    } else {
+      Selections.selectRange(values, nulls, count, value + 1, value - 1, rows, rows);
+      Selections.selectRange(values, nulls, count, value + 1, value - 1, positions, positions);
+    }
+    count -= removed.count;
   }
 
   /** Keeps only the rows that are NULL in {@code vector}. */
   void retainNulls(ColumnVector vector) {
-    boolean[] nulls = vector.getNulls();
-    int keptCount = 0;
-    for (int index = 0; index < count; index++) {
-      rows[keptCount] = rows[index];
-      positions[keptCount] = positions[index];
-      keptCount += nulls[index] ? 1 : 0;
-    }
-    count = keptCount;
+    Selections.selectFlags(vector.getNulls(), count, true, rows, rows);
+    count = Selections.selectFlags(vector.getNulls(), count, true, positions, positions);
   }
 
   private void reset(int capacity) {

@@ -3,6 +3,7 @@ package io.lepanto.execution.operator;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.memory.MemoryReservation;
 import java.util.Arrays;
 import java.util.List;
 
@@ -79,6 +80,8 @@ public final class PartitionedBuffer implements AutoCloseable {
     private final int[] listSizes = new int[PARTITION_COUNT];
     private int[] lists = new int[0];
     private long[] hashes = new long[0];
+    private final MemoryReservation reservation =
+        store.getContext().getMemoryAccount().createReservation();
     private long stagedBytes;
 
     @Override
@@ -87,7 +90,10 @@ public final class PartitionedBuffer implements AutoCloseable {
       if (rowCount == 0) {
         return;
       }
-      lists = Batches.ensureLength(lists, PARTITION_COUNT * LIST_CAPACITY);
+      if (lists.length == 0) {
+        lists = new int[PARTITION_COUNT * LIST_CAPACITY];
+        reservation.forceReserve(2L * stagedByteLimit + (long) Integer.BYTES * lists.length);
+      }
       hashes = Batches.ensureLength(hashes, rowCount);
       batch.computeHashes(keyColumns, hashes);
       int firstRow = stagedRows.getRowCount();
@@ -98,12 +104,17 @@ public final class PartitionedBuffer implements AutoCloseable {
       long batchBytes = Math.max(batch.getSizeInBytes(), 2L * Long.BYTES * rowCount);
       stagedBytes += batchBytes;
       if (stagedBytes + batchBytes > stagedByteLimit) {
-        finish();
+        writeLists();
       }
     }
 
     @Override
     public void finish() {
+      writeLists();
+      reservation.close();
+    }
+
+    private void writeLists() {
       for (int partition = 0; partition < PARTITION_COUNT; partition++) {
         writeList(partition);
       }

@@ -4,21 +4,26 @@ import io.lepanto.common.type.Hashing;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's verified blocks, bounded in bytes and evicted by the CLOCK algorithm. A hit takes no
  * lock. Cached arrays are never modified, so a reader may keep one after its eviction. Thread-safe.
  *
- * <p>Scans add their blocks to a {@link ScanCache}, which may take up to half of the capacity.
+ * <p>Scans add their blocks to a {@link ScanCache}, which shares up to half of the capacity with
+ * the footers and delete vectors of open segments.
  */
 public final class BlockCache {
   private static final int ENTRY_OVERHEAD_BYTES = 128;
+  private static final long MIN_GUARANTEED_BYTES = 8 << 20;
 
   private final long capacityBytes;
+  private final long guaranteedBytes;
   private final ScanCache scanCache;
   private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
   private final ArrayDeque<Entry> clock = new ArrayDeque<>();
+  private final AtomicLong metadataBytes = new AtomicLong();
   private long usedBytes;
 
   /** The length tells a block from its first chunk. */
@@ -53,21 +58,35 @@ public final class BlockCache {
 
   public BlockCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
-    scanCache = new ScanCache(capacityBytes / 2);
+    guaranteedBytes = Math.max(capacityBytes / 2, Math.min(capacityBytes, MIN_GUARANTEED_BYTES));
+    scanCache = new ScanCache((capacityBytes - guaranteedBytes) / 4 * 3);
   }
 
+  /** Returns the capacity that reads by key keep, whatever scans and metadata take. */
   public long getCapacityBytes() {
-    return capacityBytes;
+    return guaranteedBytes;
   }
 
   public ScanCache getScanCache() {
     return scanCache;
   }
 
-  /** Evicts blocks until they fit beside the scan cache, which may have grown. */
+  /** Counts more, or if negative fewer, bytes of metadata that cannot be evicted. */
+  void addMetadataBytes(long deltaBytes) {
+    metadataBytes.addAndGet(deltaBytes);
+    if (deltaBytes > 0) {
+      evictExcess();
+    }
+  }
+
+  /** Evicts blocks until they fit beside the scan cache and the metadata, which may have grown. */
   public synchronized void evictExcess() {
+
+    long limitBytes =
+        Math.max(
+            guaranteedBytes, capacityBytes - scanCache.getAllocatedBytes() - metadataBytes.get());
     int sparedLimit = clock.size();
-    while (getUsedBytes() > capacityBytes && !clock.isEmpty()) {
+    while (usedBytes > limitBytes && !clock.isEmpty()) {
       Entry candidate = clock.removeFirst();
       if (candidate.isReferenced && sparedLimit-- > 0) {
         candidate.isReferenced = false;

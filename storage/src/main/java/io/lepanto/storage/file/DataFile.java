@@ -9,6 +9,7 @@ import io.lepanto.common.io.IoPriority;
 import io.lepanto.storage.wal.SharedLogFile;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ public final class DataFile {
   private volatile FileDescription description;
   private volatile byte @Nullable [] content;
   private volatile @Nullable DiskFile handle;
+  private final AtomicLong metadataBytes = new AtomicLong();
 
   /** The pinned log file, until this one is linked or closed. */
   private volatile @Nullable SharedLogFile logFile;
@@ -97,6 +99,11 @@ public final class DataFile {
 
   public BlockCache getBlockCache() {
     return directory.blockCache();
+  }
+
+  /** Charges the cache with the heap that describes this file, until the next call or its close. */
+  public void setMetadataBytes(long byteCount) {
+    getBlockCache().addMetadataBytes(byteCount - metadataBytes.getAndSet(byteCount));
   }
 
   /** Like {@link #readBlock}, and returns the nanoseconds that the disk took. */
@@ -210,6 +217,7 @@ public final class DataFile {
 
   /** Releases the handle and any content. No reader may remain. */
   public void close() {
+    setMetadataBytes(0);
     content = null;
     DiskFile openHandle = handle;
     handle = null;

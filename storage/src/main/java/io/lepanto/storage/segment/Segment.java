@@ -32,6 +32,7 @@ public final class Segment implements ValueFileResolver {
   private final AtomicLongArray cacheTickets;
 
   private final int rowCount;
+  private final long footerBytes;
   private final long minimumKeyWord;
   private final long maximumKeyWord;
 
@@ -63,6 +64,7 @@ public final class Segment implements ValueFileResolver {
     }
     cacheTickets =
         new AtomicLongArray(groups.length == 0 ? 0 : groups.length * groups[0].blocks().length);
+    footerBytes = footer.estimateRetainedBytes();
     rowCount = totalRowCount;
     minimumKeyWord = minimum;
     maximumKeyWord = maximum;
@@ -83,6 +85,11 @@ public final class Segment implements ValueFileResolver {
 
   public SegmentFooter getFooter() {
     return footer;
+  }
+
+  /** Returns the approximate heap bytes of the footer. */
+  public long getFooterBytes() {
+    return footerBytes;
   }
 
   public TableSchema getSchema() {

@@ -32,8 +32,30 @@ public record SegmentFooter(
     List<ColumnStatistics> statistics,
     NavigableMap<Long, Long> wideValueBytes) {
 
+  private static final int KEY_OVERHEAD_BYTES = 36;
+
+  /** The location, zone map and cache ticket of one block. */
+  private static final int BLOCK_METADATA_BYTES = 128;
+
   public boolean isDeletion() {
     return kind == SegmentKind.DELETED_KEYS;
+  }
+
+  /** Returns the approximate heap bytes of this footer. */
+  long estimateRetainedBytes() {
+    long byteCount = 0;
+    for (RowGroup group : groups) {
+      byteCount +=
+          (group.pageKeys().length + 1L) * (KEY_OVERHEAD_BYTES + group.lastKey().getLength())
+              + (long) BLOCK_METADATA_BYTES * group.blocks().length;
+      for (int[] checksums : group.chunkChecksums()) {
+        byteCount += (long) Integer.BYTES * checksums.length;
+      }
+    }
+    for (ColumnStatistics column : statistics) {
+      byteCount += column.sketch().length;
+    }
+    return byteCount;
   }
 
   static SegmentFooter read(DataFile file) {

@@ -44,7 +44,11 @@ public abstract sealed class Run permits Memtable, SegmentRun {
     deletes.updateAndGet(
         current ->
             current.precedes(vector.generation(), vector.tombstoneCount()) ? vector : current);
+    recordRetainedBytes();
   }
+
+  /** Accounts for the heap that the run needs with its current delete vector. */
+  void recordRetainedBytes() {}
 
   /** Reads rows of a column of {@code schema}, which may be newer than the run's. */
   public final void readColumn(

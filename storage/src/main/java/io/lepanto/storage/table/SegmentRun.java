@@ -32,6 +32,7 @@ public final class SegmentRun extends Run {
     super(generation, deletes);
     this.segment = segment;
     this.commitTimestamp = commitTimestamp;
+    recordRetainedBytes();
   }
 
   /** Returns the initial deletions of a segment that has none. */
@@ -143,6 +144,17 @@ public final class SegmentRun extends Run {
   @Override
   ZoneMap getZoneMap(int group, int column) {
     return segment.getGroup(group).zoneMaps()[column];
+  }
+
+  @Override
+  void recordRetainedBytes() {
+    long byteCount = segment.getFooterBytes();
+    for (GroupDeletes group : getDeleteVector().groups()) {
+      byteCount +=
+          (long) Integer.BYTES * group.rows().length
+              + (long) Long.BYTES * group.timestamps().length;
+    }
+    segment.getFile().setMetadataBytes(byteCount);
   }
 
   @Override

@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class CollectingAccumulator implements Accumulator {
   private static final int WRITER_OVERHEAD_BYTES = 48;
 
+  /**
+   * Finishing a group decodes its rows, and then builds and copies a result of about their size.
+   */
+  private static final int FINISHING_COPY_COUNT = 6;
+
   /** PostgreSQL's limit for one value. */
   private static final int MAX_STATE_BYTES = 1 << 30;
 
@@ -29,6 +34,7 @@ final class CollectingAccumulator implements Accumulator {
   private final Finisher finisher;
   private final List<@Nullable BinaryWriter> states = new ArrayList<>();
   private long encodedBytes;
+  private int largestStateBytes;
 
   /** Computes the result of a group from its rows, in arrival order. Thread-safe. */
   @FunctionalInterface
@@ -63,6 +69,7 @@ final class CollectingAccumulator implements Accumulator {
   public void clear() {
     states.clear();
     encodedBytes = 0;
+    largestStateBytes = 0;
   }
 
   @Override
@@ -118,7 +125,9 @@ final class CollectingAccumulator implements Accumulator {
 
   @Override
   public long getRetainedBytes() {
-    return (long) WRITER_OVERHEAD_BYTES * states.size() + 2 * encodedBytes;
+    return (long) WRITER_OVERHEAD_BYTES * states.size()
+        + 2 * encodedBytes
+        + (long) FINISHING_COPY_COUNT * largestStateBytes;
   }
 
   private void appendBytes(int group, byte[] bytes, int offset, int length) {
@@ -134,5 +143,6 @@ final class CollectingAccumulator implements Accumulator {
     }
     state.writeRawBytes(bytes, offset, length);
     encodedBytes += length;
+    largestStateBytes = Math.max(largestStateBytes, state.getSize());
   }
 }

@@ -55,10 +55,7 @@ public final class KeyVerifier {
       case LongVector longs ->
           areLongsEqual(longs.getValues(), ((LongVector) right).getValues(), left);
       case DecimalVector decimals
-          when right instanceof DecimalVector other
-              && decimals.isCompact()
-              && other.isCompact()
-              && decimals.getScale() == other.getScale() ->
+          when right instanceof DecimalVector other && decimals.hasScaleOf(other) ->
           areLongsEqual(decimals.getUnscaledValues(), other.getUnscaledValues(), left);
       case BytesVector strings -> areStringsEqual(strings, (BytesVector) right, count);
       case DecimalVector _ ->
