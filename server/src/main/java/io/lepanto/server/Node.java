@@ -46,6 +46,8 @@ public final class Node implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
   private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(20);
   private static final long SESSION_SHUTDOWN_SECONDS = 2;
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(5);
 
   private final NodeConfiguration configuration;
   private final @Nullable TlsContexts tls;
@@ -55,6 +57,7 @@ public final class Node implements AutoCloseable {
   private final SessionManager sessionManager;
   private final Deque<AutoCloseable> resources;
   private final CompletableFuture<Void> closure = new CompletableFuture<>();
+  private volatile boolean isStopping;
 
   private Node(
       NodeConfiguration configuration,
@@ -192,6 +195,19 @@ public final class Node implements AutoCloseable {
     closure.complete(null);
   }
 
+  /** Lets open transactions finish, moves the node's roles to other nodes, and closes it. */
+  void stopGracefully() {
+    isStopping = true;
+    LOGGER.info("Node {} is stopping: sessionCount={}", configuration.nodeId(), sessionManager.getSessionCount());
+    CompletableFuture.completedFuture(DRAIN_TIMEOUT)
+        .thenComposeAsync(sessionManager::drainSessions, environment.eventLoop())
+        .thenCompose(_ -> replication.handOverReplicas(HANDOVER_TIMEOUT))
+        .orTimeout(DRAIN_TIMEOUT.plus(HANDOVER_TIMEOUT).toSeconds() + 1, TimeUnit.SECONDS)
+        .handle((_, _) -> null)
+        .join();
+    close();
+  }
+
   /** Adopts the addresses of other nodes, and reads {@code tls_directory} again. */
   void reloadConfiguration(List<InetSocketAddress> rpcAddresses) throws IOException {
     network.changeAddresses(rpcAddresses);
@@ -224,6 +240,9 @@ public final class Node implements AutoCloseable {
   }
 
   private void serveWhenReady() {
+    if (isStopping) {
+      return;
+    }
     if (replication.isReady()) {
       sessionManager.startServing();
       LOGGER.info(

@@ -49,7 +49,7 @@ public final class NodeMain {
     StartupChecks.checkNode(configuration);
     warmUp(configuration);
     Node node = Node.startNode(configuration, NodeMain::haltProcess);
-    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+    Runtime.getRuntime().addShutdownHook(new Thread(node::stopGracefully, "shutdown"));
     try (ConfigurationWatcher _ =
         new ConfigurationWatcher(configurationFile, configuration, node)) {
       node.awaitClose();

@@ -50,6 +50,7 @@ public final class Session {
   private boolean isClosed;
   private @Nullable CompletableFuture<Void> writability;
   private @Nullable DatabaseException cancellation;
+  private @Nullable DatabaseException pendingTermination;
 
   Session(
       SessionServices services,
@@ -141,6 +142,14 @@ public final class Session {
     connection.sendResponses(List.of(new Response.Diagnostic(Severity.FATAL, reason.getReport())));
     close();
     connection.close();
+  }
+
+  /** Ends the session once it has answered the end of its current transaction, if it has one. */
+  void terminateWhenIdle(DatabaseException reason) {
+    pendingTermination = reason;
+    if (isBetweenTransactions && keyedTransaction == null && !isWaiting && !isClosed) {
+      terminateSession(reason);
+    }
   }
 
   private void runSteps() {
@@ -457,6 +466,9 @@ public final class Session {
           case FAILED -> Response.Ready.IN_FAILED_TRANSACTION;
         });
     state.sendResponses();
+    if (pendingTermination != null && isBetweenTransactions) {
+      terminateSession(pendingTermination);
+    }
   }
 
   private void reportSetting(Setting setting) {

@@ -92,6 +92,15 @@ public final class SessionManager {
     isServing = true;
   }
 
+  /**
+   * Refuses new sessions, and ends each open one with 57P01 between two transactions. The future
+   * completes once all have ended, or after {@code timeout}.
+   */
+  public CompletableFuture<Void> drainSessions(Duration timeout) {
+    isServing = false;
+    return new SessionDrain(services.environment(), sessionsByProcessId.values(), createTermination(), timeout).startDrain();
+  }
+
   /** Refuses new sessions, and ends the open ones with 57P01. */
   public void stopServing() {
     isServing = false;

@@ -1,5 +1,7 @@
 package io.lepanto.rpc.security;
 
+import io.netty.channel.ChannelHandlerAdapter;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -21,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * cannot keep others out for long.
  */
 public final class LoginGate extends ChannelInboundHandlerAdapter {
-  private static final AttributeKey<LoginGate> GATE = AttributeKey.valueOf("loginGate");
   private static final int TIMEOUT_DIVISOR_AT_LIMIT = 10;
 
   private final int maxConnectionCount;
@@ -34,12 +35,9 @@ public final class LoginGate extends ChannelInboundHandlerAdapter {
     timeoutNanos = timeout.toNanos();
   }
 
-  /** Exempts {@code channel} from the limits of the gate that accepted it. */
+  /** Exempts {@code channel} from the limits of the gate that accepted it. Call it once. */
   public static void markAuthenticated(Channel channel) {
-    LoginGate gate = channel.attr(GATE).getAndSet(null);
-    if (gate != null) {
-      gate.removeChannel(channel);
-    }
+    channel.pipeline().remove(Registration.class);
   }
 
   @Override
@@ -58,10 +56,9 @@ public final class LoginGate extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     Channel channel = (Channel) message;
-    channel.attr(GATE).set(this);
     addChannel(channel);
+    channel.pipeline().addLast(new Registration());
     context.fireChannelRead(channel);
-    channel.closeFuture().addListener(_ -> markAuthenticated(channel));
   }
 
   private synchronized void addChannel(Channel channel) {
@@ -81,7 +78,10 @@ public final class LoginGate extends ChannelInboundHandlerAdapter {
   }
 
   private void closeExpiredChannels() {
-    listExpiredChannels().forEach(Channel::close);
+    for (Channel channel : listExpiredChannels()) {
+      channel.close();
+      removeChannel(channel);
+    }
   }
 
   private synchronized List<Channel> listExpiredChannels() {
@@ -92,5 +92,13 @@ public final class LoginGate extends ChannelInboundHandlerAdapter {
         .takeWhile(entry -> entry.getValue() - cutoffNanos <= 0)
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** Is in a channel's pipeline for as long as the channel counts. Closing empties a pipeline. */
+  private final class Registration extends ChannelHandlerAdapter {
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+      removeChannel(context.channel());
+    }
   }
 }

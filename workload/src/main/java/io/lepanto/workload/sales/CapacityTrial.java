@@ -42,7 +42,7 @@ public record CapacityTrial(
       Supplier<Duration> serverCpuTime)
       throws SQLException, InterruptedException {
     SalesTables.loadTables(database, dataset);
-    PooledSales pool = new PooledSales(database, dataset, options);
+    PooledSales pool = new PooledSales(database.logInAsTerminal(), dataset, options);
     FutureTask<Duration> cpuMeter =
         new FutureTask<>(
             () -> {

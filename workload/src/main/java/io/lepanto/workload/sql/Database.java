@@ -20,7 +20,7 @@ public sealed interface Database extends AutoCloseable permits ServerDatabase, D
   Session openSession(int sessionIndex) throws SQLException;
 
   /** Connects to node {@code nodeIndex}. The first query takes the snapshot. */
-  ReportSession openReportSession(int nodeIndex) throws SQLException;
+  ReportSession openReportSession(int nodeIndex) throws SQLException, InterruptedException;
 
   /** Appends the rows that {@code rows} writes to a table, as one transaction. */
   void appendRows(Connection connection, String tableName, Consumer<RowWriter> rows)

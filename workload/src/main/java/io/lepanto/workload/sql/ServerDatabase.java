@@ -25,6 +25,7 @@ public final class ServerDatabase implements Database {
   private final Dialect dialect;
   private final ClusterEndpoints endpoints;
   private final Duration statementTimeout;
+  private final WorkloadRoles roles;
 
   /**
    * Creates a database without connecting to it.
@@ -36,6 +37,12 @@ public final class ServerDatabase implements Database {
     this.statementTimeout = statementTimeout;
     String options = dialect.getSessionOptions();
     this.endpoints = options.isEmpty() ? endpoints : endpoints.withProperty("options", options);
+    roles = new WorkloadRoles(this.endpoints);
+  }
+
+  /** Returns these servers as a terminal sees them: on Lepanto, with a role that can only sell. */
+  public ServerDatabase logInAsTerminal() throws SQLException, InterruptedException {
+    return dialect == Dialect.LEPANTO ? new ServerDatabase(dialect, roles.prepareLogin(WorkloadRoles.TERMINAL), statementTimeout) : this;
   }
 
   public ClusterEndpoints getEndpoints() {
@@ -60,13 +67,13 @@ public final class ServerDatabase implements Database {
   }
 
   @Override
-  public ReportSession openReportSession(int nodeIndex) throws SQLException {
+  public ReportSession openReportSession(int nodeIndex) throws SQLException, InterruptedException {
     if (dialect != Dialect.LEPANTO) {
       return new PeerReportSession(
           dialect, endpoints.openConnection(nodeIndex, CONNECT_TIMEOUT, statementTimeout));
     }
     return new ResumableReportSession(
-        new SnapshotReader(endpoints, nodeIndex, PROBE_TIMEOUT, RECOVERY_TIMEOUT));
+        new SnapshotReader(roles.prepareLogin(WorkloadRoles.ANALYST), nodeIndex, PROBE_TIMEOUT, RECOVERY_TIMEOUT));
   }
 
   @Override

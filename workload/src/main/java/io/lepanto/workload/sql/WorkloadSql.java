@@ -34,7 +34,15 @@ public final class WorkloadSql {
   }
 
   static List<String> getSchemaStatements() {
-    String text = COMMENT.matcher(readResource("schema.sql")).replaceAll("");
+    return readScript("schema.sql");
+  }
+
+  static List<String> getRoleStatements() {
+    return readScript("roles.sql");
+  }
+
+  private static List<String> readScript(String resourceName) {
+    String text = COMMENT.matcher(readResource(resourceName)).replaceAll("");
     return Pattern.compile(";").splitAsStream(text.strip()).map(String::strip).toList();
   }
 
