@@ -34,6 +34,8 @@ final class ConfigurationWatcher implements AutoCloseable {
     this.initialConfiguration = initialConfiguration;
     this.node = node;
     executor.scheduleWithFixedDelay(this::pollFiles, 0, POLL_SECONDS, TimeUnit.SECONDS);
+    // Reloading repeats the warning about a certificate that expires soon.
+    executor.scheduleWithFixedDelay(this::reloadFiles, 1, 1, TimeUnit.DAYS);
   }
 
   @Override
@@ -48,15 +50,20 @@ final class ConfigurationWatcher implements AutoCloseable {
     }
     boolean isFirstPoll = lastContents.isEmpty();
     lastContents = contents;
+    if (reloadFiles() && !isFirstPoll) {
+      LOGGER.info("Reloaded rpc_addresses and certificates; other settings need a restart");
+    }
+  }
+
+  private boolean reloadFiles() {
     try {
       List<InetSocketAddress> addresses = NodeConfiguration.readFile(file).rpcAddresses();
       checkAddresses(addresses);
       node.reloadConfiguration(addresses);
-      if (!isFirstPoll) {
-        LOGGER.info("Reloaded rpc_addresses and certificates; other settings need a restart");
-      }
+      return true;
     } catch (IOException | RuntimeException e) {
       LOGGER.warn("Ignoring a change of the configuration: {}", e.getMessage());
+      return false;
     }
   }
 

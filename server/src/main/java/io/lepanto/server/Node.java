@@ -198,7 +198,10 @@ public final class Node implements AutoCloseable {
   /** Lets open transactions finish, moves the node's roles to other nodes, and closes it. */
   void stopGracefully() {
     isStopping = true;
-    LOGGER.info("Node {} is stopping: sessionCount={}", configuration.nodeId(), sessionManager.getSessionCount());
+    LOGGER.info(
+        "Node {} is stopping: sessionCount={}",
+        configuration.nodeId(),
+        sessionManager.getSessionCount());
     CompletableFuture.completedFuture(DRAIN_TIMEOUT)
         .thenComposeAsync(sessionManager::drainSessions, environment.eventLoop())
         .thenCompose(_ -> replication.handOverReplicas(HANDOVER_TIMEOUT))

@@ -6,7 +6,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.lepanto.rpc.security.TlsContexts;
 import io.lepanto.server.console.ConsoleHandler;
 import io.lepanto.server.console.HttpResponses;
-import io.lepanto.server.security.HttpServers;
+import io.lepanto.server.security.HttpListener;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StatusServer implements AutoCloseable {
 
-  private final HttpServer server;
+  private final HttpListener listener;
   private final Supplier<NodeStatus> statusSupplier;
   private final PrometheusRegistry registry;
 
@@ -37,7 +37,8 @@ final class StatusServer implements AutoCloseable {
       throws IOException {
     this.statusSupplier = statusSupplier;
     this.registry = registry;
-    server = HttpServers.createServer(address, tls);
+    listener = new HttpListener(address, tls);
+    HttpServer server = listener.getServer();
     server.createContext("/", console);
     addEndpoint("/health", this::sendHealth);
     addEndpoint("/status", this::sendStatus);
@@ -48,23 +49,26 @@ final class StatusServer implements AutoCloseable {
 
   @Override
   public void close() {
-    server.stop(0);
+    listener.close();
   }
 
   private void addEndpoint(String path, HttpHandler handler) {
-    server.createContext(
-        path,
-        exchange -> {
-          try (exchange) {
-            if (!exchange.getRequestURI().getPath().equals(path)) {
-              HttpResponses.sendText(exchange, HttpURLConnection.HTTP_NOT_FOUND, "no such path");
-            } else if (exchange.getRequestMethod().equals("GET")) {
-              handler.handle(exchange);
-            } else {
-              HttpResponses.sendText(exchange, HttpURLConnection.HTTP_BAD_METHOD, "only GET");
-            }
-          }
-        });
+    listener
+        .getServer()
+        .createContext(
+            path,
+            exchange -> {
+              try (exchange) {
+                if (!exchange.getRequestURI().getPath().equals(path)) {
+                  HttpResponses.sendText(
+                      exchange, HttpURLConnection.HTTP_NOT_FOUND, "no such path");
+                } else if (exchange.getRequestMethod().equals("GET")) {
+                  handler.handle(exchange);
+                } else {
+                  HttpResponses.sendText(exchange, HttpURLConnection.HTTP_BAD_METHOD, "only GET");
+                }
+              }
+            });
   }
 
   private void sendHealth(HttpExchange exchange) throws IOException {

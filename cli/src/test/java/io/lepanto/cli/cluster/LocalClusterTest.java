@@ -67,7 +67,8 @@ class LocalClusterTest {
     try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       assertThatThrownBy(() -> LocalCluster.startCluster(directory, settings))
           .hasMessage(
-              "node 1 cannot start: cannot listen on 127.0.0.1:%d (listen_address and client_port): port %d is in use", port, port);
+              "node 1 cannot start: cannot listen on 127.0.0.1:%d (listen_address and client_port): port %d is in use",
+              port, port);
     }
     assertThat(LocalCluster.openCluster(directory).findProcess(0)).isEmpty();
   }

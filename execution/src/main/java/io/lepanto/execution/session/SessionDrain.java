@@ -23,7 +23,11 @@ final class SessionDrain {
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
   /** {@code openSessions} is a live view, which no session may join any more. */
-  SessionDrain(NodeEnvironment environment, Collection<Session> openSessions, DatabaseException reason, Duration timeout) {
+  SessionDrain(
+      NodeEnvironment environment,
+      Collection<Session> openSessions,
+      DatabaseException reason,
+      Duration timeout) {
     this.environment = environment;
     this.openSessions = openSessions;
     this.reason = reason;

@@ -98,7 +98,9 @@ public final class SessionManager {
    */
   public CompletableFuture<Void> drainSessions(Duration timeout) {
     isServing = false;
-    return new SessionDrain(services.environment(), sessionsByProcessId.values(), createTermination(), timeout).startDrain();
+    return new SessionDrain(
+            services.environment(), sessionsByProcessId.values(), createTermination(), timeout)
+        .startDrain();
   }
 
   /** Refuses new sessions, and ends the open ones with 57P01. */

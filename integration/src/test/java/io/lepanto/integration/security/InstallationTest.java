@@ -1,5 +1,10 @@
 package io.lepanto.integration.security;
 
+import static io.lepanto.integration.Jdbc.executeSql;
+import static io.lepanto.integration.Jdbc.queryValue;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.lepanto.cli.cluster.ClusterAccess;
 import io.lepanto.client.ClusterEndpoints;
 import io.lepanto.rpc.security.Certificates;
@@ -17,6 +22,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.sql.Connection;
 import java.time.Duration;
@@ -28,14 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import static io.lepanto.integration.Jdbc.executeSql;
-import static io.lepanto.integration.Jdbc.queryValue;
-
 import org.postgresql.PGConnection;
-import java.security.cert.Certificate;
 
 /** What {@code cluster init} writes, and how a node answers an operator's mistakes. */
 @Timeout(300)
@@ -60,11 +59,21 @@ final class InstallationTest {
   @Test
   void keepsSecretsPrivateAndNeverReplacesThem() throws Exception {
     Path cluster = machines.getClusterDirectory();
-    for (String name : List.of("ca.key", "secret", "password", "node-1/secret", "node-1/password", "node-1/node.key")) {
-      assertThat(Files.getPosixFilePermissions(cluster.resolve(name))).as(name).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    for (String name :
+        List.of(
+            "ca.key",
+            "secret",
+            "password",
+            "node-1/secret",
+            "node-1/password",
+            "node-1/node.key")) {
+      assertThat(Files.getPosixFilePermissions(cluster.resolve(name)))
+          .as(name)
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
     assertThat(cluster.resolve("node-1/ca.key")).doesNotExist();
-    assertThatThrownBy(() -> machines.runClusterCommand("init", "--hosts", "a,b")).isInstanceOf(AssertionError.class);
+    assertThatThrownBy(() -> machines.runClusterCommand("init", "--hosts", "a,b"))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -88,8 +97,10 @@ final class InstallationTest {
 
   @Test
   void refusesPortInUseByName() throws Exception {
-    NodeConfiguration node = NodeConfiguration.readFile(machines.getMachineDirectory(0).resolve("node.properties"));
-    try (var _ = new ServerSocket(node.httpPort(), 1, InetAddress.getByName(node.listenAddress()))) {
+    NodeConfiguration node =
+        NodeConfiguration.readFile(machines.getMachineDirectory(0).resolve("node.properties"));
+    try (var _ =
+        new ServerSocket(node.httpPort(), 1, InetAddress.getByName(node.listenAddress()))) {
       assertRefusal(0, "http_port", "port %d is in use".formatted(node.httpPort()));
     }
   }
@@ -100,7 +111,10 @@ final class InstallationTest {
       Path machine = machines.getMachineDirectory(1);
       copyFiles(other.getMachineDirectory(1), machine, "node.crt", "node.key");
       // It trusts both authorities, so only node 0 has a reason to refuse.
-      Files.writeString(machine.resolve("ca.crt"), Files.readString(other.getMachineDirectory(1).resolve("ca.crt")), StandardOpenOption.APPEND);
+      Files.writeString(
+          machine.resolve("ca.crt"),
+          Files.readString(other.getMachineDirectory(1).resolve("ca.crt")),
+          StandardOpenOption.APPEND);
     }
     machines.startNode(0);
     machines.startNode(1);
@@ -113,12 +127,17 @@ final class InstallationTest {
   @Test
   void presentsRenewedCertificateWithoutRestart() throws Exception {
     machines.startCluster();
-    try (Connection session = machines.getAccess().getEndpoints().openConnection(0, TIMEOUT, TIMEOUT)) {
+    try (Connection session =
+        machines.getAccess().getEndpoints().openConnection(0, TIMEOUT, TIMEOUT)) {
       machines.runClusterCommand("renew");
       machines.copyConfigurations();
-      X509Certificate expected = Certificates.readCertificates(machines.getMachineDirectory(0).resolve("node.crt")).getFirst();
-      NodeConfiguration node = NodeConfiguration.readFile(machines.getMachineDirectory(0).resolve("node.properties"));
-      while (!fetchCertificate(node, true).equals(expected) || !fetchCertificate(node, false).equals(expected)) {
+      X509Certificate expected =
+          Certificates.readCertificates(machines.getMachineDirectory(0).resolve("node.crt"))
+              .getFirst();
+      NodeConfiguration node =
+          NodeConfiguration.readFile(machines.getMachineDirectory(0).resolve("node.properties"));
+      while (!fetchCertificate(node, true).equals(expected)
+          || !fetchCertificate(node, false).equals(expected)) {
         Thread.sleep(POLL_MILLIS);
       }
       assertThat(queryValue(session, "SELECT 1")).isEqualTo("1");
@@ -139,7 +158,8 @@ final class InstallationTest {
       executeSql(busy, "BEGIN");
       machines.signalStop(0);
       // This waits for a message, which is the notice of the shutdown.
-      assertThatThrownBy(() -> idle.unwrap(PGConnection.class).getNotifications(0)).hasMessageContaining("administrator command");
+      assertThatThrownBy(() -> idle.unwrap(PGConnection.class).getNotifications(0))
+          .hasMessageContaining("administrator command");
       executeSql(busy, "INSERT INTO items VALUES (1); COMMIT");
       machines.awaitExit(0);
       assertThat(queryValue(observer, "SELECT count(*) FROM items")).isEqualTo("1");
@@ -153,22 +173,31 @@ final class InstallationTest {
     assertThat(machines.readLog(nodeId)).contains("cannot start the node").contains(expectedTexts);
   }
 
-  private Certificate fetchCertificate(NodeConfiguration node, boolean isClientPort) throws Exception {
+  private Certificate fetchCertificate(NodeConfiguration node, boolean isClientPort)
+      throws Exception {
     SslContext context =
-        SslContextBuilder.forClient().sslProvider(SslProvider.JDK).trustManager(machines.getClusterDirectory().resolve("ca.crt").toFile()).build();
-    try (Socket socket = new Socket(node.listenAddress(), isClientPort ? node.clientPort() : node.httpPort())) {
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(machines.getClusterDirectory().resolve("ca.crt").toFile())
+            .build();
+    try (Socket socket =
+        new Socket(node.listenAddress(), isClientPort ? node.clientPort() : node.httpPort())) {
       if (isClientPort) {
         socket.getOutputStream().write(TlsTest.SSL_REQUEST);
         assertThat(socket.getInputStream().read()).isEqualTo('S');
       }
       SSLSocketFactory factory = ((JdkSslContext) context).context().getSocketFactory();
-      return ((SSLSocket) factory.createSocket(socket, node.listenAddress(), socket.getPort(), true)).getSession().getPeerCertificates()[0];
+      return ((SSLSocket)
+              factory.createSocket(socket, node.listenAddress(), socket.getPort(), true))
+          .getSession()
+          .getPeerCertificates()[0];
     }
   }
 
   private static void copyFiles(Path source, Path destination, String... names) throws IOException {
     for (String name : names) {
-      Files.copy(source.resolve(name), destination.resolve(name), StandardCopyOption.REPLACE_EXISTING);
+      Files.copy(
+          source.resolve(name), destination.resolve(name), StandardCopyOption.REPLACE_EXISTING);
     }
   }
 }

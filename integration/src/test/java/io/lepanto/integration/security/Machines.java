@@ -1,5 +1,7 @@
 package io.lepanto.integration.security;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lepanto.cli.LepantoCommand;
 import io.lepanto.cli.cluster.ClusterAccess;
 import io.lepanto.cli.cluster.ClusterSettings;
@@ -19,7 +21,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * Stands in for the machines of a real cluster, and for what an operator does on them. Each machine
@@ -37,8 +38,20 @@ final class Machines implements AutoCloseable {
   Machines(Path directory, int nodeCount) throws IOException {
     this.directory = directory;
     int port = ClusterSettings.createOnFreePorts(2, ResourceLimits.DEFAULT).basePort();
-    String hosts = IntStream.range(0, nodeCount).mapToObj(Machines::formatHost).collect(Collectors.joining(","));
-    runClusterCommand("init", "--hosts", hosts, "--port", "" + port, "--data-dir", "data", "--memory", MEMORY_MEGABYTES + "m");
+    String hosts =
+        IntStream.range(0, nodeCount)
+            .mapToObj(Machines::formatHost)
+            .collect(Collectors.joining(","));
+    runClusterCommand(
+        "init",
+        "--hosts",
+        hosts,
+        "--port",
+        "" + port,
+        "--data-dir",
+        "data",
+        "--memory",
+        MEMORY_MEGABYTES + "m");
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
       provideMachine(nodeId, nodeId);
     }
@@ -64,7 +77,8 @@ final class Machines implements AutoCloseable {
 
   /** Gives a node a new, empty machine. A process on its old machine keeps running. */
   void provideMachine(int nodeId, int machineIndex) throws IOException {
-    machineDirectories.put(nodeId, Files.createDirectory(directory.resolve(formatHost(machineIndex))));
+    machineDirectories.put(
+        nodeId, Files.createDirectory(directory.resolve(formatHost(machineIndex))));
     Process oldProcess = processes.remove(nodeId);
     if (oldProcess != null) {
       processes.put(-1 - machineIndex, oldProcess);
@@ -73,9 +87,14 @@ final class Machines implements AutoCloseable {
 
   void copyConfigurations() throws IOException {
     for (int nodeId : machineDirectories.keySet()) {
-      try (Stream<Path> files = Files.list(new Deployment(getClusterDirectory()).getNodeDirectory(nodeId))) {
+      try (Stream<Path> files =
+          Files.list(new Deployment(getClusterDirectory()).getNodeDirectory(nodeId))) {
         for (Path file : files.toList()) {
-          Files.copy(file, getMachineDirectory(nodeId).resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING, StandardCopyOption.COPY_ATTRIBUTES);
+          Files.copy(
+              file,
+              getMachineDirectory(nodeId).resolve(file.getFileName()),
+              StandardCopyOption.REPLACE_EXISTING,
+              StandardCopyOption.COPY_ATTRIBUTES);
         }
       }
     }
@@ -90,7 +109,9 @@ final class Machines implements AutoCloseable {
 
   void startNode(int nodeId) throws IOException {
     Path machine = getMachineDirectory(nodeId);
-    List<String> command = NodeCommandLine.buildCommand(TemporaryNodeMain.class, machine.resolve("node.properties"), MEMORY_MEGABYTES, 2);
+    List<String> command =
+        NodeCommandLine.buildCommand(
+            TemporaryNodeMain.class, machine.resolve("node.properties"), MEMORY_MEGABYTES, 2);
     processes.put(
         nodeId,
         new ProcessBuilder(command)
@@ -121,7 +142,8 @@ final class Machines implements AutoCloseable {
 
   /** Moves the data directory of a stopped node away, and returns its new path. */
   Path removeDisk(int nodeId) throws IOException {
-    return Files.move(getMachineDirectory(nodeId).resolve("data"), directory.resolve("removed-disk-" + nodeId));
+    return Files.move(
+        getMachineDirectory(nodeId).resolve("data"), directory.resolve("removed-disk-" + nodeId));
   }
 
   String readLog(int nodeId) throws IOException {

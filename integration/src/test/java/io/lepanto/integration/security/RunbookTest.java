@@ -1,5 +1,9 @@
 package io.lepanto.integration.security;
 
+import static io.lepanto.integration.Jdbc.executeSql;
+import static io.lepanto.integration.Jdbc.queryValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lepanto.client.ClusterEndpoints;
 import io.lepanto.client.RetryPolicy;
 import io.lepanto.workload.DrawNight;
@@ -26,10 +30,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static io.lepanto.integration.Jdbc.executeSql;
-import static io.lepanto.integration.Jdbc.queryValue;
 
 /**
  * Follows the procedures of docs/operations.md on five machines with TLS. Each runs during the
@@ -75,12 +75,14 @@ final class RunbookTest {
   void replacesMachineWhileTheOldOneStillRuns() throws Exception {
     runDuringSales(
         () -> {
-          machines.runClusterCommand("replace-host", "--node", "2", "--host", Machines.formatHost(NODE_COUNT));
+          machines.runClusterCommand(
+              "replace-host", "--node", "2", "--host", Machines.formatHost(NODE_COUNT));
           machines.provideMachine(2, NODE_COUNT);
           machines.copyConfigurations();
           machines.startNode(2);
           machines.awaitInSync();
-          assertThat(machines.getAccess().getClientAddress(2)).startsWith(Machines.formatHost(NODE_COUNT));
+          assertThat(machines.getAccess().getClientAddress(2))
+              .startsWith(Machines.formatHost(NODE_COUNT));
           machines.killNode(3);
         });
   }
@@ -103,11 +105,13 @@ final class RunbookTest {
         () -> {
           ClusterEndpoints endpoints = machines.getAccess().getEndpoints();
           try (Connection administrator = endpoints.openConnection(4, TIMEOUT, TIMEOUT)) {
-            executeSql(administrator, "CREATE USER operator PASSWORD 'operator' IN ROLE pg_read_all_data");
+            executeSql(
+                administrator, "CREATE USER operator PASSWORD 'operator' IN ROLE pg_read_all_data");
           }
           machines.killNode(1);
           machines.killNode(2);
-          ClusterEndpoints login = endpoints.withProperty("user", "operator").withProperty("password", "operator");
+          ClusterEndpoints login =
+              endpoints.withProperty("user", "operator").withProperty("password", "operator");
           try (Connection operator = login.openConnection(0, TIMEOUT, TIMEOUT)) {
             assertThat(queryValue(operator, "SELECT current_user")).isEqualTo("operator");
           }
@@ -138,21 +142,25 @@ final class RunbookTest {
           }
         };
     // Purchases for a fragment without a live copy wait until one returns.
-    RetryPolicy retries = new RetryPolicy(true, RetryPolicy.DEFAULT.hedgeDelay(), RetryPolicy.DEFAULT.attemptTimeout(), TIMEOUT);
+    RetryPolicy retries =
+        new RetryPolicy(
+            true, RetryPolicy.DEFAULT.hedgeDelay(), RetryPolicy.DEFAULT.attemptTimeout(), TIMEOUT);
     RunPlan plan =
         new RunPlan(
             EnumSet.allOf(Phase.class),
             new Part(0, 1),
             LoadOptions.DEFAULT,
-            new SalesOptions(50, 32, SalesOptions.FULL_RECEIPT_BYTES, Duration.ofSeconds(1), retries),
+            new SalesOptions(
+                50, 32, SalesOptions.FULL_RECEIPT_BYTES, Duration.ofSeconds(1), retries),
             Duration.ZERO,
             0,
- 0,
+            0,
             null);
     RunResult result =
         new DrawNight(
                 new ServerDatabase(Dialect.LEPANTO, machines.getAccess().getEndpoints(), TIMEOUT),
-                new Dataset(new DatasetParameters(20_000, 1, DatasetParameters.DEFAULT_HOT_SHARE, 0)),
+                new Dataset(
+                    new DatasetParameters(20_000, 1, DatasetParameters.DEFAULT_HOT_SHARE, 0)),
                 plan,
                 fault)
             .runPhases()

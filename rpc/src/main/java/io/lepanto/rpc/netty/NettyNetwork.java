@@ -76,7 +76,7 @@ public final class NettyNetwork implements Network {
     InetSocketAddress address = addresses.get(nodeId);
     new ServerBootstrap()
         .group(runtime.getTransportGroup(0))
-        .channel(runtime.getServerChannelClass())
+        .channel(NettyRuntime.getServerChannelClass())
         .option(ChannelOption.SO_REUSEADDR, true)
         .handler(new LoginGate(MAX_UNAUTHENTICATED_CONNECTIONS, Handshake.TIMEOUT))
         .childHandler(

@@ -120,11 +120,11 @@ public final class NettyRuntime implements AutoCloseable {
   }
 
   /** Returns the class of listening channels that this runtime's groups accept. */
-  public Class<? extends ServerSocketChannel> getServerChannelClass() {
+  public static Class<? extends ServerSocketChannel> getServerChannelClass() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
   }
 
-  Class<? extends SocketChannel> getChannelClass() {
+  public static Class<? extends SocketChannel> getChannelClass() {
     return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
   }
 

@@ -204,7 +204,7 @@ final class OutboundConnection {
     Bootstrap bootstrap =
         new Bootstrap()
             .group(group)
-            .channel(network.getRuntime().getChannelClass())
+            .channel(NettyRuntime.getChannelClass())
 
             // Keeps an ephemeral port from blocking a local node that later listens on it.
             .option(ChannelOption.SO_REUSEADDR, true)

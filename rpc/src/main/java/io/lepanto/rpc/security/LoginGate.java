@@ -1,11 +1,9 @@
 package io.lepanto.rpc.security;
 
-import io.netty.channel.ChannelHandlerAdapter;
-
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerAdapter;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.util.AttributeKey;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

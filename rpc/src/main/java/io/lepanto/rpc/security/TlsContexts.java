@@ -6,12 +6,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -20,7 +18,6 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
 import org.slf4j.Logger;
@@ -42,8 +39,7 @@ public final class TlsContexts {
   private static final String TLS_1_3 = "TLSv1.3";
   private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
 
-  private record Contexts(
-      SslContext server, SslContext jdkServer, SslContext acceptor, SslContext dialer) {}
+  private record Contexts(SslContext server, SslContext acceptor, SslContext dialer) {}
 
   private final Path directory;
   private final String host;
@@ -68,11 +64,6 @@ public final class TlsContexts {
   /** Returns a handler for a connection from a client, which needs no certificate. */
   public SslHandler createServerHandler(ByteBufAllocator allocator) {
     return configureHandler(contexts.server().newHandler(allocator));
-  }
-
-  /** Returns the equivalent of {@link #createServerHandler} for a server that is not Netty's. */
-  public SSLContext getJdkContext() {
-    return ((JdkSslContext) contexts.jdkServer()).context();
   }
 
   /** Returns a handler for a connection from a node. Follow it with {@link #verifyPeerHost}. */
@@ -121,12 +112,9 @@ public final class TlsContexts {
     File chain = certificateFile.toFile();
     File key = directory.resolve(KEY_FILE).toFile();
     try {
-      SslContextBuilder server =
-          SslContextBuilder.forServer(chain, key).protocols(TLS_1_3, "TLSv1.2");
       Contexts contexts =
           new Contexts(
-              server.build(),
-              server.sslProvider(SslProvider.JDK).build(),
+              SslContextBuilder.forServer(chain, key).protocols(TLS_1_3, "TLSv1.2").build(),
               SslContextBuilder.forServer(chain, key)
                   .protocols(TLS_1_3)
                   .trustManager(authorities)

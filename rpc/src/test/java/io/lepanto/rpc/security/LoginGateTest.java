@@ -1,7 +1,10 @@
 package io.lepanto.rpc.security;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lepanto.rpc.netty.NettyRuntime;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,9 +16,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.netty.channel.Channel;
 
 @Timeout(60)
 final class LoginGateTest {
@@ -55,7 +55,7 @@ final class LoginGateTest {
   private Channel startListener(LoginGate gate) throws InterruptedException {
     return new ServerBootstrap()
         .group(runtime.getEventLoopGroup())
-        .channel(runtime.getServerChannelClass())
+        .channel(NettyRuntime.getServerChannelClass())
         .handler(gate)
         .childHandler(
             new ChannelInitializer<Channel>() {
@@ -70,6 +70,7 @@ final class LoginGateTest {
   }
 
   private static Socket connect(Channel listener) throws IOException {
-    return new Socket(InetAddress.getLoopbackAddress(), ((InetSocketAddress) listener.localAddress()).getPort());
+    return new Socket(
+        InetAddress.getLoopbackAddress(), ((InetSocketAddress) listener.localAddress()).getPort());
   }
 }

@@ -74,7 +74,7 @@ public final class PgWireServer implements AutoCloseable {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(loginGroup)
-            .channel(runtime.getServerChannelClass())
+            .channel(NettyRuntime.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childOption(ChannelOption.TCP_NODELAY, true)

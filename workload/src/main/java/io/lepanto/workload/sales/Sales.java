@@ -42,7 +42,11 @@ public final class Sales implements AutoCloseable {
         Math.ceilDiv(options.terminalCount(), part.count())
             * (options.retryPolicy().hasStandby() ? 2 : 1);
     return startSales(
-        database.logInAsTerminal(), dataset, options, part, Math.ceilDiv(connectionCount, getConnectionLimit()));
+        database.logInAsTerminal(),
+        dataset,
+        options,
+        part,
+        Math.ceilDiv(connectionCount, getConnectionLimit()));
   }
 
   static Sales startSales(

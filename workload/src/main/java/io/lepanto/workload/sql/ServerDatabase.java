@@ -42,7 +42,9 @@ public final class ServerDatabase implements Database {
 
   /** Returns these servers as a terminal sees them: on Lepanto, with a role that can only sell. */
   public ServerDatabase logInAsTerminal() throws SQLException, InterruptedException {
-    return dialect == Dialect.LEPANTO ? new ServerDatabase(dialect, roles.prepareLogin(WorkloadRoles.TERMINAL), statementTimeout) : this;
+    return dialect == Dialect.LEPANTO
+        ? new ServerDatabase(dialect, roles.prepareLogin(WorkloadRoles.TERMINAL), statementTimeout)
+        : this;
   }
 
   public ClusterEndpoints getEndpoints() {
@@ -73,7 +75,8 @@ public final class ServerDatabase implements Database {
           dialect, endpoints.openConnection(nodeIndex, CONNECT_TIMEOUT, statementTimeout));
     }
     return new ResumableReportSession(
-        new SnapshotReader(roles.prepareLogin(WorkloadRoles.ANALYST), nodeIndex, PROBE_TIMEOUT, RECOVERY_TIMEOUT));
+        new SnapshotReader(
+            roles.prepareLogin(WorkloadRoles.ANALYST), nodeIndex, PROBE_TIMEOUT, RECOVERY_TIMEOUT));
   }
 
   @Override

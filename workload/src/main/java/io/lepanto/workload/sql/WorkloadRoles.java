@@ -1,5 +1,8 @@
 package io.lepanto.workload.sql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import io.lepanto.client.ClusterEndpoints;
 import io.lepanto.client.RetryPolicy;
 import io.lepanto.client.TerminalClient;
@@ -7,18 +10,12 @@ import java.security.GeneralSecurityException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Properties;
 import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
-import java.sql.Statement;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
 
@@ -33,7 +30,8 @@ record WorkloadRoles(ClusterEndpoints endpoints) {
   static final String ANALYST = "draw_night_analyst";
 
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
-  private static final Pattern LOGIN_PARAMETER = Pattern.compile("(?<=[?&])(user|password)=[^&]*&?");
+  private static final Pattern LOGIN_PARAMETER =
+      Pattern.compile("(?<=[?&])(user|password)=[^&]*&?");
   private static final String INVALID_PASSWORD = "28P01";
 
   /** Returns the endpoints of a role. The workload's tables must exist. */
@@ -48,11 +46,17 @@ record WorkloadRoles(ClusterEndpoints endpoints) {
     if (!"on".equals(session.getParameterStatus("is_superuser"))) {
       return endpoints;
     }
-    Database.executeStatements(connection, List.of(String.join(";\n", WorkloadSql.getRoleStatements())));
+    Database.executeStatements(
+        connection, List.of(String.join(";\n", WorkloadSql.getRoleStatements())));
     String password = derivePassword(roleName);
-    List<String> urls = endpoints.getNodeUrls().stream().map(url -> LOGIN_PARAMETER.matcher(url).replaceAll("")).toList();
+    List<String> urls =
+        endpoints.getNodeUrls().stream()
+            .map(url -> LOGIN_PARAMETER.matcher(url).replaceAll(""))
+            .toList();
     ClusterEndpoints login =
-        new ClusterEndpoints(urls, endpoints.getProperties()).withProperty("user", roleName).withProperty("password", password);
+        new ClusterEndpoints(urls, endpoints.getProperties())
+            .withProperty("user", roleName)
+            .withProperty("password", password);
     if (!canLogIn(login)) {
       session.alterUserPassword(roleName, password.toCharArray(), null);
     }
@@ -63,7 +67,9 @@ record WorkloadRoles(ClusterEndpoints endpoints) {
     Properties defaults = new Properties();
     defaults.putAll(endpoints.getProperties());
     // The driver also finds a password in the URL or in ~/.pgpass.
-    String superuserPassword = requireNonNull(Driver.parseURL(endpoints.getNodeUrls().getFirst(), defaults)).getProperty("password");
+    String superuserPassword =
+        requireNonNull(Driver.parseURL(endpoints.getNodeUrls().getFirst(), defaults))
+            .getProperty("password");
     try {
       Mac mac = Mac.getInstance("HmacSHA256");
       mac.init(new SecretKeySpec(superuserPassword.getBytes(UTF_8), mac.getAlgorithm()));
