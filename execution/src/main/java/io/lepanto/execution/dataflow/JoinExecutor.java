@@ -1,101 +1,89 @@
 package io.lepanto.execution.dataflow;
 
-import io.lepanto.common.codec.BinaryReader;
-import io.lepanto.common.codec.BinaryWriter;
-import io.lepanto.common.type.ByteString;
-import io.lepanto.common.type.Representation;
-import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.dataflow.Distribution.Fixed;
 import io.lepanto.execution.dataflow.Distribution.Hashed;
+import io.lepanto.execution.dataflow.JoinCosts.Strategy;
 import io.lepanto.execution.dataflow.QueryOptions.JoinDistribution;
-import io.lepanto.execution.expression.RowFilter;
-import io.lepanto.execution.function.StatementContext;
-import io.lepanto.execution.operator.Columns;
-import io.lepanto.execution.operator.RowBuffer;
+import io.lepanto.execution.dataflow.QueryOptions.SkewHandling;
+import io.lepanto.execution.exchange.Measurement;
 import io.lepanto.execution.operator.RowSource;
-import io.lepanto.execution.operator.filter.RuntimeFilter;
-import io.lepanto.execution.operator.join.HashJoin;
-import io.lepanto.execution.operator.join.JoinSpecification;
 import io.lepanto.sql.plan.Column;
-import io.lepanto.sql.plan.Expression;
-import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.JoinKey;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one join across the cluster. It evaluates the build side, measures it, moves it if the
- * inputs are not co-located, offers its keys to the probe side's scans, and only then evaluates the
- * probe side. All tasks see the same measurements, so they make the same choices.
+ * Runs one join across the cluster. It buffers and measures the build side and offers its keys to
+ * the probe side's scans. Then it runs the filtered probe side until its size is decisive, and only
+ * then chooses which side moves. All tasks see the same measurements, so they choose alike.
  */
 final class JoinExecutor {
-  /** A build side of this size is broadcast whatever the size of the probe side. */
-  private static final long SMALL_BUILD_BYTES = 64 << 10;
+  /** A build side is broadcast at once if each node scans this many rows for each of its rows. */
+  private static final int NEGLIGIBLE_BUILD_RATIO = 128;
 
-  /** Above this, the pieces of a runtime filter (about 1.3 bytes a key) are not shared. */
-  private static final long MAX_SHARED_FILTER_KEYS = 16 << 20;
+  /** An input with fewer rows is not searched for hot keys. */
+  private static final long MIN_SKEWED_ROW_COUNT = 4096;
 
-  /** Totals over all nodes. The probe rows are an upper bound from the zone maps. */
-  private record Sizes(long buildRows, long buildBytes, long probeRows) {}
+  /** A table of fewer rows is cheap to build, whatever the probe side. */
+  private static final long MIN_SWAPPED_ROW_COUNT = 32_768;
 
   private final TaskState task;
-  private final ScanExecutor scanExecutor;
   private final PlanNode.Join join;
-  private final Redistributor redistributor;
-  private final List<Column> buildColumns;
-  private RowBuffer build;
-  private Distribution buildDistribution;
-  private @Nullable Sizes sizes;
+  private final JoinCriteria criteria;
+  private final JoinDistribution setting;
+  private final LocalJoins joins;
+  private final BuildSide build;
+  private final int nodeCount;
+
+  /** What is known of the probe side's size, for EXPLAIN ANALYZE. */
+  private String probeDescription = "";
+
+  private boolean isProbeSmall;
 
   /** Buffers the build side on each node. */
   JoinExecutor(
       TaskState task, ScanExecutor scanExecutor, PlanNode.Join join, DistributedRows buildRows) {
     this.task = task;
-    this.scanExecutor = scanExecutor;
     this.join = join;
-    this.redistributor = task.getRedistributor();
-    buildColumns = buildRows.columns();
-    build = redistributor.materialize(buildRows, buildRows.source());
-    buildDistribution = buildRows.distribution();
+    criteria = JoinCriteria.of(join);
+    setting = task.getOptions().joinDistribution();
+    joins = new LocalJoins(task);
+    nodeCount = task.getAssignment().nodeIds().size();
+    build =
+        new BuildSide(
+            task,
+            joins,
+            join.type().tracksRightMatches() ? removeCopies(buildRows) : buildRows,
+            () -> scanExecutor.countLargestScan(join.left()));
   }
 
-  /** Places the build side for the predicted probe side, and returns the filters that it offers. */
+  /** Broadcasts the build side if no probe side could make that wrong, and offers its filters. */
   List<ScanFilter> prepareBuildSide() {
-    placeBuildSide(DistributionPredictor.predictDistribution(join.left()));
-    if (!task.getOptions().usesRuntimeFilters() || join.type().keepsUnmatchedLeftRows()) {
-      return List.of();
+    Distribution probe = DistributionPredictor.predictDistribution(join.left());
+    if (!isColocated(join, probe, build.getDistribution())
+        && !join.type().tracksRightMatches()
+        && isBroadcastCertain()) {
+      recordDecision("broadcast the build side");
+      build.broadcastRows();
     }
-    if (buildDistribution == Fixed.REPLICATED) {
-      return join.keys().stream().map(key -> offerFilter(List.of(key))).toList();
-    }
-    List<JoinKey> partitionKeys = matchBuildKeys();
-    return partitionKeys == null ? List.of() : List.of(offerFilter(partitionKeys));
+    return new JoinFilters(task, join, build).offerFilters();
   }
 
-  /** Returns the join with {@code probe}, reduced to {@code outputColumns}. */
-  DistributedRows joinWith(DistributedRows probe, List<Column> outputColumns) {
-    placeBuildSide(probe.distribution());
-    DistributedRows placedProbe = placeProbeSide(probe);
-    RowBuffer finalBuild = build;
-    RowSource joined =
-        HashJoin.join(
-            task.getContext(), specify(probe, outputColumns), finalBuild, placedProbe.source());
-    RowSource source =
-        consumers -> {
-          try (finalBuild) {
-            joined.produce(consumers);
-          }
-        };
-    return new DistributedRows(
-        outputColumns,
-        source,
-        Distribution.deriveForJoin(join, placedProbe.distribution(), buildDistribution));
+  /** Returns the join with {@code probeRows}, reduced to {@code outputs}. */
+  DistributedRows joinWith(DistributedRows probeRows, List<Column> outputs) {
+    DistributedRows probe =
+        isColocated(join, probeRows.distribution(), build.getDistribution())
+            ? probeRows
+            : removeCopies(probeRows);
+    DistributedRows result =
+        isColocated(join, probe.distribution(), build.getDistribution())
+            ? joinInPlace(probe, outputs)
+            : joinAcrossNodes(probe, outputs);
+    return result.withSource(joins.closeBuffersAfter(result.source()));
   }
 
   /** Returns whether every pair of matching rows is on one node, and is reported only there. */
@@ -119,171 +107,180 @@ final class JoinExecutor {
     return probe == Fixed.GATEWAY && build == Fixed.GATEWAY;
   }
 
-  /** Afterwards the inputs are co-located, or the probe side can move to the build side. */
-  private void placeBuildSide(Distribution probe) {
-    if (isColocated(join, probe, buildDistribution)) {
-      return;
+  /** Returns {@code rows} such that each is on one node only. */
+  private DistributedRows removeCopies(DistributedRows rows) {
+    return rows.distribution() == Fixed.REPLICATED
+        ? task.getRedistributor().moveToGateway(rows, List.of(), false)
+        : rows;
+  }
+
+  private boolean isBroadcastCertain() {
+    if (setting != JoinDistribution.AUTOMATIC) {
+      return setting == JoinDistribution.BROADCAST;
     }
-    DistributedRows rows =
-        new DistributedRows(buildColumns, Redistributor.produceOnce(build), buildDistribution);
+    Measurement size = build.getSize();
+    return size.hasRows()
+        || (size.rowCount() * NEGLIGIBLE_BUILD_RATIO <= build.getProbeScanRowCount() / nodeCount
+            && JoinCosts.fitsBroadcast(build.getWeight(), build.getMemoryLimitBytes()));
+  }
+
+  /** A large build side is checked against the probe side, in case the plan has them reversed. */
+  private DistributedRows joinInPlace(DistributedRows probe, List<Column> outputs) {
+    JoinInput buildInput = build.toInput();
+    RowSource probeRows = probe.source();
+    if (build.getRows().getRowCount() >= MIN_SWAPPED_ROW_COUNT
+        && build.getDistribution() != Fixed.REPLICATED
+        && criteria.canSwapSides()) {
+      PrefetchedRows prefetched =
+          prefetchRows(probe, buildInput.weight() / LocalJoins.SWAP_RATIO / 4);
+      probeRows = prefetched.getRows();
+    }
+    return new DistributedRows(
+        outputs,
+        joins.joinRows(criteria, JoinInput.of(probe.columns(), probeRows), buildInput, outputs),
+        Distribution.deriveForJoin(join, probe.distribution(), build.getDistribution()));
+  }
+
+  private DistributedRows joinAcrossNodes(DistributedRows unmeasured, List<Column> outputs) {
     List<JoinKey> probeKeys =
-        probe instanceof Hashed hashed ? hashed.matchKey(join.keys(), JoinKey::left) : null;
-    if (shouldBroadcast(probeKeys != null)) {
-      recordMove("broadcast the build side");
-      build = redistributor.broadcast(rows, source -> redistributor.materialize(rows, source));
-      buildDistribution = Fixed.REPLICATED;
-    } else if (join.keys().isEmpty()) {
-      build = redistributor.gather(rows, source -> redistributor.materialize(rows, source));
-      buildDistribution = Fixed.GATEWAY;
-    } else if (probeKeys != null || matchBuildKeys() == null) {
-      recordMove("repartition the build side");
-      List<Column> key =
-          (probeKeys != null ? probeKeys : join.keys()).stream().map(JoinKey::right).toList();
-      build =
-          redistributor.repartition(rows, key, source -> redistributor.materialize(rows, source));
-      buildDistribution = Hashed.createOn(key);
+        unmeasured.distribution() instanceof Hashed hashed
+            ? hashed.matchKey(join.keys(), JoinKey::left)
+            : null;
+    List<JoinKey> buildKeys = probeKeys == null ? build.matchKeys(join.keys()) : null;
+    JoinCosts costs =
+        new JoinCosts(
+            criteria,
+            nodeCount,
+            build.getWeight(),
+            buildKeys == null,
+            probeKeys == null,
+            build.getMemoryLimitBytes());
+    DistributedRows probe = unmeasured;
+    Strategy strategy = findForcedStrategy();
+    if (strategy == null && costs.getDecisiveProbeWeight() > 0) {
+      PrefetchedRows prefetched = prefetchRows(probe, costs.getDecisiveProbeWeight());
+      probe = probe.withSource(prefetched.getRows());
+      strategy = chooseStrategy(costs, prefetched);
+    } else if (strategy == null) {
+      strategy = costs.chooseStrategy(0, false);
     }
+    return switch (strategy) {
+      case BROADCAST_BUILD -> broadcastBuild(probe, outputs);
+      case BROADCAST_PROBE -> broadcastProbe(probe, outputs);
+      case REPARTITION ->
+          repartition(
+              probe,
+              probeKeys != null ? probeKeys : Objects.requireNonNullElse(buildKeys, join.keys()),
+              costs,
+              outputs);
+    };
   }
 
-  private DistributedRows placeProbeSide(DistributedRows probe) {
-    if (isColocated(join, probe.distribution(), buildDistribution)) {
-      return probe;
-    }
-    List<JoinKey> partitionKeys = matchBuildKeys();
-    if (partitionKeys == null) {
-      recordMove("gather both sides");
-      return redistributor.moveToGateway(probe, List.of(), false);
-    }
-    recordMove("repartition the probe side");
-    return redistributor.moveToPartitions(
-        probe, partitionKeys.stream().map(JoinKey::left).toList());
+  private @Nullable Strategy findForcedStrategy() {
+    return switch (setting) {
+      case AUTOMATIC -> null;
+      case BROADCAST -> criteria.canBroadcastRight() ? Strategy.BROADCAST_BUILD : null;
+      case BROADCAST_PROBE -> criteria.canBroadcastLeft() ? Strategy.BROADCAST_PROBE : null;
+      case REPARTITION -> join.keys().isEmpty() ? Strategy.BROADCAST_BUILD : Strategy.REPARTITION;
+    };
   }
 
-  private boolean shouldBroadcast(boolean isProbePartitionedOnKeys) {
-    JoinDistribution choice = task.getOptions().joinDistribution();
+  private PrefetchedRows prefetchRows(DistributedRows rows, long weightLimit) {
+    return new PrefetchedRows(
+        task.getContext(), rows.source(), joins.createBuffer(rows.columns()), weightLimit);
+  }
+
+  private Strategy chooseStrategy(JoinCosts costs, PrefetchedRows probe) {
+    long[] sums =
+        task.getExchange()
+            .sumValues(probe.getRowCount(), probe.getWeight(), probe.isComplete() ? 0 : 1);
+    long rowCount = sums[0];
+    long weight = sums[1];
+    boolean isComplete = sums[2] == 0;
+    probeDescription = "; probe %s%d rows".formatted(isComplete ? "" : "over ", rowCount);
+    isProbeSmall = isComplete && rowCount < MIN_SKEWED_ROW_COUNT;
+    if (isComplete) {
+      return costs.chooseStrategy(weight, true);
+    }
+    // The busiest node decides the time. Its rows count for more if memory set their limit.
+    long provenWeight = (costs.getDecisiveProbeWeight() + 2) * nodeCount;
+    long scannedWeight = build.getProbeScanRowCount() * (weight / rowCount);
+    return costs.chooseStrategy(Math.max(provenWeight, scannedWeight), false);
+  }
+
+  private DistributedRows broadcastBuild(DistributedRows probe, List<Column> outputs) {
+    recordDecision("broadcast the build side");
+    JoinInput probeInput = JoinInput.of(probe.columns(), probe.source());
     if (join.type().tracksRightMatches()) {
-      return false;
-    } else if (join.keys().isEmpty() || choice == JoinDistribution.BROADCAST) {
-      return true;
-    } else if (isProbePartitionedOnKeys || choice == JoinDistribution.REPARTITION) {
-      return false;
+      return new DistributedRows(
+          outputs,
+          new BroadcastJoin(task, joins).joinRows(criteria, probeInput, build.toInput(), outputs),
+          Fixed.ARBITRARY);
     }
-    // Every node receives and builds all of a broadcast side; a repartition moves each row once.
-    Sizes total = measureSizes();
-    double probeBytes = (double) total.probeRows() * join.left().getOutputs().size() * Long.BYTES;
-    int nodeCount = task.getAssignment().nodeIds().size();
-    return total.buildBytes() <= SMALL_BUILD_BYTES
-        || (2.0 * nodeCount * total.buildBytes() < probeBytes
-            && total.buildBytes() < task.getContext().getMemoryAccount().getLimitBytes() / 4);
+    build.broadcastRows();
+    return joinInPlace(probe, outputs);
   }
 
-  /** Returns the join keys on which the build side is partitioned, or null if it is not. */
-  private @Nullable List<JoinKey> matchBuildKeys() {
-    return buildDistribution instanceof Hashed hashed
-        ? hashed.matchKey(join.keys(), JoinKey::right)
-        : null;
+  private DistributedRows broadcastProbe(DistributedRows probe, List<Column> outputs) {
+    recordDecision("broadcast the probe side");
+    JoinCriteria swapped = criteria.swapSides();
+    JoinInput probeInput = JoinInput.of(probe.columns(), probe.source());
+    return new DistributedRows(
+        outputs,
+        new BroadcastJoin(task, joins).joinRows(swapped, build.toInput(), probeInput, outputs),
+        swapped.type().tracksRightMatches()
+            ? Fixed.ARBITRARY
+            : Distribution.deriveForJoin(join, Fixed.REPLICATED, build.getDistribution()));
   }
 
-  private Sizes measureSizes() {
-    if (sizes == null) {
-      long[] sums =
-          task.getExchange()
-              .sumValues(
-                  build.getRowCount(),
-                  build.getSizeInBytes(),
-                  scanExecutor.countLargestScan(join.left()));
-      sizes = new Sizes(sums[0], sums[1], sums[2]);
+  private DistributedRows repartition(
+      DistributedRows probe, List<JoinKey> keys, JoinCosts moves, List<Column> outputs) {
+    recordDecision(
+        "repartition "
+            + (moves.movesBuild() && moves.movesProbe()
+                ? "both sides"
+                : moves.movesBuild() ? "the build side" : "the probe side"));
+    PartitionedSide buildSide =
+        new PartitionedSide(task, joins, build.toInput(), keys, JoinKey::right);
+    PartitionedSide probeSide =
+        new PartitionedSide(
+            task, joins, JoinInput.of(probe.columns(), probe.source()), keys, JoinKey::left);
+    Distribution buildDistribution = build.getDistribution();
+    Distribution probeDistribution = probe.distribution();
+    if (moves.movesBuild()) {
+      buildSide.repartitionRows(maySkew(build.getSize().rowCount() < MIN_SKEWED_ROW_COUNT));
+      buildDistribution = Hashed.createOn(keys.stream().map(JoinKey::right).toList());
     }
-    return sizes;
-  }
-
-  private void recordMove(String move) {
-    String evidence =
-        sizes == null
-            ? ""
-            : " (build %d rows, %d bytes; probe at most %d rows)"
-                .formatted(sizes.buildRows(), sizes.buildBytes(), sizes.probeRows());
-    task.getStatistics(join).addDecision(move + evidence);
-  }
-
-  private ScanFilter offerFilter(List<JoinKey> keys) {
-    return new ScanFilter(
-        keys.stream().map(JoinKey::left).toList(),
-        (isScanPartitionedOnKey, scannedRowCount) -> {
-          if (buildDistribution == Fixed.REPLICATED || isScanPartitionedOnKey) {
-            // This node has every build key that its scan can meet.
-            return build.getRowCount() <= scannedRowCount / 2 ? buildFilter(keys) : null;
-          }
-          Sizes total = measureSizes();
-          long probeRowsPerNode = total.probeRows() / task.getAssignment().nodeIds().size();
-          boolean isWorthSharing =
-              total.buildRows() <= Math.min(total.probeRows() / 4, probeRowsPerNode)
-                  && total.buildRows() <= MAX_SHARED_FILTER_KEYS;
-          return isWorthSharing ? shareFilter(buildFilter(keys)) : null;
-        });
-  }
-
-  private RuntimeFilter buildFilter(List<JoinKey> keys) {
-    return RuntimeFilter.build(
-        task.getContext(),
-        build,
-        Columns.findIndexes(buildColumns, keys.stream().map(JoinKey::right).toList()),
-        keys.stream().anyMatch(JoinKey::nullsAreEqual));
-  }
-
-  /** Gives each node every node's piece. The pieces are never merged, so none is oversized. */
-  private RuntimeFilter shareFilter(RuntimeFilter localPiece) {
-    BinaryWriter writer = new BinaryWriter();
-    localPiece.write(writer);
-    RowBatch message = RowBatch.create(List.of(Representation.LONG, Representation.BYTES));
-    message.appendValues(List.of((long) task.getNodeId(), ByteString.wrap(writer.toByteArray())));
-    // A node outside the query owns no slice, so no key is looked up in its placeholder.
-    List<RuntimeFilter> pieces =
-        new ArrayList<>(Collections.nCopies(task.getAssignment().getFragmentCount(), localPiece));
-    for (List<@Nullable Object> row :
-        task.getExchange().shareRows(message).stream()
-            .flatMap(batch -> IntStream.range(0, batch.getRowCount()).mapToObj(batch::getRow))
-            .toList()) {
-      byte[] encodedPiece = ((ByteString) Objects.requireNonNull(row.get(1))).getBytes();
-      pieces.set(
-          ((Long) Objects.requireNonNull(row.get(0))).intValue(),
-          RuntimeFilter.read(new BinaryReader(encodedPiece)));
+    if (moves.movesProbe()) {
+      probeSide.repartitionRows(maySkew(isProbeSmall));
+      probeDistribution = Hashed.createOn(keys.stream().map(JoinKey::left).toList());
     }
-    return RuntimeFilter.combinePieces(pieces, task.getAssignment().sliceOwners());
+    RepartitionedJoin repartitioned =
+        new RepartitionedJoin(task, joins, criteria, probeSide, buildSide);
+    RowSource result = repartitioned.joinRows(outputs, task.getStatistics(join));
+    return new DistributedRows(
+        outputs,
+        result,
+        repartitioned.hasHotKeys()
+            ? Fixed.ARBITRARY
+            : Distribution.deriveForJoin(join, probeDistribution, buildDistribution));
   }
 
-  private JoinSpecification specify(DistributedRows probe, List<Column> outputColumns) {
-    List<Column> combinedColumns = new ArrayList<>(probe.columns());
-    combinedColumns.addAll(buildColumns);
-    if (join.mark() != null) {
-      combinedColumns.add(join.mark());
-    }
-    List<JoinSpecification.Key> keys =
-        join.keys().stream()
-            .map(
-                key ->
-                    new JoinSpecification.Key(
-                        Columns.findIndex(probe.columns(), key.left()),
-                        Columns.findIndex(buildColumns, key.right()),
-                        key.nullsAreEqual()))
-            .toList();
-    return new JoinSpecification(
-        join.type(),
-        probe.getRepresentations(),
-        keys,
-        join.condition() == null ? null : specifyCondition(join.condition(), combinedColumns),
-        Columns.findIndexes(combinedColumns, outputColumns));
+  private boolean maySkew(boolean isSmall) {
+    SkewHandling handling = task.getOptions().skewHandling();
+    return handling == SkewHandling.AGGRESSIVE || (handling == SkewHandling.ON && !isSmall);
   }
 
-  private JoinSpecification.Condition specifyCondition(
-      Expression condition, List<Column> combinedColumns) {
-    List<Column> usedColumns = Expressions.listColumns(List.of(condition));
-    StatementContext statement = task.getStatementContext();
-    return new JoinSpecification.Condition(
-        Columns.findIndexes(combinedColumns, usedColumns),
-        () -> {
-          RowFilter filter = RowFilter.compile(condition, usedColumns);
-          return (batch, selection) -> filter.selectRows(batch, statement, selection);
-        });
+  private void recordDecision(String strategy) {
+    Measurement size = build.getSize();
+    task.getStatistics(join)
+        .addDecision(
+            "%s (build %d rows, %d bytes%s; probe scan %d rows)"
+                .formatted(
+                    strategy,
+                    size.rowCount(),
+                    size.byteCount(),
+                    probeDescription,
+                    build.getProbeScanRowCount()));
   }
 }

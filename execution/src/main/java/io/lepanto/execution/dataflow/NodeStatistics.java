@@ -23,7 +23,9 @@ final class NodeStatistics {
     EXCHANGED_BYTES("bytes exchanged"),
     SEND_BUFFER_BYTES("peak send buffer bytes"),
     RECEIVE_BUFFER_BYTES("peak receive buffer bytes"),
-    SPILLED_BYTES("bytes spilled");
+    SPILLED_BYTES("bytes spilled"),
+    /** Counted for the root only, and over all connections of each machine. */
+    RETRANSMITS("TCP segments retransmitted");
 
     private final String label;
 

@@ -193,6 +193,8 @@ final class PlanExecutor implements AutoCloseable {
       result = aggregation.aggregateSingle(input.source());
     } else if (input.distribution() == Fixed.REPLICATED) {
       result = redistributor.gather(input, aggregation::aggregateSingle);
+    } else if (!task.getOptions().handlesSkew() && !groupColumns.isEmpty()) {
+      result = redistributor.repartition(input, groupColumns, aggregation::aggregateSingle);
     } else {
       Exchange.Input states =
           new Exchange.Input(

@@ -61,12 +61,6 @@ final class Redistributor {
         : exchange.gather(rows.toExchangeInput(), List.of(), receiver);
   }
 
-  /** Returns the rows partitioned on {@code key}, after buffering those that arrive. */
-  DistributedRows moveToPartitions(DistributedRows rows, List<Column> key) {
-    RowBuffer buffer = repartition(rows, key, source -> materialize(rows, source));
-    return new DistributedRows(rows.columns(), produceOnce(buffer), Hashed.createOn(key));
-  }
-
   /** Returns all rows on the gateway; see the other method of this name. */
   DistributedRows moveToGateway(
       DistributedRows rows, List<SortColumn> ordering, boolean isLastExchange) {

@@ -12,6 +12,7 @@ import io.lepanto.execution.operator.Columns;
 import io.lepanto.execution.operator.OperatorContext;
 import io.lepanto.execution.operator.filter.RuntimeFilter;
 import io.lepanto.execution.operator.join.JoinSpecification.RowPredicate;
+import io.lepanto.sql.explain.ExpressionPrinter;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expressions;
@@ -19,10 +20,13 @@ import io.lepanto.sql.plan.PlanNode.Scan;
 import io.lepanto.storage.Morsel;
 import io.lepanto.storage.ScanCursor;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's part of a scan. It applies the conjuncts and the runtime filters one at a time, and
@@ -34,25 +38,44 @@ final class ScanDriver {
   /** A runtime filter on the table columns at {@code keyColumns}. */
   record KeyFilter(int[] keyColumns, RuntimeFilter filter) {}
 
-  /** What all drivers of a scan share. */
+  /**
+   * What all drivers of a scan share.
+   *
+   * @param countsEachFilter whether to report the rows that each step removes
+   */
   record Specification(
       Scan scan,
       List<KeyFilter> keyFilters,
       StatementContext statement,
-      NodeStatistics statistics) {}
+      NodeStatistics statistics,
+      boolean countsEachFilter) {}
 
   /** A conjunct or a runtime filter, with the rows that it has tested and passed. */
   private static final class FilterStep {
     private final RowView input;
     private final RowPredicate predicate;
     private final boolean isRuntimeFilter;
+    private final @Nullable String description;
+    private long reportedCount;
     private long testedCount;
     private long passedCount;
 
-    FilterStep(RowView input, RowPredicate predicate, boolean isRuntimeFilter) {
+    FilterStep(
+        RowView input,
+        RowPredicate predicate,
+        boolean isRuntimeFilter,
+        @Nullable String description) {
       this.input = input;
+      this.description = description;
       this.predicate = predicate;
       this.isRuntimeFilter = isRuntimeFilter;
+    }
+
+    void reportRemovedRows(NodeStatistics statistics) {
+      if (description != null) {
+        statistics.addRemovedRows(description, testedCount - passedCount - reportedCount);
+        reportedCount = testedCount - passedCount;
+      }
     }
 
     double getPassRate() {
@@ -85,7 +108,10 @@ final class ScanDriver {
           new FilterStep(
               new RowView(representations, Columns.findIndexes(scan.tableColumns(), usedColumns)),
               (batch, rows) -> filter.selectRows(batch, specification.statement(), rows),
-              false));
+              false,
+              specification.countsEachFilter()
+                  ? "filter " + ExpressionPrinter.formatExpression(conjunct)
+                  : null));
     }
     for (KeyFilter keyFilter : specification.keyFilters()) {
       int[] keyIndexes = IntStream.range(0, keyFilter.keyColumns().length).toArray();
@@ -93,7 +119,8 @@ final class ScanDriver {
           new FilterStep(
               new RowView(representations, keyFilter.keyColumns()),
               keyFilter.filter().createProbe(keyIndexes)::selectRows,
-              true));
+              true,
+              specification.countsEachFilter() ? describeKeyFilter(scan, keyFilter) : null));
     }
     output = new RowView(representations, Columns.findIndexes(scan.tableColumns(), scan.columns()));
   }
@@ -114,8 +141,15 @@ final class ScanDriver {
       }
     }
     promoteSelectiveFilters();
+    steps.forEach(step -> step.reportRemovedRows(statistics));
     statistics.addCount(Counter.SCANNED_ROWS, scannedCount);
     statistics.addCount(Counter.RUNTIME_FILTERED_ROWS, runtimeFilteredCount);
+  }
+
+  private static String describeKeyFilter(Scan scan, KeyFilter keyFilter) {
+    return Arrays.stream(keyFilter.keyColumns())
+        .mapToObj(index -> ExpressionPrinter.formatColumn(scan.tableColumns().get(index)))
+        .collect(Collectors.joining(", ", "runtime filter on ", ""));
   }
 
   /** Narrows the selection, and returns the number of rows that runtime filters removed. */

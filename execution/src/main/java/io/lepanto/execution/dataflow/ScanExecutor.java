@@ -122,7 +122,12 @@ final class ScanExecutor implements AutoCloseable {
     TaskContext context = task.getContext();
     NodeStatistics statistics = task.getStatistics(scan);
     ScanDriver.Specification specification =
-        new ScanDriver.Specification(scan, keyFilters, task.getStatementContext(), statistics);
+        new ScanDriver.Specification(
+            scan,
+            keyFilters,
+            task.getStatementContext(),
+            statistics,
+            task.getOptions().measuresTime());
     int driverCount =
         (int)
             Math.min(

@@ -2,6 +2,7 @@ package io.lepanto.execution.dataflow;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.execution.dataflow.NodeStatistics.Counter;
 import io.lepanto.execution.dataflow.TaskMessages.ProgressRequest;
 import io.lepanto.execution.dataflow.TaskMessages.TaskCompletion;
 import io.lepanto.execution.dataflow.TaskMessages.TaskDescriptor;
@@ -153,16 +154,24 @@ final class Task {
     TaskContext context = state.getContext();
     AtomicLong writtenRowCount = new AtomicLong();
     try {
+      long earlierRetransmitCount = readRetransmitCount();
       try (context;
           PlanExecutor executor = new PlanExecutor(state)) {
         context.runRootDriver(() -> writtenRowCount.set(executor.runPlan()));
       }
       channels.deregister();
+      state
+          .getStatistics(descriptor.request().plan().root())
+          .addCount(Counter.RETRANSMITS, readRetransmitCount() - earlierRetransmitCount);
       addSummary(tree.localNodeId(), state.summarize(writtenRowCount.get(), true));
     } catch (RuntimeException | Error failure) {
       fail(failure);
     }
     context.addAbortListener(_ -> deregisterAction.run());
+  }
+
+  private long readRetransmitCount() {
+    return state.getOptions().measuresTime() ? TcpCounters.readRetransmitCount() : 0;
   }
 
   private void handleAbort(DatabaseException cause) {

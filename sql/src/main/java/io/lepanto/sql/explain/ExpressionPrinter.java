@@ -26,10 +26,10 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Formats plan expressions in SQL's notation. A column prints as its name and its id. */
-final class ExpressionPrinter {
+public final class ExpressionPrinter {
   private ExpressionPrinter() {}
 
-  static String formatColumn(Column column) {
+  public static String formatColumn(Column column) {
     return column.name() + "#" + column.id();
   }
 
@@ -37,7 +37,7 @@ final class ExpressionPrinter {
     return elements.stream().map(formatter).collect(Collectors.joining(", "));
   }
 
-  static String formatExpression(Expression expression) {
+  public static String formatExpression(Expression expression) {
     List<String> operands =
         ExpressionTrees.getOperands(expression).stream()
             .map(operand -> formatOperand(expression, operand))
