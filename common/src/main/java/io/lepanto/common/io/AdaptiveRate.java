@@ -8,7 +8,7 @@ import java.time.Duration;
  * Thread-safe.
  */
 final class AdaptiveRate {
-  static final double MIN_BYTES_PER_SECOND = 10e6;
+  static final double MIN_BYTES_PER_SECOND = 20e6;
 
   private static final double LAPSE_BYTES_PER_SECOND = 4e9;
   private static final double AVERAGING_NANOS = (double) Duration.ofMillis(100).toNanos();

@@ -6,8 +6,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * Keeps short transactions ahead of all other work on a node, in a closed loop. Its signal is the
- * queueing delay of commits: their time from the log append to the apply, less the recent minimum.
- * That covers the CPU, disk and link of both copies, so the congested resource need not be known.
+ * queueing delay of commits: their time from the log append to the apply, less twice the recent
+ * minimum. That covers the CPU, disk and link of both copies, so the congested resource need not be
+ * known.
  *
  * <p>At each tick with a delay over the target, the CPU share of queries and the rate of each
  * {@link RateLimiter} are cut. At every other tick they grow. A node without commits therefore
@@ -65,8 +66,10 @@ public final class AdmissionController {
 
   /** Reacts to the samples since the last call. It is called about every 10 ms. */
   public void adjustLimits() {
-    long commitDelayNanos = maxCommitNanos - Math.min(minCommitNanos, previousMinCommitNanos);
-    boolean areCommitsLate = IS_ENABLED && commitDelayNanos > TARGET_COMMIT_DELAY_NANOS;
+    // The jitter of an unloaded disk or link is of the order of its minimum.
+    double commitDelayNanos =
+        (double) maxCommitNanos - 2.0 * (double) Math.min(minCommitNanos, previousMinCommitNanos);
+    boolean areCommitsLate = IS_ENABLED && commitDelayNanos > (double) TARGET_COMMIT_DELAY_NANOS;
     boolean areHeartbeatsLate = IS_ENABLED && maxHeartbeatDelayNanos > TARGET_HEARTBEAT_DELAY_NANOS;
     cpuShare = Math.clamp(cpuShare * chooseFactor(areCommitsLate), MIN_CPU_SHARE, 1);
     for (RateLimiter limiter : limiters) {

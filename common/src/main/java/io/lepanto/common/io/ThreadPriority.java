@@ -15,9 +15,9 @@ import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How Linux schedules a thread, set with {@code sched_setattr(2)}, which needs no privilege. Since
- * Linux 6.12 a waking thread preempts one with a longer time slice; older kernels ignore the slice.
- * A priority is only a hint, so a refusal is ignored. See journal/admission-control.md.
+ * How Linux schedules a thread, relative to its process, which needs no privilege. Since Linux 6.12
+ * a waking thread preempts one with a longer time slice; older kernels ignore the slice. A priority
+ * is only a hint, so a refusal is ignored. See journal/admission-control.md.
  */
 public enum ThreadPriority {
   /** Threads on which commits and heartbeats wait. */
@@ -26,41 +26,47 @@ public enum ThreadPriority {
   /** Threads of queries. They get about a tenth of a contended core. This cannot be undone. */
   BACKGROUND(10, Duration.ofMillis(3));
 
-  private static final Map<String, Long> SYSTEM_CALL_NUMBERS =
-      Map.of("Linux amd64", 314L, "Linux aarch64", 274L);
+  private record SystemCallNumbers(long getAttributes, long setAttributes) {}
 
-  private static final @Nullable Long SCHED_SETATTR =
-      SYSTEM_CALL_NUMBERS.get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
+  /** {@code sched_getattr(2)} and {@code sched_setattr(2)}, which glibc wraps only since 2.41. */
+  private static final @Nullable SystemCallNumbers NUMBERS =
+      Map.of(
+              "Linux amd64", new SystemCallNumbers(315, 314),
+              "Linux aarch64", new SystemCallNumbers(275, 274))
+          .get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
 
   private static final MethodHandle SYSCALL = linkSyscall();
+  private static final long PROCESS_ID = ProcessHandle.current().pid();
+  private static final long CALLING_THREAD_ID = 0;
 
-  /** The size and the field offsets of {@code struct sched_attr}. Policy 0 is SCHED_OTHER. */
+  /** The size and the field offsets of {@code struct sched_attr}. */
   private static final int ATTRIBUTES_BYTES = 48;
 
   private static final int NICE_OFFSET = 16;
   private static final int RUNTIME_OFFSET = 24;
 
-  private final int nice;
+  private final int niceIncrement;
   private final Duration timeSlice;
 
-  ThreadPriority(int nice, Duration timeSlice) {
-    this.nice = nice;
+  ThreadPriority(int niceIncrement, Duration timeSlice) {
+    this.niceIncrement = niceIncrement;
     this.timeSlice = timeSlice;
   }
 
   /** Applies to the calling thread or, from a virtual thread, to its present carrier. */
   public void applyToCurrentThread() {
-    if (SCHED_SETATTR == null) {
+    if (NUMBERS == null) {
       return;
     }
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-      attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
-      attributes.set(JAVA_INT, NICE_OFFSET, nice);
-      attributes.set(JAVA_LONG, RUNTIME_OFFSET, timeSlice.toNanos());
-      var _ = (long) SYSCALL.invokeExact((long) SCHED_SETATTR, 0L, attributes, 0L);
-    } catch (Throwable failure) {
-      throw new IllegalStateException("could not call sched_setattr: priority=" + this, failure);
+      if (invokeSyscall(NUMBERS.getAttributes(), PROCESS_ID, attributes, ATTRIBUTES_BYTES) == 0) {
+        // The kernel limits the sum to 19.
+        attributes.set(
+            JAVA_INT, NICE_OFFSET, attributes.get(JAVA_INT, NICE_OFFSET) + niceIncrement);
+        attributes.set(JAVA_LONG, RUNTIME_OFFSET, timeSlice.toNanos());
+        invokeSyscall(NUMBERS.setAttributes(), CALLING_THREAD_ID, attributes, 0);
+      }
     }
   }
 
@@ -74,12 +80,21 @@ public enum ThreadPriority {
             });
   }
 
+  private static long invokeSyscall(
+      long number, long threadId, MemorySegment attributes, long size) {
+    try {
+      return (long) SYSCALL.invokeExact(number, threadId, attributes, size, 0L);
+    } catch (Throwable failure) {
+      throw new IllegalStateException("could not make a system call: number=" + number, failure);
+    }
+  }
+
   @SuppressWarnings("restricted") // Nodes run with --enable-native-access.
   private static MethodHandle linkSyscall() {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(
         linker.defaultLookup().findOrThrow("syscall"),
-        FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
+        FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
         Linker.Option.firstVariadicArg(1));
   }
 }
