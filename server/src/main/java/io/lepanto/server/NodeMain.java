@@ -13,6 +13,10 @@ import org.slf4j.LoggerFactory;
 /** Runs one node in the foreground until the process receives SIGTERM or SIGINT. */
 public final class NodeMain {
   private static final int EXIT_START_FAILED = 1;
+
+  /** A smaller heap suggests a test cluster, for which a quick start matters more. */
+  public static final int MIN_QUERY_WARM_UP_HEAP_MEGABYTES = 1100;
+
   private static final int EXIT_USAGE = 2;
   private static final int EXIT_FATAL_ERROR = 3;
 

@@ -30,6 +30,10 @@ final class WarmUp implements AutoCloseable {
   private static final int CLIENT_COUNT = 8;
   private static final int BUDGET_COUNT = 64;
   private static final int NODE_MEMORY_MEGABYTES = 48;
+
+  /** Enough for queries to run on several drivers and not spill, as they will later. */
+  private static final int QUERY_NODE_MEMORY_MEGABYTES = 256;
+
   private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration START_POLL_INTERVAL = Duration.ofMillis(10);
 
@@ -74,7 +78,8 @@ final class WarmUp implements AutoCloseable {
       throws IOException {
     try (WarmUp warmUp = new WarmUp(parentDirectory)) {
       List<Integer> ports = chooseFreePorts();
-      warmUp.startNodes(ports);
+      warmUp.startNodes(
+          ports, queryDuration.isZero() ? NODE_MEMORY_MEGABYTES : QUERY_NODE_MEMORY_MEGABYTES);
       WarmUpQueries.runQueries(ports.getFirst(), warmUp.password, queryDuration);
       warmUp.connectClients(ports);
       warmUp.runRounds(duration.dividedBy(2), false);
@@ -107,7 +112,7 @@ final class WarmUp implements AutoCloseable {
     }
   }
 
-  private void startNodes(List<Integer> ports) throws IOException {
+  private void startNodes(List<Integer> ports, int memoryMegabytes) throws IOException {
     disk.deletePath(DIRECTORY_NAME);
     disk.createDirectories(DIRECTORY_NAME);
     Path secretFile = Files.writeString(directory.resolve("secret"), password);
@@ -128,7 +133,7 @@ final class WarmUp implements AutoCloseable {
               directory.resolve("node-" + nodeId),
               secretFile,
               secretFile,
-              new ResourceLimits(NODE_MEMORY_MEGABYTES, 0, 0, CLIENT_COUNT),
+              new ResourceLimits(memoryMegabytes, 0, 0, CLIENT_COUNT),
               null);
       // A failed scratch node shows as a timeout, and must not stop the process.
       nodes.add(Node.startNode(configuration, _ -> {}));

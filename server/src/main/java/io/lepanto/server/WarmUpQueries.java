@@ -7,14 +7,15 @@ import java.util.List;
 
 /**
  * Synthetic tables and queries that make the JVM compile scans, exchanges and operators before a
- * node's first analytic query (journal/hash-operators.md).
+ * node's first analytic query (journal/first-query.md).
  */
 final class WarmUpQueries {
-  private static final long DEFAULT_DURATION_MILLIS = 6000;
-  private static final int MAX_ROUND_COUNT = 30;
+  /** About what the JVM needs to run and compile the queries, over all its cores. */
+  private static final long CPU_MILLIS = 24_000;
 
-  /** A smaller heap suggests a test cluster, for which a quick start matters more. */
-  private static final long MIN_HEAP_BYTES = 1100 << 20;
+  private static final long MIN_DURATION_MILLIS = 8_000;
+  private static final long MAX_DURATION_MILLIS = 20_000;
+  private static final int MAX_ROUND_COUNT = 20;
 
   /**
    * Has sorted, dense, sparse and nullable keys, every encoding, and more groups than a
@@ -44,6 +45,14 @@ final class WarmUpQueries {
       FROM generate_series(0::bigint, 399999) AS n
       """;
 
+  /** Adds deleted rows and rows in memtables. */
+  private static final String CHANGES =
+      """
+      UPDATE events SET size = 7 WHERE id < 3000;
+      UPDATE days SET flags = flags + 1 WHERE day = 1;
+      INSERT INTO parts SELECT n, 2, 1, n, 1, 1, 'A' FROM generate_series(0, 999) AS n
+      """;
+
   private static final List<String> QUERIES =
       List.of(
           """
@@ -64,14 +73,18 @@ final class WarmUpQueries {
             EXCEPT SELECT id FROM labels) AS t
           """,
           """
-          SELECT id, part, owner, note FROM parts JOIN days USING (day) JOIN events USING (id)
-          LEFT JOIN (SELECT id AS label, note FROM labels) AS notes USING (label)
-          WHERE (code # flags) & 1023 < 4 ORDER BY 3, 1, 2 LIMIT 50
+          SELECT id, part, owner, note, kind FROM parts JOIN days USING (day) JOIN events USING (id)
+          LEFT JOIN (SELECT id * 2 AS label, kind, note FROM labels) AS notes USING (label)
+          WHERE (code # flags) & 1023 < 4 ORDER BY 5, 3, 1, 2
           """,
           """
-          SELECT weight, count(*), sum(total) FROM parts
-          JOIN (SELECT code, count(*) AS total FROM parts WHERE day = 1 GROUP BY 1) AS t USING (code)
-          WHERE day = 0 GROUP BY 1
+          SELECT a.weight, count(*), sum(b.id)
+          FROM parts a JOIN parts b ON a.code >> 29 << 9 = b.code >> 29 << 9
+          WHERE a.code > 5 AND b.code > 5 AND b.day = 0 GROUP BY 1
+          """,
+          """
+          SELECT least((id * 7919 + days.day * 104729) % 99991, 90000), count(*), sum(weight)
+          FROM parts, days WHERE days.day < 3 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10
           """,
           """
           SELECT state, code <> flags, bit_count(code | flags) > 20, sum(price * (1 - price)),
@@ -90,7 +103,12 @@ final class WarmUpQueries {
   /** Returns the time limit, which the JVM option {@code -Dlepanto.queryWarmUpMillis} overrides. */
   static Duration chooseDuration() {
     long defaultMillis =
-        Runtime.getRuntime().maxMemory() < MIN_HEAP_BYTES ? 0 : DEFAULT_DURATION_MILLIS;
+        Runtime.getRuntime().maxMemory() >> 20 < NodeMain.MIN_QUERY_WARM_UP_HEAP_MEGABYTES
+            ? 0
+            : Math.clamp(
+                CPU_MILLIS / Runtime.getRuntime().availableProcessors(),
+                MIN_DURATION_MILLIS,
+                MAX_DURATION_MILLIS);
     return Duration.ofMillis(Long.getLong("lepanto.queryWarmUpMillis", defaultMillis));
   }
 
@@ -105,7 +123,7 @@ final class WarmUpQueries {
     long deadlineNanos = System.nanoTime() + duration.toNanos();
     try (LoopbackClient client = new LoopbackClient(port)) {
       client.logIn(password);
-      boolean hasSucceeded = client.runQuery(SCHEMA);
+      boolean hasSucceeded = client.runQuery(SCHEMA) && client.runQuery(CHANGES);
       int roundCount = 0;
       do {
         for (String query : QUERIES) {

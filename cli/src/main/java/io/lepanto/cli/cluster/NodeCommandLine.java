@@ -1,5 +1,6 @@
 package io.lepanto.cli.cluster;
 
+import io.lepanto.server.NodeMain;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,6 +35,9 @@ public final class NodeCommandLine {
     command.addAll(buildHeapOptions(heapMegabytes));
     // Shallower inlining halves the compiler's CPU time in the first minute of traffic.
     command.addAll(List.of("-XX:MaxInlineLevel=6", "-XX:InlineSmallCode=800"));
+    command.addAll(
+        CompilerOptions.buildOptions(
+            heapMegabytes == 0 || heapMegabytes >= NodeMain.MIN_QUERY_WARM_UP_HEAP_MEGABYTES));
     command.add("-XX:+UseCompactObjectHeaders");
     command.add("-XX:ActiveProcessorCount=" + processorCount);
     command.add("-Dio.netty.leakDetection.level=disabled");
