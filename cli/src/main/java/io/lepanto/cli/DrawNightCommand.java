@@ -9,6 +9,7 @@ import io.lepanto.workload.Phase;
 import io.lepanto.workload.ResultPrinter;
 import io.lepanto.workload.RunPlan;
 import io.lepanto.workload.RunResult;
+import io.lepanto.workload.Soak;
 import io.lepanto.workload.data.Dataset;
 import io.lepanto.workload.data.DatasetParameters;
 import io.lepanto.workload.data.Part;
@@ -16,6 +17,7 @@ import io.lepanto.workload.load.LoadOptions;
 import io.lepanto.workload.sales.SalesOptions;
 import io.lepanto.workload.sql.Database;
 import io.lepanto.workload.sql.Dialect;
+import io.lepanto.workload.sql.ServerDatabase;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
@@ -24,6 +26,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -126,6 +129,18 @@ final class DrawNightCommand implements Callable<Integer> {
   long bulkLoadTickets;
 
   @Option(
+      names = "--soak-seconds",
+      paramLabel = "S",
+      description = "Afterwards, sell and repeat the report for S seconds, and print what grows.")
+  int soakSeconds;
+
+  @Option(
+      names = "--soak-interval-seconds",
+      paramLabel = "S",
+      description = "The time that each line of the soak covers. Default: ${DEFAULT-VALUE}.")
+  int soakIntervalSeconds = 60;
+
+  @Option(
       names = "--drop-existing",
       description = "Drop tables with the workload's names even if no earlier run created them.")
   boolean dropsExistingTables;
@@ -162,6 +177,7 @@ final class DrawNightCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--fault needs a local cluster: --nodes or --dir");
     }
     RunPlan plan = createPlan();
+    checkSoakOptions(plan);
     Dataset dataset = data.createDataset();
     if (jsonFile != null) {
       Files.createDirectories(jsonFile.toAbsolutePath().resolveSibling(""));
@@ -176,6 +192,11 @@ final class DrawNightCommand implements Callable<Integer> {
           reportResult(result.get());
         }
         isSuccessful = result.map(RunResult::isSuccessful).orElse(true);
+        if (soakSeconds > 0 && isSuccessful) {
+          isSuccessful = false; // An exception prints the nodes' logs too.
+          isSuccessful =
+              runSoak(cluster, (ServerDatabase) database, dataset, plan, result.orElseThrow());
+        }
       } finally {
         if (!isSuccessful && cluster != null) {
           System.err.print(cluster.readLogTails()); // A temporary cluster's logs are about to go.
@@ -183,6 +204,37 @@ final class DrawNightCommand implements Callable<Integer> {
       }
       return isSuccessful ? ExitCode.OK : ExitCode.SOFTWARE;
     }
+  }
+
+  private void checkSoakOptions(RunPlan plan) {
+    DatasetParameters.checkRange("soak-seconds", soakSeconds, 0, Integer.MAX_VALUE);
+    DatasetParameters.checkRange(
+        "soak-interval-seconds", soakIntervalSeconds, 1, Integer.MAX_VALUE);
+    if (soakSeconds > 0
+        && (plan.sales().rate() == 0 || !phases.contains(Phase.VERIFY) || partCount > 1)) {
+      throw new IllegalArgumentException(
+          "--soak-seconds needs a --rate above 0, the phase verify and one part");
+    }
+  }
+
+  private boolean runSoak(
+      @Nullable LocalCluster cluster,
+      ServerDatabase database,
+      Dataset dataset,
+      RunPlan plan,
+      RunResult result)
+      throws IOException, SQLException, InterruptedException {
+    Soak.MetricSource metrics = cluster == null ? Map::of : cluster.getAccess()::sumMetrics;
+    return new Soak(
+            database,
+            dataset,
+            plan,
+            metrics,
+            new PrintWriter(System.out, false, Charset.defaultCharset()))
+        .runSoak(
+            result.night(),
+            Duration.ofSeconds(soakSeconds),
+            Duration.ofSeconds(soakIntervalSeconds));
   }
 
   private RunPlan createPlan() {
