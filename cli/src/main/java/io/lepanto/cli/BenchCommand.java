@@ -18,6 +18,7 @@ import picocli.CommandLine.Option;
       DrawNightCommand.class,
       CapacityCommand.class,
       TerminalsCommand.class,
+      LoadCommand.class,
       TpchCommand.class
     })
 final class BenchCommand {
