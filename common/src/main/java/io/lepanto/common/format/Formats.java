@@ -5,9 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.type.DateTimes;
 import io.lepanto.common.type.Utf8;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /** The primitives that the codecs share: ASCII digits and big-endian integers. */
 final class Formats {
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private Formats() {}
 
   static String decodeText(byte[] source, int offset, int length) {
@@ -86,6 +92,9 @@ final class Formats {
 
   /** Reads a signed integer of {@code byteCount} bytes. */
   static long readBigEndian(byte[] source, int offset, int byteCount) {
+    if (offset + Long.BYTES <= source.length) {
+      return (long) LONG.get(source, offset) >> (Long.SIZE - Byte.SIZE * byteCount);
+    }
     long value = source[offset];
     for (int index = offset + 1; index < offset + byteCount; index++) {
       value = value << Byte.SIZE | (source[index] & 0xff);

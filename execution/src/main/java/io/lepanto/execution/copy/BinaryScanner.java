@@ -34,6 +34,9 @@ final class BinaryScanner extends RecordScanner {
       skipHeader();
     }
     lineNumber++;
+    if (findBufferedRecord()) {
+      return true;
+    }
     if (!input.requestBytes(1)) {
       return false;
     }
@@ -60,6 +63,29 @@ final class BinaryScanner extends RecordScanner {
     recordStart = input.position + Short.BYTES;
     consumeScannedBytes();
     recordEnd = input.position;
+    return true;
+  }
+
+  /** Finds a well-formed record that has arrived in full, or returns false and changes nothing. */
+  private boolean findBufferedRecord() {
+    byte[] bytes = input.bytes;
+    int limit = Math.min(input.limit, input.position + InputBuffer.MAX_ROW_BYTES);
+    int offset = input.position + Short.BYTES;
+    if (offset > limit
+        || (bytes[offset - 2] << Byte.SIZE | (bytes[offset - 1] & 0xFF)) != starts.length) {
+      return false;
+    }
+    for (int fieldIndex = 0; fieldIndex < starts.length; fieldIndex++) {
+      int remaining = limit - offset - Integer.BYTES;
+      int length = remaining < 0 ? Integer.MIN_VALUE : (int) INT.get(bytes, offset);
+      if (length < NULL_LENGTH || length > remaining) {
+        return false;
+      }
+      offset += Integer.BYTES + Math.max(length, 0);
+    }
+    recordStart = input.position + Short.BYTES;
+    recordEnd = offset;
+    input.position = offset;
     return true;
   }
 

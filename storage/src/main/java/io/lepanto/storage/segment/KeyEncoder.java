@@ -57,17 +57,45 @@ public final class KeyEncoder {
     data[offset] = (byte) slice;
     for (int column = 0; column < columnCount; column++) {
       long value = ((LongVector) keyColumns.getColumn(column)).getValues()[row];
-      LittleEndian.setLong(
-          data, offset + 1 + column * Long.BYTES, Long.reverseBytes(value ^ Long.MIN_VALUE));
+      writeValue(data, offset, column, value);
     }
   }
 
   /** Replaces the content of {@code keys} with the keys of all rows of {@code keyColumns}. */
   public void encodeKeys(int slice, RowBatch keyColumns, BytesVector keys) {
     keys.clear();
-    for (int row = 0; row < keyColumns.getRowCount(); row++) {
-      appendKey(slice, keyColumns, row, keys);
+    int rowCount = keyColumns.getRowCount();
+    if (!isFixedWidth) {
+      for (int row = 0; row < rowCount; row++) {
+        appendKey(slice, keyColumns, row, keys);
+      }
+      return;
     }
+    if (rowCount == 0) {
+      return;
+    }
+    // All keys take one allocation, which is then divided and filled column by column.
+    int width = 1 + keyColumns.getColumnCount() * Long.BYTES;
+    keys.reset(rowCount);
+    int offset = keys.allocateValue(0, Math.multiplyExact(rowCount, width));
+    byte[] data = keys.getData();
+    Arrays.fill(keys.getLengths(), 0, rowCount, width);
+    int[] starts = keys.getStarts();
+    for (int row = 0; row < rowCount; row++) {
+      starts[row] = offset + row * width;
+      data[starts[row]] = (byte) slice;
+    }
+    for (int column = 0; column < keyColumns.getColumnCount(); column++) {
+      long[] values = ((LongVector) keyColumns.getColumn(column)).getValues();
+      for (int row = 0; row < rowCount; row++) {
+        writeValue(data, starts[row], column, values[row]);
+      }
+    }
+  }
+
+  private static void writeValue(byte[] data, int keyStart, int column, long value) {
+    LittleEndian.setLong(
+        data, keyStart + 1 + column * Long.BYTES, Long.reverseBytes(value ^ Long.MIN_VALUE));
   }
 
   public static List<Object> getKeyValues(RowBatch keyColumns, int row) {

@@ -6,7 +6,6 @@ import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.storage.StagedChunk;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 
@@ -82,47 +81,13 @@ public final class StagedSegmentBuilder {
     for (int slice = 0; slice < Partitioning.SLICE_COUNT; slice++) {
       RowBatch rows = rowsBySlice.apply(slice);
       keyEncoder.encodeKeys(slice, rows.selectColumns(keyColumns), keys);
-      int[] order = new int[rows.getRowCount()];
-      Arrays.setAll(order, row -> row);
-      if (!isStrictlyAscending(keys, order)) {
-        sortRows(keys, order, 0, order.length, new int[order.length]);
-        isUnique = isUnique && isStrictlyAscending(keys, order);
-      }
+      KeySorter sorter = new KeySorter(keys);
+      isUnique &= sorter.sortKeys();
+      int[] order = sorter.getOrder();
       SourceRows source =
           new SourceRows(rows, keys, null, null, new boolean[rows.getColumnCount()][]);
       writer.appendRows(source, order, 0, order.length);
     }
     return isUnique;
-  }
-
-  private static boolean isStrictlyAscending(BytesVector keys, int[] order) {
-    for (int index = 1; index < order.length; index++) {
-      if (keys.compareValues(order[index - 1], keys, order[index]) >= 0) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /**
-   * Merge-sorts {@code order[from, to)} by key, skipping the merges of halves that are in order.
-   */
-  private static void sortRows(BytesVector keys, int[] order, int from, int to, int[] buffer) {
-    if (to - from < 2) {
-      return;
-    }
-    int middle = (from + to) >>> 1;
-    sortRows(keys, order, from, middle, buffer);
-    sortRows(keys, order, middle, to, buffer);
-    if (keys.compareValues(order[middle - 1], keys, order[middle]) <= 0) {
-      return;
-    }
-    System.arraycopy(order, from, buffer, from, middle - from);
-    int left = from;
-    int right = middle;
-    for (int target = from; left < middle; target++) {
-      boolean takesRight = right < to && keys.compareValues(order[right], keys, buffer[left]) < 0;
-      order[target] = takesRight ? order[right++] : buffer[left++];
-    }
   }
 }

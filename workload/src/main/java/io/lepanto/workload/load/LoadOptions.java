@@ -15,7 +15,7 @@ public record LoadOptions(
     int transactionTickets,
     boolean dropsExistingTables,
     long bulkTicketCount) {
-  public static final int DEFAULT_TRANSACTION_TICKETS = 500_000;
+  public static final int DEFAULT_TRANSACTION_TICKETS = 1_000_000;
   public static final LoadOptions DEFAULT =
       new LoadOptions(0, DEFAULT_TRANSACTION_TICKETS, false, 0);
 
@@ -27,9 +27,9 @@ public record LoadOptions(
     DatasetParameters.checkRange("bulk-load-tickets", bulkTicketCount, 0, Long.MAX_VALUE);
   }
 
-  /** Returns the connection count, by default no more than two for each core of this machine. */
+  /** Returns the connection count, by default no more than four for each core of this machine. */
   public int chooseConnectionCount(int nodeCount) {
-    int coreLimit = 2 * Runtime.getRuntime().availableProcessors();
+    int coreLimit = 4 * Runtime.getRuntime().availableProcessors();
     return connectionCount > 0
         ? connectionCount
         : Math.min(coreLimit, Math.max(MIN_DEFAULT_CONNECTIONS, 2 * nodeCount));
