@@ -6,6 +6,7 @@ import io.lepanto.execution.security.QueryTexts;
  * One client session. Times are in microseconds since the Unix epoch.
  *
  * @param state as in PostgreSQL's {@code pg_stat_activity}
+ * @param transactionStartMicros 0 outside a transaction
  * @param queryStartMicros when the current or last exchange with the client began
  * @param query the text of the current or last statement
  */
@@ -13,9 +14,12 @@ public record SessionStatus(
     int processId,
     String userName,
     String applicationName,
+    String clientAddress,
     String state,
     long startMicros,
+    long transactionStartMicros,
     long queryStartMicros,
+    long stateChangeMicros,
     String query) {
   /** The low bits of a process id number the sessions of a node, and the others name the node. */
   public static final int SESSION_INDEX_BITS = 20;

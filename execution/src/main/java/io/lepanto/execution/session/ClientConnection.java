@@ -13,6 +13,9 @@ public interface ClientConnection {
    */
   boolean isWritable();
 
+  /** Returns the client's IP address as text. Any thread may call it. */
+  String getClientAddress();
+
   /** Stops or resumes reading. Requests that were already read still arrive. */
   void setReadEnabled(boolean isEnabled);
 

@@ -122,7 +122,8 @@ public final class Session {
 
   /** May be called from any thread. */
   SessionStatus describeSession() {
-    return activity.describeSession(state.cancelKey.processId(), state.getTransaction());
+    return activity.describeSession(
+        state.cancelKey.processId(), connection.getClientAddress(), state.getTransaction());
   }
 
   CancelKey getCancelKey() {
@@ -446,7 +447,7 @@ public final class Session {
   }
 
   private void finishSync() {
-    activity.markIdle();
+    activity.markIdle(state.getTransaction().getState() != State.IMPLICIT);
     isSkippingToSync = false;
     isBetweenTransactions =
         state.getTransaction().getState() == State.IMPLICIT && state.steps.isEmpty();

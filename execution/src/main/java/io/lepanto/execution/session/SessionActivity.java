@@ -12,7 +12,10 @@ final class SessionActivity {
   private final SessionMetrics metrics;
   private final long startMicros;
   private boolean isActive;
+  private boolean isInTransaction;
+  private long transactionStartNanos;
   private long activationNanos;
+  private long stateChangeNanos;
   private String statementText = "";
 
   SessionActivity(Clock clock, SessionMetrics metrics) {
@@ -20,6 +23,7 @@ final class SessionActivity {
     this.metrics = metrics;
     startMicros = clock.getEpochMicros();
     activationNanos = clock.getNanos();
+    stateChangeNanos = activationNanos;
   }
 
   /** Notes that the session serves a request. The first after a Sync starts an exchange. */
@@ -27,11 +31,15 @@ final class SessionActivity {
     if (!isActive) {
       isActive = true;
       activationNanos = clock.getNanos();
+      stateChangeNanos = activationNanos;
+      transactionStartNanos = isInTransaction ? transactionStartNanos : activationNanos;
     }
   }
 
-  void markIdle() {
+  void markIdle(boolean keepsTransaction) {
     isActive = false;
+    isInTransaction = keepsTransaction;
+    stateChangeNanos = clock.getNanos();
   }
 
   void setStatement(ParsedStatement statement) {
@@ -43,7 +51,8 @@ final class SessionActivity {
     metrics.getCommitLatencies().recordDuration(clock.getNanos() - activationNanos);
   }
 
-  SessionStatus describeSession(int processId, SessionTransaction transaction) {
+  SessionStatus describeSession(
+      int processId, String clientAddress, SessionTransaction transaction) {
     String state =
         isActive
             ? "active"
@@ -56,9 +65,16 @@ final class SessionActivity {
         processId,
         transaction.getSettings().getValue(Setting.SESSION_AUTHORIZATION),
         transaction.getSettings().getValue(Setting.APPLICATION_NAME),
+        clientAddress,
         state,
         startMicros,
-        clock.getEpochMicros() - (clock.getNanos() - activationNanos) / 1000,
+        isActive || isInTransaction ? convertToMicros(transactionStartNanos) : 0,
+        convertToMicros(activationNanos),
+        convertToMicros(stateChangeNanos),
         SessionStatus.abbreviateQuery(statementText));
+  }
+
+  private long convertToMicros(long nanos) {
+    return clock.getEpochMicros() - (clock.getNanos() - nanos) / 1000;
   }
 }

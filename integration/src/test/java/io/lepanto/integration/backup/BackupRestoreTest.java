@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.integration.Clusters;
 import io.lepanto.integration.Jdbc;
+import io.lepanto.integration.SharedServers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks what a backup contains, and that a damaged or incomplete one is refused. */
@@ -103,6 +105,9 @@ class BackupRestoreTest {
     flipBit(file);
     try (LocalCluster cluster = Clusters.startStableCluster(directory, 2, 384);
         Connection connection = cluster.openConnection(1)) {
+      executeSql(connection, "CREATE ROLE clerk");
+      runCommand(cluster, "restore", backup).assertFailure("\"clerk\" already exists");
+      executeSql(connection, "DROP ROLE clerk; CREATE TABLE heap (a integer); DROP TABLE heap");
       runCommand(cluster, "restore", backup).assertFailure(file + " is damaged: checksum=");
       for (String sql :
           List.of(
@@ -136,6 +141,32 @@ class BackupRestoreTest {
         assertThatThrownBy(() -> executeSql(clerk, "TABLE heap"))
             .hasMessageContaining("permission denied");
       }
+    }
+  }
+
+  @Test
+  @ExtendWith(SharedServers.class)
+  void exportsTableAsOfSnapshotAndNeverOverwrites(LocalCluster cluster) throws Exception {
+    try (Connection exporter = cluster.openConnection(0);
+        Connection owner = cluster.openConnection(1)) {
+      executeSql(
+          owner, "CREATE TABLE exported_once (id integer PRIMARY KEY) DISTRIBUTED REPLICATED");
+      executeSql(owner, "INSERT INTO exported_once VALUES (1), (2)");
+      executeSql(exporter, "BEGIN READ ONLY; SELECT pg_export_snapshot()");
+      executeSql(owner, "INSERT INTO exported_once VALUES (3)");
+      executeSql(owner, "DROP TABLE exported_once");
+      String export =
+          "CALL lepanto_export_rows('exported_once', 0, 65535, '%s')"
+              .formatted(directory.resolve("rows.copy"));
+
+      assertThat(readSortedRows(exporter, "CALL lepanto_list_definitions()"))
+          .anyMatch(row -> row.contains("CREATE TABLE exported_once"));
+      assertThat(queryValue(exporter, export)).isEqualTo("2");
+      assertThatThrownBy(() -> executeSql(exporter, export))
+          .hasMessageContaining("FileAlreadyExists");
+      assertThatThrownBy(
+              () -> executeSql(owner, "CALL lepanto_export_rows('t', 0, 1, 'rows.copy')"))
+          .hasMessageContaining("absolute path");
     }
   }
 

@@ -6,6 +6,7 @@ import static io.lepanto.integration.Jdbc.queryValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.cli.cluster.LocalCluster;
+import io.lepanto.client.ClusterEndpoints;
 import io.lepanto.integration.Clusters;
 import io.lepanto.integration.Jdbc;
 import io.lepanto.integration.SharedServers;
@@ -20,6 +21,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.InstanceOfAssertFactories;
@@ -86,8 +88,12 @@ class SystemTablesTest {
                   "concat_ws(' ', mode, granted, gateway_node_id, fragment_id = lepanto_fragment(7))",
                   locks))
           .containsExactly("exclusive t 1 t");
-      assertThat(readRows(operator, "state", "pg_stat_activity WHERE pid = " + pid))
-          .containsExactly("idle in transaction");
+      assertThat(
+              readRows(
+                  operator,
+                  "concat_ws(', ', state, client_addr, wait_event, xact_start < clock_timestamp())",
+                  "pg_stat_activity WHERE pid = " + pid))
+          .containsExactly("idle in transaction, 127.0.0.1, ClientRead, t");
 
       assertThat(queryValue(operator, "SELECT pg_terminate_backend(" + pid + ")")).isEqualTo("t");
 
@@ -132,6 +138,30 @@ class SystemTablesTest {
       }
       executeSql(operator, "SELECT pg_terminate_backend(" + pid + "); DROP ROLE monitored_clerk");
       assertThat(sqlState.get()).isEqualTo("57P01");
+    }
+  }
+
+  @Test
+  void listsMoreSessionsThanOneMessageHolds(LocalCluster cluster) throws Exception {
+    List<Connection> terminals = new ArrayList<>();
+    try (Connection operator = cluster.openConnection(0)) {
+      ClusterEndpoints endpoints =
+          cluster.getEndpoints().withProperty("ApplicationName", "monitored");
+      while (terminals.size() < 510) {
+        terminals.add(endpoints.openConnection(1, Duration.ofMinutes(1), Duration.ZERO));
+      }
+
+      assertThat(
+              readRows(
+                  operator,
+                  "pid",
+                  "pg_stat_activity WHERE application_name = 'monitored' AND xact_start IS NULL"))
+          .hasSize(510)
+          .doesNotHaveDuplicates();
+    } finally {
+      for (Connection terminal : terminals) {
+        terminal.close();
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import io.lepanto.execution.session.Session;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.EventExecutor;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -107,6 +108,13 @@ final class SessionLink implements ClientConnection {
       writer.writeResponse(response);
     }
     channel.writeAndFlush(buffer, channel.voidPromise());
+  }
+
+  @Override
+  public String getClientAddress() {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? address.getAddress().getHostAddress()
+        : "";
   }
 
   @Override

@@ -44,11 +44,7 @@ final class CompactionPolicy {
   /** Returns the inputs of the next compaction, or none. */
   static List<SegmentRun> selectInputs(
       List<SegmentRun> runs, long horizon, Set<DataFile> sparseFiles) {
-    List<SegmentRun> deadRuns =
-        runs.stream().filter(run -> isDead(run, run.getDeleteVector(), horizon)).toList();
-    if (!deadRuns.isEmpty()) {
-      return deadRuns;
-    }
+
     NavigableMap<Integer, List<SegmentRun>> tiers = new TreeMap<>();
     for (SegmentRun run : runs) {
       if (run.getVersionCount() < LARGE_ROW_COUNT) {
@@ -70,8 +66,13 @@ final class CompactionPolicy {
     }
 
     for (SegmentRun run : runs) {
-      if (run.getDeleteVector().countDeletedRows(horizon) >= DEAD_SHARE * run.getVersionCount()
-          || isWorthPurgingBulkDeletions(run, horizon)
+      long deadCount = run.getDeleteVector().countDeletedRows(horizon);
+      if (deadCount == run.getVersionCount()) {
+        return runs.stream()
+            .filter(other -> isDead(other, other.getDeleteVector(), horizon))
+            .toList();
+      } else if (deadCount >= DEAD_SHARE * run.getVersionCount()
+          || (deadCount > 0 && isWorthPurgingBulkDeletions(run, horizon))
           || isWorthCopyingValues(run.getSegment(), sparseFiles)) {
         return List.of(run);
       }

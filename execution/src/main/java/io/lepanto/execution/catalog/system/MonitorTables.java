@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -52,6 +53,15 @@ final class MonitorTables {
   private record SessionRow(SessionStatus session, boolean isVisible) {
     @Nullable Object hideUnlessVisible(Object value) {
       return isVisible ? value : null;
+    }
+
+    @Nullable Object readTime(ToLongFunction<SessionStatus> accessor) {
+      long micros = accessor.applyAsLong(session);
+      return micros == 0 ? null : hideUnlessVisible(DateTimes.convertUnixMicros(micros));
+    }
+
+    boolean isIdle() {
+      return isVisible && session.state().startsWith("idle");
     }
   }
 
@@ -132,16 +142,23 @@ final class MonitorTables {
         .addInteger("node_id", row -> SessionStatus.getNodeId(row.session().processId()))
         .addText("usename", row -> row.session().userName())
         .addText("application_name", row -> row.session().applicationName())
+        .addText("client_addr", row -> row.hideUnlessVisible(row.session().clientAddress()))
+        .addColumns(
+            DataType.TIMESTAMPTZ, "backend_start", row -> row.readTime(SessionStatus::startMicros))
         .addColumns(
             DataType.TIMESTAMPTZ,
-            "backend_start",
-            row -> row.hideUnlessVisible(DateTimes.convertUnixMicros(row.session().startMicros())))
+            "xact_start",
+            row -> row.readTime(SessionStatus::transactionStartMicros))
         .addColumns(
             DataType.TIMESTAMPTZ,
             "query_start",
-            row ->
-                row.hideUnlessVisible(
-                    DateTimes.convertUnixMicros(row.session().queryStartMicros())))
+            row -> row.readTime(SessionStatus::queryStartMicros))
+        .addColumns(
+            DataType.TIMESTAMPTZ,
+            "state_change",
+            row -> row.readTime(SessionStatus::stateChangeMicros))
+        .addText("wait_event_type", row -> row.isIdle() ? "Client" : null)
+        .addText("wait_event", row -> row.isIdle() ? "ClientRead" : null)
         .addText("state", row -> row.hideUnlessVisible(row.session().state()))
         .addText("query", row -> row.isVisible() ? row.session().query() : HIDDEN_TEXT)
         .addText("backend_type", _ -> "client backend")
