@@ -36,7 +36,7 @@ public record NodeStatus(
 
   static Replica describeReplica(ReplicaStatus status) {
     String detail =
-        status.totalBytes() > 0
+        status.totalBytes() > 0 && !status.isInSync()
             ? "copied %d of %d MB"
                 .formatted(status.copiedBytes() / 1_000_000, status.totalBytes() / 1_000_000)
             : "";

@@ -63,6 +63,10 @@ final class InboundConnection extends ConnectionHandler {
     }
     byte[] proof = network.getHandshake().computeProof(Side.ACCEPTOR, hello, nonce);
     EventLoopGroup group = network.getGroup(origin.nodeId(), origin.trafficClass());
+    if (group.isShuttingDown()) {
+      channel.close();
+      return;
+    }
     // The dialer sends nothing more before this reply, so no read races with the move.
     Runnable sendChallenge = () -> channel.writeAndFlush(Unpooled.wrappedBuffer(nonce, proof));
     channel
