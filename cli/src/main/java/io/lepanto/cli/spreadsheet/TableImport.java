@@ -199,9 +199,12 @@ public final class TableImport {
     long copyLine = Long.parseLong(position.group(1));
     long line = copyLine + requireNonNull(lineOffsets.floorEntry(copyLine)).getValue();
     return new SQLException(
-        "line %d%s: %s"
+        "line %d%s: %s%s"
             .formatted(
-                line, Objects.requireNonNullElse(position.group(2), ""), report.getMessage()),
+                line,
+                Objects.requireNonNullElse(position.group(2), ""),
+                report.getMessage(),
+                report.getDetail() == null ? "" : ". " + report.getDetail()),
         failure.getSQLState(),
         failure);
   }

@@ -49,7 +49,7 @@ record PreparedStatement(ParsedStatement statement, StatementShape shape) {
 
   /** Fails if DDL has changed what the client was told about the statement. */
   private void checkShape(@Nullable CompiledQuery query) {
-    if (query != null && !query.shape().equals(shape)) {
+    if (query != null && !query.shape().hasSameTypes(shape)) {
       throw new DatabaseException(
               SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
           .withField(ErrorField.ROUTINE, "RevalidateCachedQuery");

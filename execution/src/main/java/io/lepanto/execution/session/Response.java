@@ -1,6 +1,7 @@
 package io.lepanto.execution.session;
 
 import io.lepanto.common.error.ErrorReport;
+import io.lepanto.sql.analyzer.ColumnOrigin;
 import java.util.List;
 
 /** A message to an authenticated client, named as in the PostgreSQL protocol. */
@@ -42,7 +43,13 @@ public sealed interface Response {
 
   record RowDescription(List<Field> fields) implements Response {}
 
-  record Field(String name, int typeOid, int typeSize, int typeModifier, boolean isBinary) {}
+  record Field(
+      String name,
+      ColumnOrigin origin,
+      int typeOid,
+      int typeSize,
+      int typeModifier,
+      boolean isBinary) {}
 
   /** One DataRow message for each row of {@code rows}. */
   record DataRows(RowChunk rows) implements Response {}

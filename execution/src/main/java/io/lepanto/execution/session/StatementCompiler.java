@@ -279,7 +279,8 @@ final class StatementCompiler {
         analyzed.columnNames(),
         analyzed.returnsRows()
             ? analyzed.root().getOutputs().stream().map(Column::type).toList()
-            : List.of());
+            : List.of(),
+        analyzed.columnOrigins());
   }
 
   private static DataType getType(int oid) {

@@ -5,6 +5,7 @@ import io.lepanto.common.format.TypeCodec;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeOids;
 import io.lepanto.execution.copy.TupleEncoder;
+import io.lepanto.sql.analyzer.ColumnOrigin;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,14 +18,28 @@ record StatementShape(
     List<DataType> parameterTypes,
     boolean returnsRows,
     List<String> columnNames,
-    List<DataType> columnTypes) {
+    List<DataType> columnTypes,
+    List<ColumnOrigin> columnOrigins) {
   static StatementShape createWithoutRows(List<DataType> parameterTypes) {
-    return new StatementShape(parameterTypes, false, List.of(), List.of());
+    return new StatementShape(parameterTypes, false, List.of(), List.of(), List.of());
   }
 
   static StatementShape createText(List<DataType> parameterTypes, String... columnNames) {
     List<DataType> columnTypes = Collections.nCopies(columnNames.length, DataType.TEXT);
-    return new StatementShape(parameterTypes, true, List.of(columnNames), columnTypes);
+    return new StatementShape(
+        parameterTypes,
+        true,
+        List.of(columnNames),
+        columnTypes,
+        Collections.nCopies(columnNames.length, ColumnOrigin.NONE));
+  }
+
+  /** Disregards the origins, which change whenever a table is rewritten. */
+  boolean hasSameTypes(StatementShape other) {
+    return returnsRows == other.returnsRows
+        && parameterTypes.equals(other.parameterTypes)
+        && columnNames.equals(other.columnNames)
+        && columnTypes.equals(other.columnTypes);
   }
 
   Response describeParameters() {
@@ -80,6 +95,7 @@ record StatementShape(
     DataType type = columnTypes.get(columnIndex);
     return new Response.Field(
         columnNames.get(columnIndex),
+        columnOrigins.get(columnIndex),
         TypeOids.getOid(type),
         TypeOids.getLength(type),
         TypeOids.getModifier(type),

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lepanto.cli.cluster.LocalCluster;
+import io.lepanto.integration.Jdbc;
 import io.lepanto.integration.SharedServers;
 import java.math.BigDecimal;
 import java.sql.BatchUpdateException;
@@ -15,10 +16,12 @@ import java.sql.DatabaseMetaData;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -196,6 +199,37 @@ final class JdbcTest {
       assertThat(readRows(metadata.getSchemas(), "TABLE_SCHEM")).contains("public");
       assertThat(readRows(metadata.getTypeInfo(), "TYPE_NAME")).contains("uuid", "interval");
       assertThat(metadata.getMaxColumnNameLength()).isEqualTo(63);
+    }
+  }
+
+  @Test
+  void namesSourceOfResultColumns() throws Exception {
+    try (Connection connection = openConnection("")) {
+      executeSql(connection, "CREATE TABLE sourced (id integer PRIMARY KEY, label text)");
+      try (PreparedStatement query =
+          connection.prepareStatement(
+              "SELECT label AS l, id, id AS i, id + 1 FROM (SELECT * FROM sourced) s")) {
+        ResultSetMetaData columns = query.getMetaData();
+        List<String> sources = new ArrayList<>();
+        for (int column = 1; column <= columns.getColumnCount(); column++) {
+          sources.add(columns.getTableName(column) + " " + columns.isNullable(column));
+        }
+        assertThat(sources).containsExactly("sourced 1", "sourced 0", "sourced 0", " 2");
+      }
+    }
+  }
+
+  @Test
+  void seesEveryRelationOfCatalogWithSeveralPages() throws Exception {
+    String views = "SELECT count(*) FROM pg_class WHERE relname LIKE 'paged%'";
+    try (Connection connection = openConnection("")) {
+      executeSql(connection, "CREATE TABLE paged (id integer)");
+      for (int index = 0; index < 140; index++) {
+        executeSql(connection, "CREATE VIEW paged%d AS TABLE paged".formatted(index));
+      }
+      assertThat(Jdbc.queryValue(connection, views)).isEqualTo("141");
+      executeSql(connection, "DROP TABLE paged CASCADE");
+      assertThat(Jdbc.queryValue(connection, views)).isEqualTo("0");
     }
   }
 

@@ -117,7 +117,7 @@ final class MessageWriter {
     buffer.writeShort(fields.size());
     for (Response.Field field : fields) {
       writeString(field.name());
-      buffer.writeInt(0).writeShort(0); // The source table and column are not reported.
+      buffer.writeInt((int) field.origin().relationOid()).writeShort(field.origin().columnNumber());
       buffer.writeInt(field.typeOid()).writeShort(field.typeSize()).writeInt(field.typeModifier());
       buffer.writeShort(field.isBinary() ? 1 : 0);
     }
