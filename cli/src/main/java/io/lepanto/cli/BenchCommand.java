@@ -19,7 +19,11 @@ import picocli.CommandLine.Option;
       CapacityCommand.class,
       TerminalsCommand.class,
       LoadCommand.class,
-      TpchCommand.class
+      TpchCommand.class,
+      DataflowCommand.ExchangeCommand.class,
+      DataflowCommand.SkewCommand.class,
+      DataflowCommand.JoinsCommand.class,
+      DataflowCommand.FiltersCommand.class
     })
 final class BenchCommand {
   @Command(name = "export-csv", description = "Write the rows that draw-night loads as CSV files.")

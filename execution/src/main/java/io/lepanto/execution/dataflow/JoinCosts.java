@@ -20,8 +20,7 @@ record JoinCosts(
   private static final int ROW_OVERHEAD_BYTES = 16;
 
   /** To receive a row and build a table of it, relative to repartitioning it. */
-  private static final double BROADCAST_COST =
-      Double.parseDouble(System.getProperty("lepanto.bc", "1.5"));
+  private static final double BROADCAST_COST = 1.5;
 
   /** The shares of the query's memory for a broadcast input and for buffered probe rows. */
   private static final int BROADCAST_MEMORY_DIVISOR = 4;

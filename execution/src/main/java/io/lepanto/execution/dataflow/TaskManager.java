@@ -178,6 +178,9 @@ final class TaskManager {
   private ExchangeOptions createExchangeOptions(QueryOptions options) {
     return new ExchangeOptions(
         options.sharesCredit(),
+        options.creditBytes() == 0
+            ? ExchangeService.DEFAULT_CREDIT_BYTES
+            : Math.min(options.creditBytes(), ExchangeService.DEFAULT_CREDIT_BYTES),
         options.relayFanOut() != NodeTree.UNLIMITED_FAN_OUT,
         Math.clamp(
             memoryPool.getLimitBytes() / SEND_BUFFER_DIVISOR,

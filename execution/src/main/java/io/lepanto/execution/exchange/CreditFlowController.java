@@ -12,9 +12,6 @@ import java.util.concurrent.locks.ReentrantLock;
  * <p>Its lock also guards every {@link ExchangeReceiver} of the node, and callers must hold it.
  */
 final class CreditFlowController {
-  /** Enough that the link stays busy while some senders serve other receivers. */
-  private static final int MAX_GRANT_COUNT = Integer.getInteger("lepanto.grants", 16);
-
   private final ReentrantLock lock = new ReentrantLock();
   private final Deque<ExchangeReceiver> receivers = new ArrayDeque<>();
   private final long budgetBytes;
@@ -53,11 +50,11 @@ final class CreditFlowController {
   void grantCredit() {
     int idleReceiverCount = 0;
     while (grantedBytes < budgetBytes
-        && grantCount < MAX_GRANT_COUNT
+        && grantCount < ExchangeOptions.MAX_GRANT_COUNT
         && idleReceiverCount < receivers.size()) {
       ExchangeReceiver receiver = receivers.removeFirst();
       receivers.addLast(receiver);
-      int byteCount = receiver.grantNextOffer();
+      int byteCount = grantedBytes < receiver.getCreditBytes() ? receiver.grantNextOffer() : 0;
       if (byteCount == 0) {
         idleReceiverCount++;
       } else {

@@ -313,7 +313,13 @@ public final class Exchange {
     input
         .rows()
         .produce(
-            () -> new PageWriter(targets, routers.get(), input.representations(), bufferBytes));
+            () ->
+                new PageWriter(
+                    targets,
+                    routers.get(),
+                    input.representations(),
+                    bufferBytes,
+                    channels.getOptions().getChunkBytes()));
   }
 
   private <T> CompletableFuture<T> startReduction(

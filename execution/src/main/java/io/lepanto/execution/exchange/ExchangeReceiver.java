@@ -37,7 +37,7 @@ final class ExchangeReceiver {
   static final int ANY_SENDER = -1;
 
   /** Spreads the credit over senders, and bounds what a sender's transport has to queue. */
-  private static final int MAX_GRANTS_PER_SENDER = Integer.getInteger("lepanto.perSender", 4);
+  private static final int MAX_GRANTS_PER_SENDER = 4;
 
   /** What each sender may have in flight or queued if credit is not shared. */
   private static final int SENDER_WINDOW_BYTES = 256 << 10;
@@ -76,6 +76,7 @@ final class ExchangeReceiver {
   private final CreditFlowController controller;
   private final ExchangeMonitor monitor;
   private final boolean sharesCredit;
+  private final long creditBytes;
   private final Condition pagesAvailable;
   private final Condition localPageTaken;
   private final Inflow localInflow;
@@ -100,16 +101,21 @@ final class ExchangeReceiver {
   private @Nullable DatabaseException failure;
 
   ExchangeReceiver(
-      ExchangeId id, ExchangeService service, ExchangeMonitor monitor, boolean sharesCredit) {
+      ExchangeId id, ExchangeService service, ExchangeMonitor monitor, ExchangeOptions options) {
     this.id = id;
     this.service = service;
     this.monitor = monitor;
-    this.sharesCredit = sharesCredit;
+    sharesCredit = options.sharesCredit();
+    creditBytes = options.creditBytes();
     controller = service.getController();
     pagesAvailable = controller.getLock().newCondition();
     localPageTaken = controller.getLock().newCondition();
     localInflow = getInflow(service.getNodeId());
     lastGrantedSenderId = service.getNodeId();
+  }
+
+  long getCreditBytes() {
+    return creditBytes;
   }
 
   /** Starts to grant credit. */

@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * the chunks shrink, so the buffer does not grow. Thread-safe.
  */
 final class ExchangeSender {
-  private static final int MAX_CHUNK_BYTES = Integer.getInteger("lepanto.chunk", 64 << 10);
-
   /** What goes to one receiver. */
   private static final class Outflow {
     final Deque<Chunk> offeredChunks = new ArrayDeque<>(2);
@@ -53,7 +51,7 @@ final class ExchangeSender {
 
   /**
    * Creates a sender to {@code receiverIds}, each of which may get {@code maxUnsolicitedBytes}
-   * without credit. A quarter of {@code bufferBytes} is for open chunks, and half for offered ones.
+   * without credit. A quarter of the send buffer is for open chunks, and half for offered ones.
    */
   ExchangeSender(
       ExchangeId id,
@@ -61,13 +59,14 @@ final class ExchangeSender {
       Rpc rpc,
       ExchangeMonitor monitor,
       long maxUnsolicitedBytes,
-      long bufferBytes) {
+      ExchangeOptions options) {
+    long bufferBytes = options.sendBufferBytes();
     this.id = id;
     this.rpc = rpc;
     this.monitor = monitor;
     this.maxUnsolicitedBytes = maxUnsolicitedBytes;
     maxOfferedBytes = bufferBytes / 2;
-    chunkBytes = Math.min(MAX_CHUNK_BYTES, bufferBytes / 4 / receiverIds.size());
+    chunkBytes = Math.min(options.getChunkBytes(), bufferBytes / 4 / receiverIds.size());
     receiverIds.forEach(receiverId -> outflows.put(receiverId, new Outflow()));
   }
 

@@ -8,7 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** A node's exchange endpoint. It routes messages to queries, which share one credit budget. */
 public final class ExchangeService {
   /** About 8 ms of a 1 Gbit/s link, which bounds the queueing that an exchange can cause. */
-  public static final long DEFAULT_CREDIT_BYTES = Integer.getInteger("lepanto.credit", 1 << 20);
+  public static final long DEFAULT_CREDIT_BYTES = 1 << 20;
 
   /** Longer than it takes the transport to give up on a connection. */
   public static final Duration DEFAULT_LOSS_TIMEOUT = Duration.ofSeconds(30);

@@ -25,8 +25,12 @@ final class PageWriter implements BatchConsumer {
   private final List<Representation> representations;
   private final @Nullable RowBatch[] pages;
   private final long[] pageBytes;
-  private final long targetPageBytes;
+  private final long maxPageBytes;
+  private final long chunkBytes;
   private final BinaryWriter encoder = new BinaryWriter();
+
+  /** The size in memory that encodes to about one chunk, or less. */
+  private long targetPageBytes;
 
   /**
    * Creates a writer that sends each row where {@code router} says, or else to every destination.
@@ -37,14 +41,17 @@ final class PageWriter implements BatchConsumer {
       Targets targets,
       @Nullable RowRouter router,
       List<Representation> representations,
-      long bufferBytes) {
+      long bufferBytes,
+      long chunkBytes) {
     this.targets = targets;
     this.router = router;
     this.representations = representations;
     nodeIds = targets.nodeIds().stream().mapToInt(Integer::intValue).toArray();
     pages = new RowBatch[router == null ? 1 : nodeIds.length];
     pageBytes = new long[pages.length];
-    targetPageBytes = Math.clamp(bufferBytes / pages.length, 1, MAX_PAGE_BYTES);
+    this.chunkBytes = chunkBytes;
+    maxPageBytes = Math.clamp(bufferBytes / pages.length, 1, MAX_PAGE_BYTES);
+    targetPageBytes = targets.sender() == null ? maxPageBytes : Math.min(maxPageBytes, chunkBytes);
   }
 
   @Override
@@ -82,7 +89,7 @@ final class PageWriter implements BatchConsumer {
         page = RowBatch.create(representations);
         pages[pageIndex] = page;
       }
-      long freeRows = (targetPageBytes - pageBytes[pageIndex]) / rowBytes + 1;
+      long freeRows = Math.max(0, targetPageBytes - pageBytes[pageIndex]) / rowBytes + 1;
       int limit = Math.min(end - start, RowBatch.TARGET_ROW_COUNT - page.getRowCount());
       int appendedCount = (int) Math.min(freeRows, limit);
       if (router == null) {
@@ -122,6 +129,8 @@ final class PageWriter implements BatchConsumer {
   private byte[] encodePage(RowBatch page) {
     encoder.truncate(0);
     page.write(encoder);
+    long sizeInMemory = page.getSizeInBytes() + page.getRowCount();
+    targetPageBytes = Math.clamp(chunkBytes * sizeInMemory / encoder.getSize(), 1, maxPageBytes);
     return encoder.toByteArray();
   }
 }

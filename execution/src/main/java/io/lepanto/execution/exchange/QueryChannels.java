@@ -81,16 +81,10 @@ public final class QueryChannels {
   synchronized ExchangeSender openSender(ExchangeId id, List<Integer> receiverIds, int fanIn) {
     long unsolicitedBytes =
         options.sharesCredit()
-            ? Math.min(MAX_UNSOLICITED_BYTES, service.getController().getBudgetBytes() / 4 / fanIn)
+            ? Math.min(MAX_UNSOLICITED_BYTES, options.creditBytes() / 4 / fanIn)
             : MAX_UNSOLICITED_BYTES;
     ExchangeSender sender =
-        new ExchangeSender(
-            id,
-            receiverIds,
-            service.getRpc(),
-            monitor,
-            unsolicitedBytes,
-            options.sendBufferBytes());
+        new ExchangeSender(id, receiverIds, service.getRpc(), monitor, unsolicitedBytes, options);
     senders.put(id, sender);
     if (failure != null) {
       sender.abort(failure);
@@ -100,8 +94,7 @@ public final class QueryChannels {
 
   synchronized ExchangeReceiver getReceiver(ExchangeId id) {
     ExchangeReceiver receiver =
-        receivers.computeIfAbsent(
-            id, _ -> new ExchangeReceiver(id, service, monitor, options.sharesCredit()));
+        receivers.computeIfAbsent(id, _ -> new ExchangeReceiver(id, service, monitor, options));
     if (failure != null) {
       receiver.abort(failure);
     }

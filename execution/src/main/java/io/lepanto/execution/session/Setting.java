@@ -26,6 +26,7 @@ enum Setting {
   DATESTYLE("ISO, MDY", SettingValues::normalizeDateStyle),
   DEFAULT_TRANSACTION_ISOLATION("serializable", SettingValues::normalizeIsolation),
   DEFAULT_TRANSACTION_READ_ONLY("off", acceptBoolean()),
+  EXCHANGE_CREDIT("0", SettingValues.MEMORY::normalizeValue),
   EXTRA_FLOAT_DIGITS("1", acceptOnly("1", "2", "3")),
   IDLE_IN_TRANSACTION_SESSION_TIMEOUT("10min", SettingValues.DURATION::normalizeValue),
   IN_HOT_STANDBY("off", null),

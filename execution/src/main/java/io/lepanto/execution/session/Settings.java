@@ -96,16 +96,17 @@ final class Settings {
   }
 
   QueryOptions createQueryOptions(boolean collectsStatistics) {
-    Setting memoryLimit = Setting.QUERY_MEMORY_LIMIT;
+
     return new QueryOptions(
         QueryOptions.JoinDistribution.valueOf(
             getValue(Setting.JOIN_DISTRIBUTION).toUpperCase(Locale.ROOT)),
         isOn(Setting.RUNTIME_FILTERS),
         QueryOptions.SkewHandling.valueOf(getValue(Setting.SKEW_HANDLING).toUpperCase(Locale.ROOT)),
         isOn(Setting.SHARED_EXCHANGE_CREDIT),
+        parseBytes(Setting.EXCHANGE_CREDIT),
         Integer.parseInt(getValue(Setting.RELAY_FAN_OUT)),
         isOn(Setting.LOAD_SPREADING),
-        SettingValues.MEMORY.parseValue(memoryLimit.getKey(), getValue(memoryLimit)) << 10,
+        parseBytes(Setting.QUERY_MEMORY_LIMIT),
         collectsStatistics);
   }
 
@@ -116,6 +117,10 @@ final class Settings {
       values.put(setting.getKey(), getValue(setting));
     }
     return values;
+  }
+
+  private long parseBytes(Setting setting) {
+    return SettingValues.MEMORY.parseValue(setting.getKey(), getValue(setting)) << 10;
   }
 
   private Duration parseDuration(Setting setting) {

@@ -47,7 +47,9 @@ final class ExchangeCluster {
   long creditBytes = 100;
 
   Duration lossTimeout = ExchangeService.DEFAULT_LOSS_TIMEOUT;
-  ExchangeOptions options = new ExchangeOptions(true, true, 2 << 20);
+  boolean sharesCredit = true;
+  boolean relaysBroadcasts = true;
+  long sendBufferBytes = 2 << 20;
 
   /** Returns each node's result. The first failure aborts all nodes, as it does in a query. */
   <T> List<T> runOnAllNodes(Path directory, BiFunction<Integer, Exchange, T> operation) {
@@ -56,6 +58,8 @@ final class ExchangeCluster {
         IntStream.range(0, nodeCount * Partitioning.SLICE_COUNT)
             .map(index -> index / Partitioning.SLICE_COUNT)
             .toArray();
+    ExchangeOptions options =
+        new ExchangeOptions(sharesCredit, creditBytes, relaysBroadcasts, sendBufferBytes);
     List<QueryChannels> channels = new ArrayList<>();
     for (int nodeId : nodeIds) {
       channels.add(

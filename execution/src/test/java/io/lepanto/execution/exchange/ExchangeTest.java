@@ -57,7 +57,7 @@ class ExchangeTest {
 
   @Test
   void grantsToManySendersAtOnceIfCreditIsNotShared() {
-    cluster.options = new ExchangeOptions(false, true, 2 << 20);
+    cluster.sharesCredit = false;
 
     List<Long> rowCounts = repartitionAndCount(10 * ROWS_PER_NODE);
 
@@ -73,7 +73,7 @@ class ExchangeTest {
     cluster.nodeCount = nodeCount;
     cluster.fanOut = 16;
     cluster.creditBytes = 4 << 10;
-    cluster.options = new ExchangeOptions(true, true, 64 << 10);
+    cluster.sendBufferBytes = 64 << 10;
 
     // Only a few nodes have rows, which keeps the number of messages small.
     List<Long> rowCounts =
@@ -126,7 +126,7 @@ class ExchangeTest {
   @ParameterizedTest(name = "relaysBroadcasts={0}")
   @CsvSource({"true, 1, 3", "false, 10, 12"})
   void relaysABroadcastFromOneNode(boolean relays, int minCopyCount, int maxCopyCount) {
-    cluster.options = new ExchangeOptions(true, relays, 2 << 20);
+    cluster.relaysBroadcasts = relays;
 
     List<Long> rowCounts =
         runOnAllNodes(
