@@ -1,5 +1,6 @@
 -- The tables of the pgbench scripts. With -v distribution= they are plain PostgreSQL.
-DROP TABLE IF EXISTS bench_draws, bench_purchases, bench_tickets, bench_accounts, bench_prizes;
+DROP TABLE IF EXISTS bench_draws, bench_purchases, bench_tickets, bench_accounts, bench_prizes,
+    bench_raffle_entries;
 
 CREATE TABLE bench_draws (draw_id integer PRIMARY KEY, status text NOT NULL) :distribution;
 CREATE TABLE bench_purchases (
@@ -14,6 +15,7 @@ CREATE TABLE bench_accounts (
 CREATE TABLE bench_prizes (
     purchase_id bigint, line_number smallint, prize_cents bigint NOT NULL, claimed_at timestamp,
     PRIMARY KEY (purchase_id, line_number));
+CREATE TABLE bench_raffle_entries (serial_number bigint PRIMARY KEY, purchase_id bigint NOT NULL);
 
 INSERT INTO bench_draws VALUES (41, 'open');
 INSERT INTO bench_accounts SELECT id, 1000000000 FROM generate_series(1, 1000000) AS id;

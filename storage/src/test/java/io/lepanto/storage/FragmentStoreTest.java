@@ -365,6 +365,21 @@ final class FragmentStoreTest {
   }
 
   @Test
+  void boundsSegmentCountUnderSteadyAscendingInserts() {
+    int idsPerFlush = 132_000;
+    for (long flush = 0; flush < 14; flush++) {
+      WriteSet writes = new WriteSet();
+      for (List<Object> row : createRows(flush * idsPerFlush, (flush + 1) * idsPerFlush, 1, 0)) {
+        writes.insertRow(TABLE_ID, StoreFixture.encodeKey(SCHEMA, row), row);
+      }
+      fixture.commit(writes, 2 + flush);
+      fixture.checkpoint();
+    }
+
+    assertThat(fixture.store.getMetrics().segmentCount()).isEqualTo(3);
+  }
+
+  @Test
   void keepsDeletionsThatAreCheckpointedDuringCompaction() {
     for (long part = 0; part < 4; part++) {
       fixture.loadRows(

@@ -22,7 +22,9 @@ import java.util.TreeMap;
  * <p>Segments fall into tiers by row count, a factor of four apart, and merge within their tier, so
  * a row is rewritten about once for each tier. Inputs are neighbours in key order, which keeps
  * time-correlated keys clustered. Beyond a modest size, segments merge only while their key ranges
- * overlap or the table has very many, because otherwise merging makes no read faster.
+ * overlap or the table has very many, because otherwise merging makes no read faster. The exception
+ * is a full set of inputs that flushes have left, since those keep arriving for as long as the
+ * table is written.
  */
 final class CompactionPolicy {
   private static final int MIN_INPUT_COUNT = 4;
@@ -62,6 +64,13 @@ final class CompactionPolicy {
         if (inputs.size() >= MIN_INPUT_COUNT) {
           return inputs;
         }
+      }
+      List<SegmentRun> flushedRuns =
+          tier.stream()
+              .filter(run -> run.getCommitTimestamp() == SegmentRun.STORED_TIMESTAMPS)
+              .toList();
+      if (flushedRuns.size() >= MAX_INPUT_COUNT) {
+        return selectNeighbours(flushedRuns, true);
       }
     }
 

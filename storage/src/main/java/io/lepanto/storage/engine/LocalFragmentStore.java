@@ -48,6 +48,7 @@ final class LocalFragmentStore implements FragmentStore {
   private static final int MAX_MEMTABLE_COUNT = 32;
 
   private static final int MAX_LOAD_ROUNDS = 4;
+  private static final ReadResult NO_ROWS = new ReadResult.Rows(List.of(), 0);
   private static final int MAX_IDLE_READER_COUNT = 4;
 
   private final StoreFiles files;
@@ -114,6 +115,11 @@ final class LocalFragmentStore implements FragmentStore {
   @Override
   public ReadResult readKey(
       long tableId, ByteString key, long timestamp, @Nullable WriteSet ownWrites) {
+    if (timestamp == LATEST
+        && findWrites(ownWrites, tableId) == null
+        && contents.isAboveAllKeys(tableId, key)) {
+      return NO_ROWS;
+    }
     KeyRange range = KeyRange.createForPrefix(key);
     return readRows(tableId, new PointReader.Request(range, true, 1, timestamp, false), ownWrites);
   }
@@ -122,7 +128,7 @@ final class LocalFragmentStore implements FragmentStore {
   public ReadResult readRange(
       long tableId, KeyRange range, int maxRowCount, long timestamp, @Nullable WriteSet ownWrites) {
     if (maxRowCount <= 0 || range.low().compareTo(range.high()) >= 0) {
-      return new ReadResult.Rows(List.of(), 0);
+      return NO_ROWS;
     }
     return readRows(
         tableId, new PointReader.Request(range, false, maxRowCount, timestamp, true), ownWrites);

@@ -1,6 +1,7 @@
 package io.lepanto.storage.engine;
 
 import io.lepanto.common.table.TableSchema;
+import io.lepanto.common.type.ByteString;
 import io.lepanto.storage.FragmentStore;
 import io.lepanto.storage.StagedChunk;
 import io.lepanto.storage.TableWrites;
@@ -9,6 +10,8 @@ import io.lepanto.storage.WriteSet;
 import io.lepanto.storage.file.DataFile;
 import io.lepanto.storage.read.StoreState;
 import io.lepanto.storage.segment.Segment;
+import io.lepanto.storage.table.GroupDeletes;
+import io.lepanto.storage.table.KeyCeiling;
 import io.lepanto.storage.table.Memtable;
 import io.lepanto.storage.table.Run;
 import io.lepanto.storage.table.SegmentRun;
@@ -16,6 +19,7 @@ import io.lepanto.storage.table.SegmentTombstones;
 import io.lepanto.storage.table.TableState;
 import io.lepanto.storage.table.Tombstones;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +37,10 @@ final class StoreContents {
   private final PinnedLogFiles logFiles;
   private final NavigableMap<Long, PartialSegment> partialSegments = new TreeMap<>();
   private final List<DataFile> unwrittenFiles = new ArrayList<>();
+
+  /** By table id, for the current state of that table. */
+  private final Map<Long, KeyCeiling> keyCeilings = new HashMap<>();
+
   private StoreState state = new StoreState(new TreeMap<>(), new TreeMap<>(), 0);
   private long lastCommitTimestamp;
   private long memtableBytes;
@@ -114,7 +122,22 @@ final class StoreContents {
     state = new StoreState(state.tables(), state.stagedSegments(), horizon);
   }
 
+  /** Returns true only if a table that has not been dropped has never had {@code key}. */
+  boolean isAboveAllKeys(long tableId, ByteString key) {
+    KeyCeiling ceiling = keyCeilings.get(tableId);
+    if (ceiling == null) {
+      TableState table = state.tables().get(tableId);
+      if (table == null || table.dropTimestamp() != GroupDeletes.NEVER) {
+        return false;
+      }
+      ceiling = new KeyCeiling(table);
+      keyCeilings.put(tableId, ceiling);
+    }
+    return ceiling.isBelowKey(key);
+  }
+
   void putTable(TableState table) {
+    keyCeilings.remove(table.schema().tableId());
     NavigableMap<Long, TableState> tables = new TreeMap<>(state.tables());
     tables.put(table.schema().tableId(), table);
     countMemtables(table);
@@ -131,6 +154,7 @@ final class StoreContents {
   /** Replaces every table by its image under {@code update}, or removes it if that is null. */
   void updateTables(Function<TableState, @Nullable TableState> update) {
     NavigableMap<Long, TableState> tables = new TreeMap<>();
+    keyCeilings.clear();
     memtableBytes = 0;
     maxMemtableCount = 0;
     for (TableState table : state.tables().values()) {

@@ -109,6 +109,10 @@ final class KeyIndex {
     return new Cursor(key);
   }
 
+  long getMaximumWord() {
+    return maximumWord;
+  }
+
   /** Returns the newest row of {@code key}, or {@link #NO_ROW}. */
   int findRow(ByteString key) {
     long word = Segment.computeKeyWord(key);

@@ -141,6 +141,10 @@ public final class Memtable extends Run implements ValueFileResolver {
     return sizeInBytes;
   }
 
+  long getMaximumKeyWord(int slice) {
+    return slices[slice].getIndex().getMaximumWord();
+  }
+
   KeyTombstones getTombstones() {
     return tombstones;
   }
