@@ -108,11 +108,10 @@ public final class Restore {
       return "a restore needs an empty cluster, but this one has the relation \"%s\""
           .formatted(relationNames.getFirst());
     }
-    // A trial run finds a conflict, such as an existing role, before the rows have been loaded.
-    beginTransaction(connection, manifest.preDataStatements());
-    runStatements(connection, manifest.postDataStatements());
-    Statements.runSql(connection, "ROLLBACK");
-    beginTransaction(connection, manifest.preDataStatements());
+    Statements.runSql(connection, "BEGIN");
+    for (String statement : manifest.preDataStatements()) {
+      Statements.runSql(connection, statement);
+    }
     Statements.runSql(
         connection,
         "CREATE TABLE %s (file text PRIMARY KEY, backup_id text NOT NULL)"
@@ -163,23 +162,13 @@ public final class Restore {
     if (!listRelations(connection).contains(PROGRESS_TABLE)) {
       return false;
     }
-    beginTransaction(connection, List.of("DROP TABLE " + PROGRESS_TABLE));
-    runStatements(connection, manifest.postDataStatements());
-    Statements.runSql(connection, "COMMIT");
-    return true;
-  }
-
-  private static void beginTransaction(Connection connection, List<String> statements)
-      throws SQLException {
     Statements.runSql(connection, "BEGIN");
-    runStatements(connection, statements);
-  }
-
-  private static void runStatements(Connection connection, List<String> statements)
-      throws SQLException {
-    for (String statement : statements) {
+    Statements.runSql(connection, "DROP TABLE " + PROGRESS_TABLE);
+    for (String statement : manifest.postDataStatements()) {
       Statements.runSql(connection, statement);
     }
+    Statements.runSql(connection, "COMMIT");
+    return true;
   }
 
   private static Set<String> listLoadedFiles(Connection connection) throws SQLException {

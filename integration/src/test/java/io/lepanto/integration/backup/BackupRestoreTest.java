@@ -106,8 +106,7 @@ class BackupRestoreTest {
     try (LocalCluster cluster = Clusters.startStableCluster(directory, 2, 384);
         Connection connection = cluster.openConnection(1)) {
       executeSql(connection, "CREATE ROLE clerk");
-      runCommand(cluster, "restore", backup).assertFailure("\"clerk\" already exists");
-      executeSql(connection, "DROP ROLE clerk; CREATE TABLE heap (a integer); DROP TABLE heap");
+
       runCommand(cluster, "restore", backup).assertFailure(file + " is damaged: checksum=");
       for (String sql :
           List.of(

@@ -42,11 +42,13 @@ class RetentionTest {
       executeSql(
           connection,
           "INSERT INTO narrow SELECT n, n % 10, 9e18 * random() FROM generate_series(1, 3000000) AS n");
-      long narrowBytes =
-          Long.parseLong(
-              queryValue(
-                  connection,
-                  "SELECT byte_count FROM lepanto_table_sizes WHERE table_name = 'narrow'"));
+      // Sizes are no snapshot: a fragment counts the rows once it has applied the commit.
+      String narrowSize = " FROM lepanto_table_sizes WHERE table_name = 'narrow'";
+      waitUntil(
+          () ->
+              assertThat(queryValue(connection, "SELECT row_count" + narrowSize))
+                  .isEqualTo("3000000"));
+      long narrowBytes = Long.parseLong(queryValue(connection, "SELECT byte_count" + narrowSize));
       // Small statements write under key locks, so their wide values first go to the log.
       for (int firstId = 0; firstId < KEYED_ROW_COUNT; firstId += 200) {
         insertWideRows(connection, "0", firstId, 200);
