@@ -1,11 +1,19 @@
 package io.lepanto.common.simd;
 
+import java.util.Arrays;
+
 /**
  * Branch-free kernels that store the rows, or the indexes, at which the first {@code count}
  * elements of an array pass a test, and return their number. The output needs room for {@code
  * count} elements, and may be one of the inputs.
  */
 public final class Selections {
+  /** The elements after its output that {@link #groupIndexes} may overwrite. */
+  public static final int SLACK_COUNT = SimdSupport.STEP_SIZE;
+
+  /** Up to this many groups, a vectorized pass for each is faster than a counting sort. */
+  private static final int MAX_SELECTED_GROUP_COUNT = 12;
+
   private Selections() {}
 
   /**
@@ -70,6 +78,39 @@ public final class Selections {
       outputCount += ((block << hash) & (block << (hash >>> 5)) & (block << (hash >>> 10))) >>> 31;
     }
     return outputCount;
+  }
+
+  /**
+   * Sorts the indexes below {@code count} by their group, stably, into another array. The indexes
+   * of group g are then {@code output[offsets[g], offsets[g + 1])}.
+   *
+   * @param offsets has two more elements than there are groups
+   */
+  public static void groupIndexes(int[] groups, int count, int[] offsets, int[] output) {
+    int groupCount = offsets.length - 2;
+    int start = SimdSupport.getPrefixLength(count);
+    Arrays.fill(offsets, 0);
+    if (start > 0 && groupCount <= MAX_SELECTED_GROUP_COUNT) {
+      for (int group = 0; group < groupCount; group++) {
+        int end = SimdKernels.selectEqual(groups, start, group, output, offsets[group]);
+        for (int index = start; index < count; index++) {
+          output[end] = index;
+          end += groups[index] == group ? 1 : 0;
+        }
+        offsets[group + 1] = end;
+      }
+      return;
+    }
+    for (int index = 0; index < count; index++) {
+      offsets[groups[index] + 2]++;
+    }
+    // The counts are shifted by one, so that placing the indexes leaves each start in its own slot.
+    for (int index = 2; index < offsets.length; index++) {
+      offsets[index] += offsets[index - 1];
+    }
+    for (int index = 0; index < count; index++) {
+      output[offsets[groups[index] + 1]++] = index;
+    }
   }
 
   /** Returns 1 if {@code left <= right} and otherwise 0, by arithmetic that cannot be a branch. */

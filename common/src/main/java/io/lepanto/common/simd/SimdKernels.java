@@ -97,6 +97,17 @@ final class SimdKernels {
     return outputCount;
   }
 
+  /** Appends the indexes of one value at {@code output[outputCount]}; returns the new count. */
+  static int selectEqual(int[] values, int count, int value, int[] output, int outputCount) {
+    IntVector lanes = IntVector.fromArray(INTS, LANE_INDEXES, 0);
+    for (int index = 0; index < count; index += INT_LANES) {
+      VectorMask<Integer> mask = IntVector.fromArray(INTS, values, index).eq(value);
+      lanes.add(index).compress(mask).intoArray(output, outputCount);
+      outputCount += mask.trueCount();
+    }
+    return outputCount;
+  }
+
   /** Selects the indexes at which a block has the three bits that its hash names. */
   static int selectCovered(int[] blocks, int[] hashes, int count, int[] output) {
     IntVector lanes = IntVector.fromArray(INTS, LANE_INDEXES, 0);

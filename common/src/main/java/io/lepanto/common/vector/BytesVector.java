@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
  * them.
  */
 public final class BytesVector extends ColumnVector {
-  private static final int MAX_DATA_BYTES = Integer.MAX_VALUE - 16;
+  /** No memory limit admits a larger vector, so refusing one keeps a mistake from being fatal. */
+  private static final int MAX_DATA_BYTES =
+      (int) Math.min(Integer.MAX_VALUE - 16, Runtime.getRuntime().maxMemory() / 3);
 
   /** The capacity that a batch of ordinary rows needs, which no listener is asked about. */
   private static final int UNREPORTED_BYTES = 16 << 20;
@@ -324,13 +326,16 @@ public final class BytesVector extends ColumnVector {
   private void growData(long requiredBytes) {
     if (requiredBytes > MAX_DATA_BYTES) {
       throw new DatabaseException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          requiredBytes > Integer.MAX_VALUE
+              ? SqlState.PROGRAM_LIMIT_EXCEEDED
+              : SqlState.OUT_OF_MEMORY,
           "column vector is too large: requiredBytes=%d, limitBytes=%d"
               .formatted(requiredBytes, MAX_DATA_BYTES));
     }
     int capacity = Math.clamp(2L * ownedData.length, (int) requiredBytes, MAX_DATA_BYTES);
     if (growthListener != null && capacity > UNREPORTED_BYTES) {
-      growthListener.accept(capacity - Math.max(ownedData.length, UNREPORTED_BYTES));
+      // The old and the new array exist at once.
+      growthListener.accept(2L * (capacity - Math.max(ownedData.length, UNREPORTED_BYTES)));
     }
     ownedData = Arrays.copyOf(ownedData, capacity);
     data = ownedData;

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * threads may read a vector that no thread modifies.
  */
 public abstract sealed class ColumnVector permits LongVector, DecimalVector, BytesVector {
+  private static final int MAX_SMALL_SIZE = 768;
+
   int size;
 
   /** Its length is the capacity. It is false at and after {@code size}. */
@@ -83,7 +85,10 @@ public abstract sealed class ColumnVector permits LongVector, DecimalVector, Byt
     int offset = size;
     size += count;
     if (size > nulls.length) {
-      int capacity = Math.max(size, nulls.length * 2);
+      // A vector that passes a few hundred values usually fills a batch, so it skips the steps
+      // between.
+      int leastCapacity = size > MAX_SMALL_SIZE ? RowBatch.TARGET_ROW_COUNT : 0;
+      int capacity = Math.max(Math.max(size, leastCapacity), nulls.length * 2);
       nulls = Arrays.copyOf(nulls, capacity);
       growValues(capacity);
     }

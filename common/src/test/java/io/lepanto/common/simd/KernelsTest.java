@@ -63,6 +63,23 @@ class KernelsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 1, 63, 64, 79, 1000})
+  void groupsIndexesStably(int count) {
+    for (int groupCount : new int[] {1, 3, 12, 13}) {
+      int[] groups = random.ints(count, 0, groupCount).toArray();
+      int[] offsets = new int[groupCount + 2];
+      int[] output = new int[count + Selections.SLACK_COUNT];
+      Selections.groupIndexes(groups, count, offsets, output);
+      for (int group = 0; group < groupCount; group++) {
+        int expectedGroup = group;
+        assertThat(Arrays.copyOfRange(output, offsets[group], offsets[group + 1]))
+            .isEqualTo(
+                IntStream.range(0, count).filter(row -> groups[row] == expectedGroup).toArray());
+      }
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 63, 64, 79, 1000})
   void reducesEveryElement(int count) {
     for (int position = 0; position < count; position++) {

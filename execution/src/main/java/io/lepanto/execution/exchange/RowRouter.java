@@ -1,8 +1,8 @@
 package io.lepanto.execution.exchange;
 
+import io.lepanto.common.simd.Selections;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.operator.Batches;
-import java.util.Arrays;
 
 /** Groups the rows of a batch by their destinations. One instance serves one driver. */
 public abstract class RowRouter {
@@ -24,19 +24,9 @@ public abstract class RowRouter {
   public final void routeRows(RowBatch batch) {
     int rowCount = batch.getRowCount();
     destinations = Batches.ensureLength(destinations, rowCount);
-    rowIndexes = Batches.ensureLength(rowIndexes, rowCount);
+    rowIndexes = Batches.ensureLength(rowIndexes, rowCount + Selections.SLACK_COUNT);
     assignDestinations(batch, destinations);
-    Arrays.fill(offsets, 0);
-    for (int row = 0; row < rowCount; row++) {
-      offsets[destinations[row] + 2]++;
-    }
-    // A counting sort, shifted by one so that placing the rows leaves each start in its own slot.
-    for (int index = 2; index < offsets.length; index++) {
-      offsets[index] += offsets[index - 1];
-    }
-    for (int row = 0; row < rowCount; row++) {
-      rowIndexes[offsets[destinations[row] + 1]++] = row;
-    }
+    Selections.groupIndexes(destinations, rowCount, offsets, rowIndexes);
   }
 
   public final int[] getRowIndexes() {

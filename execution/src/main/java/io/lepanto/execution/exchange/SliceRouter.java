@@ -23,9 +23,13 @@ public final class SliceRouter extends RowRouter {
 
   /** Returns the element of {@code sliceDestinations} for the slice of a key's {@code hash}. */
   public static int findDestination(int[] sliceDestinations, long hash) {
-    int fragmentCount = sliceDestinations.length / Partitioning.SLICE_COUNT;
-    int fragmentId = Partitioning.getFragment(hash, fragmentCount);
-    return sliceDestinations[fragmentId * Partitioning.SLICE_COUNT + Partitioning.getSlice(hash)];
+    return sliceDestinations[
+        computeSliceIndex(hash, sliceDestinations.length / Partitioning.SLICE_COUNT)];
+  }
+
+  private static int computeSliceIndex(long hash, int fragmentCount) {
+    return Partitioning.getFragment(hash, fragmentCount) * Partitioning.SLICE_COUNT
+        + Partitioning.getSlice(hash);
   }
 
   @Override
@@ -33,8 +37,11 @@ public final class SliceRouter extends RowRouter {
     int rowCount = batch.getRowCount();
     hashes = Batches.ensureLength(hashes, rowCount);
     batch.computeHashes(keyColumns, hashes);
+    int fragmentCount = sliceDestinations.length / Partitioning.SLICE_COUNT;
+    // Without the table lookup, this loop vectorizes.
     for (int row = 0; row < rowCount; row++) {
-      rowDestinations[row] = findDestination(sliceDestinations, hashes[row]);
+      rowDestinations[row] = computeSliceIndex(hashes[row], fragmentCount);
     }
+    Batches.gatherInts(sliceDestinations, rowDestinations, rowCount, rowDestinations);
   }
 }

@@ -4,6 +4,7 @@ import io.lepanto.common.simd.Selections;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.common.vector.RowView;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -11,6 +12,9 @@ import java.util.stream.Stream;
 /** Helpers for batches and for the index arrays that select their rows. */
 public final class Batches {
   private static final int[] IDENTITY = IntStream.range(0, 2 * RowBatch.TARGET_ROW_COUNT).toArray();
+
+  /** An operator copies at most this many bytes of rows before it next checks its memory. */
+  private static final long MAX_COPIED_BYTES = 2 << 20;
 
   private Batches() {}
 
@@ -36,6 +40,23 @@ public final class Batches {
     return new RowBatch(
         Stream.concat(leadingColumns, columns.stream()).toArray(ColumnVector[]::new),
         batch.getRowCount());
+  }
+
+  /**
+   * Passes the two halves of {@code batch} to {@code consumer} and returns true if it is too large
+   * to copy at once. Rows may share one long string, so a copy can be far larger than the batch.
+   */
+  public static boolean splitIfLarge(RowBatch batch, BatchConsumer consumer) {
+    int rowCount = batch.getRowCount();
+    if (rowCount < 2 || batch.getSizeInBytes() <= MAX_COPIED_BYTES) {
+      return false;
+    }
+    RowView half = new RowView(batch.getRepresentations());
+    int middle = rowCount / 2;
+    consumer.accept(half.selectRows(batch, getIdentity(middle), middle));
+    consumer.accept(
+        half.selectRows(batch, IntStream.range(middle, rowCount).toArray(), rowCount - middle));
+    return true;
   }
 
   /** Returns an empty batch that holds {@code capacity} rows without growing. */

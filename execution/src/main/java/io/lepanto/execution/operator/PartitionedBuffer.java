@@ -87,7 +87,7 @@ public final class PartitionedBuffer implements AutoCloseable {
     @Override
     public void accept(RowBatch batch) {
       int rowCount = batch.getRowCount();
-      if (rowCount == 0) {
+      if (rowCount == 0 || Batches.splitIfLarge(batch, this)) {
         return;
       }
       if (lists.length == 0) {

@@ -213,6 +213,7 @@ public final class RowBuffer implements RowSource, AutoCloseable {
 
     @Override
     public void accept(RowBatch batch) {
+
       int count = batch.getRowCount();
       if (pending.getRowCount() == 0
           && count > chunkRowCount / 2
@@ -238,8 +239,13 @@ public final class RowBuffer implements RowSource, AutoCloseable {
     }
 
     private void appendRows(RowBatch batch, int @Nullable [] indexes, int start, int end) {
+      // A selection from many rows has their mean width, so a block ends near its size.
+      int stepRowCount =
+          Math.clamp(
+              chunkBytes * batch.getRowCount() / (batch.getSizeInBytes() + 1), 1, chunkRowCount);
       while (start < end) {
-        int count = Math.min(end - start, chunkRowCount - pending.getRowCount());
+        int count =
+            Math.min(Math.min(end - start, stepRowCount), chunkRowCount - pending.getRowCount());
         if (indexes == null) {
           pending.appendRange(batch, start, count);
         } else {

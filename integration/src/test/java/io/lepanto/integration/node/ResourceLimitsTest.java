@@ -3,6 +3,7 @@ package io.lepanto.integration.node;
 import static io.lepanto.integration.Jdbc.executeSql;
 import static io.lepanto.integration.Jdbc.queryValue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.integration.Clusters;
@@ -15,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +46,42 @@ class ResourceLimitsTest {
           cluster,
           "SELECT payload FROM wide ORDER BY payload OFFSET " + (rowCount - 1),
           queryValue(connection, "SELECT max(payload) FROM wide"));
+    }
+  }
+
+  /** Every query handles several times the heap, in rows that share or compute long strings. */
+  @Test
+  void answersOrRefusesQueriesWithHugeRows() throws Exception {
+    try (LocalCluster cluster = Clusters.startStableCluster(directory, 2, 256);
+        Connection connection = cluster.openConnection(0)) {
+      executeSql(connection, "CREATE TABLE numbers (n integer PRIMARY KEY)");
+      executeSql(connection, "INSERT INTO numbers SELECT generate_series(1, 6000)");
+      executeSql(connection, "CREATE TABLE texts (id integer PRIMARY KEY, body text)");
+      executeSql(connection, "INSERT INTO texts VALUES (1, repeat('x', 100000))");
+      String wideRows = "(SELECT n, body FROM numbers, texts ORDER BY n DESC %s) AS t";
+      for (String clause : List.of("OFFSET 1000", "LIMIT 5000")) {
+        String query = "SELECT sum(length(body)) FROM " + wideRows.formatted(clause);
+        assertThat(queryValue(connection, query)).as(query).isEqualTo("500000000");
+      }
+      assertThat(
+              queryValue(
+                  connection,
+                  "SELECT count(*) FROM (SELECT DISTINCT n, body FROM numbers, texts) AS t"))
+          .isEqualTo("6000");
+      for (String query :
+          List.of(
+              "SELECT max(md5(repeat(n::text, 1000000))) FROM numbers",
+              "SELECT count(*) FROM numbers WHERE repeat(n::text, 1000000) LIKE '%0'",
+              "SELECT length(string_agg(body, n::text)) FROM numbers, texts",
+              "SELECT cardinality(array_agg(n * m)) FROM numbers, generate_series(1, 6000) m")) {
+        assertThatThrownBy(() -> queryValue(connection, query))
+            .as(query)
+            .isInstanceOfSatisfying(
+                SQLException.class,
+                error ->
+                    assertThat(error.getSQLState()).as("%s: %s", query, error).isEqualTo("53200"));
+      }
+      assertThat(queryValue(connection, "SELECT count(*) FROM numbers")).isEqualTo("6000");
     }
   }
 

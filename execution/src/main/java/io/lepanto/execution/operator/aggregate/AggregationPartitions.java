@@ -68,8 +68,8 @@ final class AggregationPartitions implements AutoCloseable {
     this.tableReservation = tableReservation;
     this.level = level;
     store = level == 0 ? ChunkStore.createInMemory(context) : ChunkStore.createOnDisk(context);
-    List<Representation> stateRepresentations =
-        new AggregationTable(specification).getStateRepresentations();
+    AggregationTable layout = new AggregationTable(specification);
+    List<Representation> stateRepresentations = layout.getStateRepresentations();
     int[] keyColumns = specification.groupColumns();
     rawRows = new PartitionedBuffer(store, specification.inputRepresentations(), keyColumns, level);
     stateRows =
@@ -79,7 +79,7 @@ final class AggregationPartitions implements AutoCloseable {
     for (int index = 0; index < PARTITION_COUNT; index++) {
       compactionBytes.set(
           index,
-          level == 0
+          level == 0 && !layout.collectsRows()
               ? Math.clamp(shareBytes, MIN_COMPACTION_BYTES, MAX_FIRST_COMPACTION_BYTES)
               : Long.MAX_VALUE);
     }

@@ -6,6 +6,7 @@ import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.operator.Batches;
 import io.lepanto.execution.operator.hash.GroupTable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -23,6 +24,7 @@ final class AggregationTable {
   private final int[][] stateColumns;
 
   private final List<Representation> stateRepresentations;
+  private final boolean collectsRows;
   private int[] groups = new int[0];
 
   AggregationTable(AggregationSpecification specification) {
@@ -40,6 +42,7 @@ final class AggregationTable {
       stateRepresentations.addAll(accumulators[index].getStateRepresentations());
       stateColumns[index] = IntStream.range(firstColumn, stateRepresentations.size()).toArray();
     }
+    collectsRows = Arrays.stream(accumulators).anyMatch(FilteredAccumulator::collectsRows);
     growAccumulators(getGroupCount());
   }
 
@@ -57,6 +60,11 @@ final class AggregationTable {
       totalBytes += accumulator.getRetainedBytes();
     }
     return totalBytes;
+  }
+
+  /** See {@link FilteredAccumulator#collectsRows}. */
+  boolean collectsRows() {
+    return collectsRows;
   }
 
   /** Removes all rows and keeps the capacity. */

@@ -142,6 +142,11 @@ public final class FilteredAccumulator {
     return accumulator.getRetainedBytes();
   }
 
+  /** Returns whether a state keeps its rows, so that merging states saves no memory. */
+  boolean collectsRows() {
+    return accumulator instanceof CollectingAccumulator;
+  }
+
   /** Returns the number of rows that count. Unless that is all of them, it fills the selection. */
   private int selectRows(RowBatch input, RowBatch arguments) {
     int count = input.getRowCount();

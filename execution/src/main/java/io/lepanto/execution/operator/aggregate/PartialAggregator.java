@@ -37,6 +37,9 @@ final class PartialAggregator implements BatchConsumer {
   /** The same for rows that stay on this node, where a lookup must pay for itself. */
   private static final double MIN_LOCAL_HOT_SHARE = 0.3;
 
+  /** A state that keeps its rows is one value, which every later buffer copies whole. */
+  private static final long MAX_COLLECTED_BYTES = 4 << 20;
+
   private final AccountedTable groups;
   private final Kind kind;
   private final RowSink sink;
@@ -68,7 +71,7 @@ final class PartialAggregator implements BatchConsumer {
 
   @Override
   public void accept(RowBatch batch) {
-    if (batch.getRowCount() == 0) {
+    if (batch.getRowCount() == 0 || Batches.splitIfLarge(batch, this)) {
       return;
     }
     if (remainingSampleCount > 0 && tableRowCount >= WINDOW_ROW_COUNT) {
@@ -80,7 +83,9 @@ final class PartialAggregator implements BatchConsumer {
         checkHitRate();
       }
     }
-    if (!groups.tryReserveGrowth()) {
+    AggregationTable table = groups.getTable();
+    if ((table.collectsRows() && table.getRetainedBytes() > MAX_COLLECTED_BYTES)
+        || !groups.tryReserveGrowth()) {
       flushTable();
       groups.releaseTable();
     }

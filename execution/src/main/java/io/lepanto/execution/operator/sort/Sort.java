@@ -4,6 +4,7 @@ import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.execution.operator.BatchConsumer;
+import io.lepanto.execution.operator.Batches;
 import io.lepanto.execution.operator.ChunkReader;
 import io.lepanto.execution.operator.ChunkStore;
 import io.lepanto.execution.operator.Limit;
@@ -25,12 +26,17 @@ public final class Sort {
   private static final int MAX_RUN_ROW_COUNT = 1 << 18;
 
   private static final long MAX_RUN_BYTES = 64 << 20;
+
+  /** A run without a grant ends at this size, even if its rows are few. */
+  private static final long MAX_UNGRANTED_BYTES = 2 << 20;
+
+  private static final int MIN_MERGE_FAN_IN = 8;
   private static final int MAX_MERGE_FAN_IN = 64;
 
   /** A merge holds one chunk of each run. */
   private static final int RUN_CHUNK_ROW_COUNT = 1024;
 
-  /** Top-N holds up to twice this many rows for each driver, and cannot spill them. */
+  /** Top-N holds up to twice this many rows for each driver. */
   private static final int MAX_TOP_ROW_COUNT = 10_000;
 
   private final OperatorContext context;
@@ -57,8 +63,9 @@ public final class Sort {
       RowSource input) {
     Sort sort = new Sort(context, representations, ordering);
     input.produce(() -> sort.new RunBuilder());
-    while (sort.runs.size() > MAX_MERGE_FAN_IN) {
-      sort.mergeGroupsOfRuns();
+    int fanIn = sort.chooseFanIn();
+    while (sort.runs.size() > fanIn) {
+      sort.mergeGroupsOfRuns(fanIn);
     }
     return consumers -> {
       if (!sort.runs.isEmpty()) {
@@ -113,18 +120,30 @@ public final class Sort {
     };
   }
 
-  private void mergeGroupsOfRuns() {
+  /** Returns how many runs each driver can merge at once in a quarter of the memory limit. */
+  private int chooseFanIn() {
+    long chunkBytes = 1;
+    for (RowBuffer run : runs) {
+      for (int chunk = 0; chunk < run.getChunkCount(); chunk++) {
+        chunkBytes = Math.max(chunkBytes, run.getChunkSizeInBytes(chunk));
+      }
+    }
+    long driverBytes = context.getMemoryAccount().getLimitBytes() / 4 / context.getDriverCount();
+    // A chunk is held both encoded and decoded.
+    return Math.clamp(driverBytes / (2 * chunkBytes), MIN_MERGE_FAN_IN, MAX_MERGE_FAN_IN);
+  }
+
+  private void mergeGroupsOfRuns(int fanIn) {
     List<RowBuffer> inputs = List.copyOf(runs);
     runs.clear();
-    for (int start = 0; start < inputs.size(); start += MAX_MERGE_FAN_IN) {
+    for (int start = 0; start < inputs.size(); start += fanIn) {
       runs.add(new RowBuffer(store, representations));
     }
     context.runTasks(
         runs.size(),
         groupIndex -> {
-          int start = groupIndex * MAX_MERGE_FAN_IN;
-          List<RowBuffer> group =
-              inputs.subList(start, Math.min(inputs.size(), start + MAX_MERGE_FAN_IN));
+          int start = groupIndex * fanIn;
+          List<RowBuffer> group = inputs.subList(start, Math.min(inputs.size(), start + fanIn));
           mergeRuns(group, runs.get(groupIndex).createWriter(RUN_CHUNK_ROW_COUNT));
           group.forEach(RowBuffer::close);
         });
@@ -137,13 +156,17 @@ public final class Sort {
 
     @Override
     public void accept(RowBatch batch) {
+      if (Batches.splitIfLarge(batch, this)) {
+        return;
+      }
       rows.appendRange(batch, 0, batch.getRowCount());
       long requiredBytes = rows.getRetainedBytes() + BatchSorter.estimateBytes(rows.getRowCount());
       if (rows.getRowCount() < MAX_RUN_ROW_COUNT
           && requiredBytes < MAX_RUN_BYTES
           && reservation.tryReserve(requiredBytes - reservedBytes)) {
         reservedBytes = requiredBytes;
-      } else if (rows.getRowCount() >= RUN_CHUNK_ROW_COUNT || requiredBytes >= MAX_RUN_BYTES) {
+      } else if (rows.getRowCount() >= RUN_CHUNK_ROW_COUNT
+          || requiredBytes >= MAX_UNGRANTED_BYTES) {
         writeRun();
       }
     }

@@ -8,6 +8,8 @@ import java.util.List;
 
 /** Merges sorted runs. Tied rows keep the order of their runs. */
 public final class SortedMerge {
+  private static final long MAX_OUTPUT_BYTES = 1 << 20;
+
   private final RowComparator comparator;
 
   /** A binary min-heap in {@code heap[0, heapSize)}. */
@@ -57,8 +59,12 @@ public final class SortedMerge {
 
   private void fillBatch(RowBatch output) {
     int rowCount = 0;
-    for (; heapSize > 0 && rowCount < RowBatch.TARGET_ROW_COUNT; rowCount++) {
+    long sizeInBytes = 0;
+    for (;
+        heapSize > 0 && rowCount < RowBatch.TARGET_ROW_COUNT && sizeInBytes < MAX_OUTPUT_BYTES;
+        rowCount++) {
       Cursor first = heap[0];
+      sizeInBytes += first.meanRowBytes;
       for (int column = 0; column < output.getColumnCount(); column++) {
         output.getColumn(column).appendFrom(first.batch.getColumn(column), first.row);
       }
@@ -95,6 +101,7 @@ public final class SortedMerge {
     private final int runIndex;
     private final RowBatch batch;
     private int row;
+    private long meanRowBytes;
 
     Cursor(Run run, int runIndex, RowBatch emptyBatch) {
       this.run = run;
@@ -108,6 +115,7 @@ public final class SortedMerge {
         if (!run.readBatch(batch)) {
           return false;
         }
+        meanRowBytes = batch.getSizeInBytes() / Math.max(1, batch.getRowCount());
       }
       return true;
     }

@@ -21,6 +21,9 @@ import java.util.List;
 final class TopRowSelector extends ForwardingConsumer {
   private static final int MIN_SURPLUS_ROW_COUNT = 256;
 
+  /** Candidates of this size need no grant. */
+  private static final long MIN_GRANTED_BYTES = 1 << 20;
+
   private final OperatorContext context;
   private final List<SortColumn> ordering;
   private final RowComparator comparator;
@@ -29,6 +32,7 @@ final class TopRowSelector extends ForwardingConsumer {
   private RowBatch candidates;
   private RowBatch spare;
   private int[] selection = new int[0];
+  private long reservedBytes;
 
   /** Whether {@code candidates} starts with {@code topRowCount} sorted rows. */
   private boolean hasThreshold;
@@ -51,6 +55,9 @@ final class TopRowSelector extends ForwardingConsumer {
 
   @Override
   public void accept(RowBatch batch) {
+    if (Batches.splitIfLarge(batch, this)) {
+      return;
+    }
     if (hasThreshold) {
       selection = Batches.ensureLength(selection, batch.getRowCount());
       candidates.appendSelected(batch, selection, 0, selectBeforeThreshold(batch));
@@ -61,6 +68,10 @@ final class TopRowSelector extends ForwardingConsumer {
       dropSurplusRows();
       hasThreshold = true;
     }
+    long retainedBytes = candidates.getRetainedBytes() + spare.getRetainedBytes();
+    if (retainedBytes > reservedBytes) {
+      reserveOrFlush(retainedBytes);
+    }
   }
 
   @Override
@@ -69,6 +80,21 @@ final class TopRowSelector extends ForwardingConsumer {
     downstream.accept(candidates);
     reservation.close();
     downstream.finish();
+  }
+
+  /** Without memory, the candidates go to the sort that follows, which can spill them. */
+  private void reserveOrFlush(long retainedBytes) {
+    if (retainedBytes <= MIN_GRANTED_BYTES) {
+      reservation.forceReserve(retainedBytes - reservedBytes);
+    } else if (!reservation.tryReserve(retainedBytes - reservedBytes)) {
+      downstream.accept(candidates);
+      candidates = RowBatch.create(candidates.getRepresentations());
+      spare = RowBatch.create(spare.getRepresentations());
+      hasThreshold = false;
+      reservation.close();
+      retainedBytes = 0;
+    }
+    reservedBytes = retainedBytes;
   }
 
   private int selectBeforeThreshold(RowBatch batch) {
@@ -119,7 +145,5 @@ final class TopRowSelector extends ForwardingConsumer {
     survivors.appendSelected(candidates, sortedRows, 0, Math.min(topRowCount, sortedRows.length));
     spare = candidates;
     candidates = survivors;
-    reservation.close();
-    reservation.forceReserve(candidates.getRetainedBytes() + spare.getRetainedBytes());
   }
 }

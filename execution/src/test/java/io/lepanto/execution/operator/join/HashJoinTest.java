@@ -103,6 +103,24 @@ class HashJoinTest {
   }
 
   @ParameterizedTest
+  @EnumSource(JoinType.class)
+  void joinsDenseKeysWithOutliers(JoinType type) {
+    Random random = new Random(type.ordinal());
+    List<Representation> keys = List.of(LONG);
+    Supplier<Long> values =
+        () -> {
+          int kind = random.nextInt(40);
+          long key = random.nextLong(-3000, 3000);
+          return kind == 0 ? null : (Long) (kind < 3 ? key / 10 << 50 : key);
+        };
+    verifyJoin(
+        new Scenario(type, keys, false, 1),
+        createRows(keys, 5000, values),
+        createRows(keys, type == JoinType.SINGLE ? 20 : 9000, values),
+        TestContext.AMPLE_BYTES);
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {1, 1_000_003})
   void buildsLargeTableInParallel(long stride) {
     Random random = new Random(stride);
