@@ -32,27 +32,33 @@ import picocli.CommandLine.Option;
 final class TerminalsCommand implements Callable<Integer> {
   private static final long HISTORY_TICKETS = 1_000_000;
 
+  /** The steady terminals are one part of the sales, and those that reconnect the other. */
+  private static final int PART_COUNT = 2;
+
+  private static final int STORM_RATE_DIVISOR = 10;
+
   @Mixin TargetOptions target = new TargetOptions();
 
   @Option(
       names = "--terminals",
       paramLabel = "C",
-      description = "Terminals that reconnect. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Terminals that reconnect. They add a tenth to the rate. Default: ${DEFAULT-VALUE}.")
   int terminalCount = 30_000;
 
   @Option(
       names = "--steady-terminals",
       paramLabel = "C",
-      description = "Further terminals, which stay connected. Default: ${DEFAULT-VALUE}.")
+      description = "Terminals that stay connected, and are measured. Default: ${DEFAULT-VALUE}.")
   int steadyCount = 2000;
 
-  @Option(names = "--no-standby", description = "One connection for each terminal; no hedging.")
+  @Option(names = "--no-standby", description = "One connection for each terminal that reconnects.")
   boolean omitsStandby;
 
   @Option(
       names = "--rate",
       paramLabel = "R",
-      description = "Purchases per second. Default: ${DEFAULT-VALUE}.")
+      description = "Purchases per second of the steady terminals. Default: ${DEFAULT-VALUE}.")
   int rate = 15_000;
 
   @Option(
@@ -78,20 +84,8 @@ final class TerminalsCommand implements Callable<Integer> {
     target.checkOptions();
     DatasetParameters.checkRange("rate", rate, 1, Integer.MAX_VALUE);
     DatasetParameters.checkRange("seconds", phaseSeconds, 1, Integer.MAX_VALUE);
-    DatasetParameters.checkRange("terminals", terminalCount, 0, Integer.MAX_VALUE);
+    DatasetParameters.checkRange("terminals", terminalCount, 2, Integer.MAX_VALUE);
     DatasetParameters.checkRange("steady-terminals", steadyCount, 1, Integer.MAX_VALUE);
-    RetryPolicy defaults = RetryPolicy.DEFAULT;
-    SalesOptions options =
-        new SalesOptions(
-            rate,
-            terminalCount + steadyCount,
-            receiptBytes,
-            Duration.ofSeconds(warmUpSeconds),
-            new RetryPolicy(
-                !omitsStandby,
-                defaults.hedgeDelay(),
-                defaults.attemptTimeout(),
-                defaults.transactionTimeout()));
     Dataset dataset =
         new Dataset(
             new DatasetParameters(HISTORY_TICKETS, 1, DatasetParameters.DEFAULT_HOT_SHARE, 0));
@@ -101,7 +95,7 @@ final class TerminalsCommand implements Callable<Integer> {
         throw new IllegalArgumentException("--dialect %s takes no sales".formatted(target.dialect));
       }
       SalesTables.loadTables(servers, dataset);
-      Ledger ledger = runSales(servers, dataset, options);
+      Ledger ledger = runSales(servers, dataset);
       if (!ledger.errors().isEmpty() || ledger.droppedPurchaseCount() > 0) {
         System.err.printf(
             "Requests failed: dropped=%d, errors=%s%n",
@@ -113,28 +107,49 @@ final class TerminalsCommand implements Callable<Integer> {
     }
   }
 
-  private Ledger runSales(ServerDatabase database, Dataset dataset, SalesOptions options)
+  private SalesOptions createOptions(int partRate, int partTerminalCount, boolean hasStandby) {
+    RetryPolicy defaults = RetryPolicy.DEFAULT;
+    return new SalesOptions(
+        PART_COUNT * partRate,
+        PART_COUNT * partTerminalCount,
+        receiptBytes,
+        Duration.ofSeconds(warmUpSeconds),
+        new RetryPolicy(
+            hasStandby,
+            defaults.hedgeDelay(),
+            defaults.attemptTimeout(),
+            defaults.transactionTimeout()));
+  }
+
+  /** The logins have processes of their own, so that their garbage pauses no measured terminal. */
+  private Ledger runSales(ServerDatabase database, Dataset dataset)
       throws SQLException, InterruptedException {
-    System.err.printf("Connecting %d terminals%n", options.terminalCount());
-    try (Sales sales = Sales.startSales(database, dataset, options, Part.WHOLE)) {
+    SalesOptions steadyOptions = createOptions(rate, steadyCount, true);
+    SalesOptions stormOptions =
+        createOptions(Math.ceilDiv(rate, STORM_RATE_DIVISOR), terminalCount, !omitsStandby);
+    System.err.printf("Connecting %d terminals%n", terminalCount + steadyCount);
+    try (Sales storm =
+            Sales.startSales(database, dataset, stormOptions, new Part(1, PART_COUNT), true);
+        Sales steady =
+            Sales.startSales(database, dataset, steadyOptions, new Part(0, PART_COUNT))) {
       System.err.printf("Selling at %d purchases/s%n", rate);
-      Thread.sleep(options.warmUp());
+      Thread.sleep(steadyOptions.warmUp());
       long startMicros = Timestamps.getCurrentMicros();
       Thread.sleep(Duration.ofSeconds(phaseSeconds));
       long disconnectedMicros = Timestamps.getCurrentMicros();
-      sales.reconnectTerminals(terminalCount);
+      storm.reconnectTerminals();
       long reconnectedMicros = Timestamps.getCurrentMicros();
       Thread.sleep(Duration.ofSeconds(phaseSeconds));
       long endMicros = Timestamps.getCurrentMicros();
       // Closing all connections must not delay the last measured purchases.
       Thread.sleep(Duration.ofMillis(500));
-      Ledger ledger = sales.stopSales();
+      Ledger ledger = steady.stopSales();
       System.out.println(
           "Phase         Seconds  Achieved/s   p50 ms   p99 ms   Max ms  Over 200 ms");
       printPhase("Connected", ledger, startMicros, disconnectedMicros);
       printPhase("Reconnecting", ledger, disconnectedMicros, reconnectedMicros);
       printPhase("Reconnected", ledger, reconnectedMicros, endMicros);
-      return ledger;
+      return Ledger.mergeLedgers(List.of(ledger, storm.stopSales()));
     }
   }
 

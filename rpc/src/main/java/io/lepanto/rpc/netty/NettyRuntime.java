@@ -44,7 +44,15 @@ public final class NettyRuntime implements AutoCloseable {
   private static final int PROCESSORS_PER_TRANSPORT_THREAD = 4;
   private static final int MAX_TRANSPORT_THREADS = 4;
 
-  private static final int CLIENT_THREAD_COUNT = Integer.getInteger("lepanto.clientThreads", 0);
+  /**
+   * Threads that take the clients' system calls and TLS off the event loop. One raised the rate of
+   * short transactions by 2 to 20%, for 5 to 15% more CPU time, so a node with fewer than eight
+   * cores has none. Set the property on such a node if its event loop is saturated while cores are
+   * idle. See journal/gateway-cost.md.
+   */
+  private static final int CLIENT_THREAD_COUNT =
+      Integer.getInteger(
+          "lepanto.clientThreads", Math.min(Runtime.getRuntime().availableProcessors() / 8, 4));
 
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
 

@@ -44,7 +44,7 @@ public record Ledger(
    */
   public record Claim(WinningTicket ticket, long claimedAtMicros, Result result, long paidCents) {}
 
-  static Ledger mergeLedgers(List<Ledger> ledgers) {
+  public static Ledger mergeLedgers(List<Ledger> ledgers) {
     return new Ledger(
         ledgers.stream().flatMap(ledger -> ledger.sales().stream()).toList(),
         ledgers.stream().flatMap(ledger -> ledger.claims().stream()).toList(),

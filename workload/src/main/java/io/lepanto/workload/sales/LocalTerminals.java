@@ -31,20 +31,23 @@ final class LocalTerminals implements TerminalGroup {
   private static final int CLOSING_DRAW_PERIOD = 4;
 
   /** Logins have threads of their own, since a queue of them would hold up the purchases. */
-  private static final int LOGIN_THREAD_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final int LOGIN_THREAD_COUNT = 4 * Runtime.getRuntime().availableProcessors();
 
+  private static final int MANY_TERMINALS = 5000;
   private static final int MAX_REDIRECT_COUNT = 1000;
 
   private final ClusterEndpoints endpoints;
   private final RetryPolicy retryPolicy;
+  private final Part part;
   private final List<Terminal> terminals = new ArrayList<>();
   private final List<Future<Ledger>> terminalLedgers = new ArrayList<>();
   private final Thread dispatcher;
   private volatile boolean isStopping;
 
   LocalTerminals(ServerDatabase database, Dataset dataset, SalesOptions options, Part part) {
-    endpoints = database.getEndpoints();
+    endpoints = limitStatementCache(database.getEndpoints(), options);
     KeyDerivationCache.installCache();
+    this.part = part;
     retryPolicy = options.retryPolicy();
     SalesTransactions transactions =
         new SalesTransactions(database.getDialect(), dataset, options.receiptBytes());
@@ -52,7 +55,7 @@ final class LocalTerminals implements TerminalGroup {
       // Whole rounds of nodes, so that the race reaches every node.
       boolean sellsClosingDraw =
           database.getDialect().isSerializable()
-              && index / database.getNodeCount() % CLOSING_DRAW_PERIOD == 0;
+              && index / part.count() / database.getNodeCount() % CLOSING_DRAW_PERIOD == 0;
       terminals.add(new Terminal(index + 1, null, transactions, sellsClosingDraw));
     }
     ArrivalSchedule schedule =
@@ -67,19 +70,17 @@ final class LocalTerminals implements TerminalGroup {
   }
 
   @Override
-  public void connectTerminals(int terminalCount) throws SQLException, InterruptedException {
-    List<Terminal> selected =
-        terminals.stream().filter(terminal -> terminal.getIndex() < terminalCount).toList();
+  public void connectTerminals() throws SQLException, InterruptedException {
     AtomicReference<@Nullable SQLException> failure = new AtomicReference<>();
     AtomicInteger connectedCount = new AtomicInteger();
     List<Callable<Boolean>> logins = new ArrayList<>();
-    for (Terminal terminal : selected) {
+    for (Terminal terminal : terminals) {
       logins.add(
           () -> {
             try {
               if (failure.get() == null) {
                 terminal.connect(
-                    TerminalClient.openClient(endpoints, terminal.getIndex(), retryPolicy));
+                    TerminalClient.openClient(endpoints, getClientIndex(terminal), retryPolicy));
                 connectedCount.incrementAndGet();
               }
             } catch (SQLException error) {
@@ -90,11 +91,11 @@ final class LocalTerminals implements TerminalGroup {
     }
     try (ExecutorService executor = Executors.newFixedThreadPool(LOGIN_THREAD_COUNT)) {
       executor.invokeAll(
-          selected.stream().map(terminal -> Executors.callable(terminal::disconnect)).toList());
+          terminals.stream().map(terminal -> Executors.callable(terminal::disconnect)).toList());
       executor.invokeAll(logins);
     }
     SQLException error = failure.get();
-    if (connectedCount.get() < selected.size()) {
+    if (connectedCount.get() < terminals.size()) {
       throw new SQLException(
           "only %d terminals could connect: %s".formatted(connectedCount.get(), error),
           error == null ? null : error.getSQLState(),
@@ -141,6 +142,25 @@ final class LocalTerminals implements TerminalGroup {
   public void close() {
     stopArrivals();
     terminals.forEach(Terminal::abortRequests);
+  }
+
+  /**
+   * The driver caches each shape of purchase on each connection. A terminal that sells less than
+   * once a second would spend minutes filling that cache, and the collector would copy all of it.
+   * Such a terminal sends its statements' text every time, which costs the node a lookup.
+   */
+  private static ClusterEndpoints limitStatementCache(
+      ClusterEndpoints endpoints, SalesOptions options) {
+    return options.rate() >= options.terminalCount() || options.terminalCount() < MANY_TERMINALS
+        ? endpoints
+        : endpoints
+            .withProperty("prepareThreshold", "0")
+            .withProperty("preparedStatementCacheQueries", "0");
+  }
+
+  /** Spreads the terminals of every part over all nodes, whatever the number of parts. */
+  private int getClientIndex(Terminal terminal) {
+    return terminal.getIndex() / part.count() + part.index();
   }
 
   private void stopArrivals() {

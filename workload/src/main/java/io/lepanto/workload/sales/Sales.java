@@ -37,31 +37,30 @@ public final class Sales implements AutoCloseable {
   public static Sales startSales(
       ServerDatabase database, Dataset dataset, SalesOptions options, Part part)
       throws SQLException, InterruptedException {
-    DatasetParameters.checkRange("parts", part.count(), 1, options.terminalCount());
-    int connectionCount =
-        Math.ceilDiv(options.terminalCount(), part.count())
-            * (options.retryPolicy().hasStandby() ? 2 : 1);
-    return startSales(
-        database.logInAsTerminal(),
-        dataset,
-        options,
-        part,
-        Math.ceilDiv(connectionCount, getConnectionLimit()));
+    return startSales(database, dataset, options, part, countProcesses(options, part) > 1);
   }
 
-  static Sales startSales(
-      ServerDatabase database, Dataset dataset, SalesOptions options, Part part, int processCount)
+  /** If {@code usesChildProcesses}, no terminal shares its heap and threads with the caller. */
+  public static Sales startSales(
+      ServerDatabase database,
+      Dataset dataset,
+      SalesOptions options,
+      Part part,
+      boolean usesChildProcesses)
       throws SQLException, InterruptedException {
+    int processCount = usesChildProcesses ? Math.max(2, countProcesses(options, part)) : 1;
+    DatasetParameters.checkRange("parts", part.count(), 1, options.terminalCount() / processCount);
+    ServerDatabase terminalDatabase = database.logInAsTerminal();
     Sales sales = new Sales();
     try {
       for (int index = 0; index < processCount; index++) {
         Part share = new Part(part.index() + index * part.count(), processCount * part.count());
         sales.groups.add(
             processCount == 1
-                ? new LocalTerminals(database, dataset, options, share)
-                : new TerminalProcess(database, dataset, options, share, processCount));
+                ? new LocalTerminals(terminalDatabase, dataset, options, share)
+                : new TerminalProcess(terminalDatabase, dataset, options, share, processCount));
       }
-      sales.reconnectTerminals(options.terminalCount());
+      sales.reconnectTerminals();
       for (TerminalGroup group : sales.groups) {
         group.startArrivals();
       }
@@ -73,13 +72,13 @@ public final class Sales implements AutoCloseable {
   }
 
   /**
-   * Closes the connections of the first {@code terminalCount} terminals at once, and returns when
-   * all have logged in again. Meanwhile their customers go to connected terminals.
+   * Closes the connections of all terminals at once, and returns when all have logged in again.
+   * Meanwhile their customers go to connected terminals.
    */
-  public void reconnectTerminals(int terminalCount) throws SQLException, InterruptedException {
+  public void reconnectTerminals() throws SQLException, InterruptedException {
     runInParallel(
         group -> {
-          group.connectTerminals(terminalCount);
+          group.connectTerminals();
           return true;
         });
   }
@@ -118,6 +117,13 @@ public final class Sales implements AutoCloseable {
       throw new IllegalStateException("a group of terminals failed", error);
     }
     return results;
+  }
+
+  private static int countProcesses(SalesOptions options, Part part) {
+    int connectionCount =
+        Math.ceilDiv(options.terminalCount(), part.count())
+            * (options.retryPolicy().hasStandby() ? 2 : 1);
+    return Math.ceilDiv(connectionCount, getConnectionLimit());
   }
 
   /** Leaves a fifth of the file descriptors for logins in progress and for everything else. */

@@ -5,11 +5,8 @@ import java.time.Duration;
 
 /** The terminals that one process runs. They start disconnected. One thread at a time calls it. */
 interface TerminalGroup extends AutoCloseable {
-  /**
-   * Connects its terminals whose index is below {@code terminalCount}, after closing all their
-   * connections. The others keep selling.
-   */
-  void connectTerminals(int terminalCount) throws SQLException, InterruptedException;
+  /** Closes the connections of all terminals, and then connects them. */
+  void connectTerminals() throws SQLException, InterruptedException;
 
   void startArrivals() throws SQLException;
 

@@ -117,8 +117,8 @@ final class TerminalProcess implements TerminalGroup {
   }
 
   @Override
-  public void connectTerminals(int terminalCount) throws SQLException {
-    runCommand("connect " + terminalCount);
+  public void connectTerminals() throws SQLException {
+    runCommand("connect");
   }
 
   @Override
@@ -144,7 +144,7 @@ final class TerminalProcess implements TerminalGroup {
   private static void serveCommand(LocalTerminals terminals, String[] words)
       throws SQLException, IOException, InterruptedException {
     switch (words[0]) {
-      case "connect" -> terminals.connectTerminals(Integer.parseInt(words[1]));
+      case "connect" -> terminals.connectTerminals();
       case "start" -> terminals.startArrivals();
       case "take" -> terminals.takeLedger().writeFile(Path.of(words[2]));
       case "stop" ->

@@ -29,8 +29,8 @@ class SalesTest {
       ServerDatabase database = createDatabase(PostgresServer.buildUrl(server.getPort()));
       SalesTables.loadTables(database, DATASET);
       List<Ledger> ledgers = new ArrayList<>();
-      try (Sales sales = Sales.startSales(database, DATASET, OPTIONS, Part.WHOLE, 2)) {
-        sales.reconnectTerminals(6);
+      try (Sales sales = Sales.startSales(database, DATASET, OPTIONS, Part.WHOLE, true)) {
+        sales.reconnectTerminals();
         while (Ledger.mergeLedgers(ledgers).sales().size() < 100) {
           ledgers.add(sales.takeLedger());
         }
@@ -51,7 +51,7 @@ class SalesTest {
       String url =
           PostgresServer.buildUrl(server.getPort()).replace("user=postgres", "user=absent");
       assertThatThrownBy(
-              () -> Sales.startSales(createDatabase(url), DATASET, OPTIONS, Part.WHOLE, 2))
+              () -> Sales.startSales(createDatabase(url), DATASET, OPTIONS, Part.WHOLE, true))
           .isInstanceOf(SQLException.class)
           .hasMessageContaining("role \"absent\" does not exist");
     } finally {
