@@ -23,6 +23,7 @@ start a task on every node, for each of up to 4,096 files of a table.
 
 - **The schema is read at the snapshot.** The catalog cache has the latest state, so DDL during a long backup would have failed it.
 - **Each attempt has its own file name.** A paused node may wake and go on writing after its neighbour has taken over.
+- **Rows are read in parts of 256 KiB.** A cursor's batch has up to 4,096 rows, which could be gigabytes of wide values.
 - **The manifest's checksum is the commit record**, written last by a rename.
 - **A restore cannot be one transaction**, since a transaction has one gateway. Loading under temporary names and renaming
   was the first plan, but there was no rename, and views bind to names. The progress table does two jobs instead: its existence

@@ -13,9 +13,13 @@ Any node must show the whole cluster, most of all when it is degraded, without c
 | The browser asks every node | 1,000 TLS connections and logins. |
 | One node asks the live nodes when someone looks | Chosen. It uses no replica, and costs nothing while nobody looks. |
 
-The fan-out is flat: N small requests a second from the one node that serves the page, shared by its browsers. A tree would
+The fan-out is flat: N small requests from the one node that serves the page, shared by its browsers, at most 250 a second. A tree would
 spread that, but a dead inner node would hide its subtree. Each node turns its counters into rates once a second, so a request
 only copies them. Latency travels as 100 fixed buckets, because percentiles of different nodes cannot be merged.
+
+On a node of a three-node cluster, 1,568 requests in 8 s added 0.48 s of CPU time and 160 kB of answers to the idle level: 0.3 ms
+and 100 bytes each (one run, on a loaded machine, before the code was fully compiled). That figure is why the rate is limited.
+No real cluster of 1,000 nodes was measured; the browser test of that size uses invented reports.
 
 A purchase pays three clock reads and one counter. Sessions are listed off the event loop, from unsynchronized fields that hold
 only immutable values, in pages of 500.

@@ -40,6 +40,7 @@ final class TableExporter {
   private final RowBatch batch;
   private final BinaryWriter buffer = new BinaryWriter(2 * BUFFER_BYTES);
   private final CRC32C checksum = new CRC32C();
+  private int partRowCount = 1;
   private long rowCount;
   private long byteCount;
   private long syncedByteCount;
@@ -92,16 +93,26 @@ final class TableExporter {
     return summary;
   }
 
+  /** Reads the cursor's batch in parts of about {@link #BUFFER_BYTES}, since rows may be wide. */
   private void writeBatch(ScanCursor cursor, int count, FileChannel channel) throws IOException {
-    for (int index = 0; index < columnIndexes.length; index++) {
-      cursor.readColumn(columnIndexes[index], batch.getColumn(index));
-    }
-    batch.setRowCount(count);
-    for (int rowIndex = 0; rowIndex < count; rowIndex++) {
-      encoder.encodeRow(batch, rowIndex, buffer);
-      if (buffer.getSize() >= BUFFER_BYTES) {
-        flushBuffer(channel);
+    for (int start = 0; start < count; start += batch.getRowCount()) {
+      int[] selection = IntStream.range(start, Math.min(count, start + partRowCount)).toArray();
+      for (int index = 0; index < columnIndexes.length; index++) {
+        cursor.readSelected(
+            columnIndexes[index], selection, selection.length, batch.getColumn(index));
       }
+      batch.setRowCount(selection.length);
+      long startBytes = byteCount + buffer.getSize();
+      for (int rowIndex = 0; rowIndex < selection.length; rowIndex++) {
+        encoder.encodeRow(batch, rowIndex, buffer);
+        if (buffer.getSize() >= BUFFER_BYTES) {
+          flushBuffer(channel);
+        }
+      }
+      long rowBytes = (byteCount + buffer.getSize() - startBytes) / selection.length;
+      partRowCount =
+          Math.clamp(
+              BUFFER_BYTES / rowBytes, 1, Math.min(2 * partRowCount, RowBatch.TARGET_ROW_COUNT));
     }
     rowCount += count;
   }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Serves the console: its page, which holds no data, {@code POST /console/login} with Basic
  * credentials, and {@code GET /console/state} with the token from that login.
  *
- * <p>All browsers of a node share one report a second, which costs each other node one request.
+ * <p>All browsers of a node share each report, which costs each other node one request.
  */
 public final class ConsoleHandler implements HttpHandler {
 
@@ -46,7 +46,11 @@ public final class ConsoleHandler implements HttpHandler {
           + " form-action 'none'; frame-ancestors 'none'; base-uri 'none'";
   private static final Duration TOKEN_LIFETIME = Duration.ofHours(12);
   private static final int MAX_TOKEN_COUNT = 1000;
-  private static final Duration MAX_REPORT_AGE = Duration.ofMillis(900);
+  private static final Duration MIN_REPORT_INTERVAL = Duration.ofMillis(900);
+
+  /** Limits this node to 250 requests a second in a large cluster. */
+  private static final Duration REPORT_INTERVAL_PER_NODE = Duration.ofMillis(4);
+
   private static final Gson GSON = new Gson();
 
   private final int nodeId;
@@ -59,7 +63,7 @@ public final class ConsoleHandler implements HttpHandler {
   private final Object loginLock = new Object();
 
   private byte @Nullable [] lastState;
-  private long lastStateNanos;
+  private long expiryNanos;
 
   /** {@code reportCollector} receives the most queries to report for each node. */
   public ConsoleHandler(
@@ -117,8 +121,7 @@ public final class ConsoleHandler implements HttpHandler {
   }
 
   private synchronized byte[] getCompressedState() throws IOException {
-    long nowNanos = System.nanoTime();
-    if (lastState == null || nowNanos - lastStateNanos > MAX_REPORT_AGE.toNanos()) {
+    if (lastState == null || System.nanoTime() - expiryNanos > 0) {
       ClusterReport report = reportCollector.apply(ConsoleState.MAX_QUERY_COUNT);
       String json = GSON.toJson(ConsoleState.describeCluster(nodeId, report));
       ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -126,7 +129,11 @@ public final class ConsoleHandler implements HttpHandler {
         output.write(json.getBytes(StandardCharsets.UTF_8));
       }
       lastState = bytes.toByteArray();
-      lastStateNanos = System.nanoTime();
+      expiryNanos =
+          System.nanoTime()
+              + Math.max(
+                  MIN_REPORT_INTERVAL.toNanos(),
+                  REPORT_INTERVAL_PER_NODE.toNanos() * report.placement().getNodeCount());
     }
     return lastState;
   }
