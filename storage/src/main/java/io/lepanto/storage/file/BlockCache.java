@@ -1,5 +1,7 @@
 package io.lepanto.storage.file;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lepanto.common.type.Hashing;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -43,16 +45,25 @@ public final class BlockCache {
     }
   }
 
-  private static final class Entry {
+  /** A cached block, which a frequent reader may keep to skip the lookup. */
+  public static final class Entry {
     private final Key key;
-    private final byte[] data;
+    private volatile byte @Nullable [] data;
 
     /** A hint, so races on it are harmless. */
     private boolean isReferenced = true;
 
-    Entry(Key key, byte[] data) {
+    private Entry(Key key, byte[] data) {
       this.key = key;
       this.data = data;
+    }
+
+    /** Records a use and returns the block, or null if it has been evicted. */
+    public byte @Nullable [] useData() {
+      if (!isReferenced) {
+        isReferenced = true;
+      }
+      return data;
     }
   }
 
@@ -93,7 +104,8 @@ public final class BlockCache {
         clock.addLast(candidate);
       } else {
         entries.remove(candidate.key);
-        usedBytes -= candidate.data.length + ENTRY_OVERHEAD_BYTES;
+        usedBytes -= requireNonNull(candidate.data).length + ENTRY_OVERHEAD_BYTES;
+        candidate.data = null;
       }
     }
   }
@@ -103,14 +115,12 @@ public final class BlockCache {
   }
 
   public byte @Nullable [] findBlock(DataFile file, Block block) {
-    Entry entry = entries.get(new Key(file, block.offset(), block.length()));
-    if (entry == null) {
-      return null;
-    }
-    if (!entry.isReferenced) {
-      entry.isReferenced = true;
-    }
-    return entry.data;
+    Entry entry = findEntry(file, block);
+    return entry == null ? null : entry.useData();
+  }
+
+  public @Nullable Entry findEntry(DataFile file, Block block) {
+    return entries.get(new Key(file, block.offset(), block.length()));
   }
 
   /** Adds a verified block and takes ownership of {@code data}. */

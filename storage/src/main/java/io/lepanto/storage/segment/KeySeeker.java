@@ -1,5 +1,7 @@
 package io.lepanto.storage.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.BytesVector;
@@ -43,6 +45,12 @@ public final class KeySeeker {
   private RowBatch keyColumns = RowBatch.create(List.of());
   private @Nullable RowGroup loadedGroup;
   private int loadedPage = NO_PAGE;
+  private @Nullable Probe probe;
+
+  /**
+   * What the searches for one range share. A key of its slice above {@code highWord} is past it.
+   */
+  private record Probe(KeyRange range, long tableId, @Nullable Long filterHash, long highWord) {}
 
   KeySeeker(SegmentReader reader) {
     this.reader = reader;
@@ -53,14 +61,22 @@ public final class KeySeeker {
   }
 
   public void visitRange(Segment segment, KeyRange range, RangeVisitor visitor) {
+    Probe current = prepareProbe(segment, range);
     int endGroup = segment.getFirstGroup(range.getSlice() + 1);
     for (int groupIndex = segment.findGroup(range.low()); groupIndex < endGroup; groupIndex++) {
+      byte[] filter = current.filterHash() == null ? null : segment.findCachedFilter(groupIndex);
+      if (filter != null
+          && segment.getLastKeyWord(groupIndex) > current.highWord()
+          && !KeyFilter.mayContainHash(
+              filter, filter.length, requireNonNull(current.filterHash()))) {
+        return;
+      }
       RowGroup group = segment.getGroup(groupIndex);
       if (group.getFirstKey().compareTo(range.high()) >= 0) {
         return;
       }
-      Long filterHash = segment.getKeyEncoder().findFilterHash(range);
-      if (filterHash != null && !mayContainHash(segment, groupIndex, filterHash)) {
+      if (current.filterHash() != null
+          && !mayContainHash(segment, groupIndex, current.filterHash())) {
         continue;
       }
       for (int row = seekRow(segment, groupIndex, range.low()); row < group.rowCount(); row++) {
@@ -115,6 +131,23 @@ public final class KeySeeker {
         visitor.visitMatch(keyIndex, groupIndex, row++);
       }
     }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // One read passes the same range to each segment.
+  private Probe prepareProbe(Segment segment, KeyRange range) {
+    long tableId = segment.getSchema().tableId();
+    Probe current = probe;
+    if (current == null || current.range() != range || current.tableId() != tableId) {
+      boolean endsInSlice = range.high().getBytes()[0] == range.getSlice();
+      current =
+          new Probe(
+              range,
+              tableId,
+              segment.getKeyEncoder().findFilterHash(range),
+              endsInSlice ? Segment.computeKeyWord(range.high()) : Long.MAX_VALUE);
+      probe = current;
+    }
+    return current;
   }
 
   private boolean mayContainHash(Segment segment, int groupIndex, long hash) {

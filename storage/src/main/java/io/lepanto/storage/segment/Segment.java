@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable file of rows in (slice, primary key) order, stored by column. Thread-safe. */
 public final class Segment implements ValueFileResolver {
@@ -25,6 +26,11 @@ public final class Segment implements ValueFileResolver {
   private final SegmentFooter footer;
   private final KeyEncoder keyEncoder;
   private final RowGroup[] groups;
+
+  // A read by random key visits every segment, so these two spare it most of the pointers.
+  private final long[] lastKeyWords;
+  private final BlockCache.@Nullable Entry[] filterEntries;
+
   private final NavigableMap<Long, DataFile> valueFiles = new TreeMap<>();
   private final int[] sliceStarts = new int[Partitioning.SLICE_COUNT + 1];
 
@@ -46,6 +52,9 @@ public final class Segment implements ValueFileResolver {
     footer = SegmentFooter.read(file);
     keyEncoder = new KeyEncoder(footer.schema());
     groups = footer.groups().toArray(RowGroup[]::new);
+    lastKeyWords =
+        Arrays.stream(groups).mapToLong(group -> computeKeyWord(group.lastKey())).toArray();
+    filterEntries = new BlockCache.Entry[groups.length];
     for (long fileId : footer.wideValueBytes().keySet()) {
       valueFiles.put(
           fileId, fileId == ValueReference.SAME_FILE ? file : fileResolver.apply(fileId));
@@ -176,10 +185,31 @@ public final class Segment implements ValueFileResolver {
   /** Returns the first group whose last key is not below {@code key}, or the group count. */
   int findGroup(ByteString key) {
     int slice = key.getBytes()[0];
+    long word = computeKeyWord(key);
     return KeyEncoder.findFirst(
         sliceStarts[slice],
         sliceStarts[slice + 1],
-        index -> groups[index].lastKey().compareTo(key) >= 0);
+        index ->
+            lastKeyWords[index] == word
+                ? groups[index].lastKey().compareTo(key) >= 0
+                : lastKeyWords[index] > word);
+  }
+
+  long getLastKeyWord(int groupIndex) {
+    return lastKeyWords[groupIndex];
+  }
+
+  /** Returns the key filter of a group, with its exact length, if the block cache has it. */
+  byte @Nullable [] findCachedFilter(int groupIndex) {
+    BlockCache.Entry entry = filterEntries[groupIndex];
+    byte[] filter = entry == null ? null : entry.useData();
+    if (filter != null) {
+      return filter;
+    }
+    Block[] blocks = groups[groupIndex].blocks();
+    entry = file.getBlockCache().findEntry(file, blocks[blocks.length - 1]);
+    filterEntries[groupIndex] = entry;
+    return entry == null ? null : entry.useData();
   }
 
   /** Returns false only if no key lies in {@code range}, judging by the metadata in memory. */

@@ -38,6 +38,9 @@ final class MergeInput {
   private final int[] batchIndexes = IntStream.range(0, BATCH_ROWS).toArray();
   private final long[] deleteTimestamps = new long[BATCH_ROWS];
 
+  /** The first eight bytes of each key, which decide most comparisons of random keys. */
+  private final long[] keyPrefixes = new long[BATCH_ROWS];
+
   private int slice;
   private int group = -1;
   private int groupRowCount;
@@ -85,8 +88,11 @@ final class MergeInput {
 
   /** Compares the key at {@code offset} from the current row with the current key of another. */
   int compareKeys(int offset, MergeInput other) {
-    return rows.keys()
-        .compareValues(batchPosition + offset, other.rows.keys(), other.batchPosition);
+    long prefix = keyPrefixes[batchPosition + offset];
+    long otherPrefix = other.keyPrefixes[other.batchPosition];
+    return prefix != otherPrefix
+        ? Long.compareUnsigned(prefix, otherPrefix)
+        : rows.keys().compareValues(batchPosition + offset, other.rows.keys(), other.batchPosition);
   }
 
   /**
@@ -155,10 +161,25 @@ final class MergeInput {
     }
     keyColumns.setRowCount(count);
     keyEncoder.encodeKeys(slice, keyColumns, rows.keys());
+    for (int index = 0; index < count; index++) {
+      keyPrefixes[index] = computePrefix(rows.keys(), index);
+    }
     run.readTimestamps(reader, group, selection, timestamps);
     long[] values = timestamps.getValues();
     for (int index = 0; index < count; index++) {
       values[index] = values[index] <= horizon ? 0 : values[index];
     }
+  }
+
+  private static long computePrefix(BytesVector keys, int index) {
+    long prefix = 0;
+    for (int position = 0; position < Long.BYTES; position++) {
+      int nextByte =
+          position < keys.getLengths()[index]
+              ? keys.getData()[keys.getStarts()[index] + position] & 0xff
+              : 0;
+      prefix = prefix << Byte.SIZE | nextByte;
+    }
+    return prefix;
   }
 }
