@@ -83,7 +83,7 @@ final class WarmUpQueries {
           WHERE a.code > 5 AND b.code > 5 AND b.day = 0 GROUP BY 1
           """,
           """
-          SELECT least((id * 7919 + days.day * 104729) % 99991, 90000), count(*), sum(weight)
+          SELECT least(((id + part) * 7919 + days.day * 104729) % 99991, 85000), count(*), sum(weight)
           FROM parts, days WHERE days.day < 3 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10
           """,
           """
