@@ -135,6 +135,7 @@ public final class Node implements AutoCloseable {
         new Authenticator(
             credentials.password(), credentials.clusterSecret(), sessionManager.getCatalogCache());
     rpc.start();
+    resources.push(network::stopListening);
     replication.start();
 
     resources.push(

@@ -41,6 +41,7 @@ public final class NettyNetwork implements Network {
   private final AtomicReferenceArray<@Nullable Channel> inboundChannels;
   private volatile List<InetSocketAddress> addresses;
   private volatile @Nullable Listener listener;
+  private volatile @Nullable Channel serverChannel;
 
   /**
    * Creates the network of node {@code nodeId}, which will listen on its own address.
@@ -74,23 +75,30 @@ public final class NettyNetwork implements Network {
   public void start(Listener newListener) {
     listener = newListener;
     InetSocketAddress address = addresses.get(nodeId);
-    new ServerBootstrap()
-        .group(runtime.getTransportGroup(0))
-        .channel(NettyRuntime.getServerChannelClass())
-        .option(ChannelOption.SO_REUSEADDR, true)
-        .handler(new LoginGate(MAX_UNAUTHENTICATED_CONNECTIONS, Handshake.TIMEOUT))
-        .childHandler(
-            new ChannelInitializer<Channel>() {
-              @Override
-              protected void initChannel(Channel channel) {
-                if (tls != null) {
-                  channel.pipeline().addLast(tls.createAcceptorHandler(channel.alloc()));
-                }
-                channel.pipeline().addLast(new InboundConnection(NettyNetwork.this));
-              }
-            })
-        .bind(address.getHostString(), address.getPort())
-        .syncUninterruptibly();
+    serverChannel =
+        new ServerBootstrap()
+            .group(runtime.getTransportGroup(0))
+            .channel(NettyRuntime.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(new LoginGate(MAX_UNAUTHENTICATED_CONNECTIONS, Handshake.TIMEOUT))
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    if (tls != null) {
+                      channel.pipeline().addLast(tls.createAcceptorHandler(channel.alloc()));
+                    }
+                    channel.pipeline().addLast(new InboundConnection(NettyNetwork.this));
+                  }
+                })
+            .bind(address.getHostString(), address.getPort())
+            .syncUninterruptibly()
+            .channel();
+  }
+
+  /** Stops accepting connections, which the threads of a closing runtime could not serve. */
+  public void stopListening() {
+    Optional.ofNullable(serverChannel).ifPresent(channel -> channel.close().awaitUninterruptibly());
   }
 
   @Override
