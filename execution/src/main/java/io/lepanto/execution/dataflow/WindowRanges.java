@@ -1,6 +1,7 @@
 package io.lepanto.execution.dataflow;
 
 import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.operator.Batches;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The large partitions of a window, and a division of their rows into ranges of about equal size,
@@ -46,6 +48,26 @@ final class WindowRanges {
 
   /** For each splitter, the first one that is greater. */
   private final int[] tieEnds;
+
+  /** For each large partition, its splitters if their first sort key is a long; otherwise null. */
+  private final @Nullable LongSplitters[] longSplitters;
+
+  private final RowComparator partitionComparator;
+
+  /**
+   * The splitters of one partition, from index {@code start}, whose first sort key is not NULL.
+   *
+   * @param values those keys, each combined with {@code flip} by exclusive or so that they ascend
+   */
+  @SuppressWarnings("ArrayRecordComponent") // The array is never modified.
+  private record LongSplitters(int start, long[] values, long flip) {
+    /** Returns the index of the first greater splitter, or -1 if one equals {@code key}. */
+    int findRange(long key) {
+      long value = key ^ flip;
+      int low = findFloor(values, value);
+      return values[low] == value ? -1 : start + low + (values[low] < value ? 1 : 0);
+    }
+  }
 
   /**
    * Derives the ranges.
@@ -103,6 +125,30 @@ final class WindowRanges {
     tieEnds = new int[splitters.getRowCount()];
     Arrays.setAll(
         tieEnds, row -> WindowOrder.findUpperBound(comparator, splitters, splitters, row));
+    partitionComparator = new RowComparator(ordering.subList(0, partitionColumns.length));
+    longSplitters = new LongSplitters[largeHashes.length];
+    if (isOrdered && splitters.getColumn(partitionColumns.length) instanceof LongVector firstKeys) {
+      extractLongSplitters(
+          firstKeys, ordering.get(partitionColumns.length).isDescending() ? -1 : 0);
+    }
+  }
+
+  private void extractLongSplitters(LongVector firstKeys, long flip) {
+    long[] hashes = new long[splitters.getRowCount()];
+    splitters.computeHashes(IntStream.range(0, partitionColumns.length).toArray(), hashes);
+    for (int start = 0, end; start < hashes.length; start = end) {
+      end = WindowOrder.findUpperBound(partitionComparator, splitters, splitters, start);
+      int[] indexes =
+          IntStream.range(start, end).filter(index -> !firstKeys.isNull(index)).toArray();
+      if (indexes.length > 0) {
+        long[] values =
+            Arrays.stream(indexes)
+                .mapToLong(index -> firstKeys.getValues()[index] ^ flip)
+                .toArray();
+        longSplitters[Arrays.binarySearch(largeHashes, hashes[start])] =
+            new LongSplitters(indexes[0], values, flip);
+      }
+    }
   }
 
   int getLargePartitionCount() {
@@ -144,14 +190,24 @@ final class WindowRanges {
       ranges.reset(rows.getRowCount());
 
       for (int row = 0; row < rows.getRowCount(); row++) {
-        ranges.getValues()[row] = findRange(keys, row);
+        ranges.getValues()[row] = findRange(keys, row, filter.partitions[row]);
       }
       return Batches.appendColumns(rows, List.of(ranges));
     };
   }
 
   /** A key that equals several splitters fills the ranges between them, so its rows rotate. */
-  private int findRange(RowBatch keys, int row) {
+  private int findRange(RowBatch keys, int row, int partition) {
+    LongSplitters candidates = longSplitters[partition];
+    ColumnVector firstKeys = keys.getColumn(partitionColumns.length);
+    if (candidates != null
+        && !firstKeys.isNull(row)
+        && partitionComparator.compareRows(splitters, candidates.start(), keys, row) == 0) {
+      int range = candidates.findRange(((LongVector) firstKeys).getValues()[row]);
+      if (range >= 0) {
+        return range;
+      }
+    }
     int range = WindowOrder.findLowerBound(comparator, splitters, keys, row);
     int tiedRangeCount = range < tieEnds.length ? tieEnds[range] - range - 1 : 0;
     return tiedRangeCount > 0 && comparator.compareRows(splitters, range, keys, row) == 0
@@ -163,11 +219,25 @@ final class WindowRanges {
     return Arrays.binarySearch(largeHashes, hash) >= 0;
   }
 
+  /**
+   * Returns the last index whose value is at most {@code value}, or 0, without a branch on either.
+   */
+  private static int findFloor(long[] ascendingValues, long value) {
+    int low = 0;
+    for (int size = ascendingValues.length; size > 1; size -= size / 2) {
+      low += ascendingValues[low + size / 2] <= value ? size / 2 : 0;
+    }
+    return low;
+  }
+
   private final class PartitionFilter implements UnaryOperator<RowBatch> {
     private final boolean keepsLargePartitions;
     private final RowBatch keptRows = RowBatch.create(representations);
     private long[] hashes = new long[0];
     private int[] selection = new int[0];
+
+    /** For each kept row of a large partition, the index of its hash. */
+    private int[] partitions = new int[0];
 
     PartitionFilter(boolean keepsLargePartitions) {
       this.keepsLargePartitions = keepsLargePartitions;
@@ -177,11 +247,14 @@ final class WindowRanges {
     public RowBatch apply(RowBatch batch) {
       hashes = Batches.ensureLength(hashes, batch.getRowCount());
       selection = Batches.ensureLength(selection, batch.getRowCount());
+      partitions = Batches.ensureLength(partitions, batch.getRowCount());
       batch.computeHashes(partitionColumns, hashes);
       int count = 0;
       for (int row = 0; row < batch.getRowCount(); row++) {
         selection[count] = row;
-        count += isLarge(hashes[row]) == keepsLargePartitions ? 1 : 0;
+        int partition = findFloor(largeHashes, hashes[row]);
+        partitions[count] = partition;
+        count += (largeHashes[partition] == hashes[row]) == keepsLargePartitions ? 1 : 0;
       }
       if (count == batch.getRowCount()) {
         return batch;

@@ -14,6 +14,7 @@ import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.WindowCall;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -35,6 +36,11 @@ final class FrameAggregator {
 
   /** For each level, the index of its first node. */
   private final int[] levelStarts = new int[Integer.SIZE];
+
+  /** The first of the states of the rows before each node of level 1, or -1 if there are none. */
+  private int prefixStart = -1;
+
+  private int levelCount = 1;
 
   private final RowBatch scratch;
   private final int[] pendingNodes;
@@ -99,6 +105,9 @@ final class FrameAggregator {
             .map(target -> frames.ends()[target] - frames.starts()[target])
             .max()
             .orElse(0));
+    if (aggregator.isRunningTotal(frames)) {
+      aggregator.appendPrefixes(block.getRows().getRowCount());
+    }
     return aggregator.computeResults(frames, call.output().type().getRepresentation());
   }
 
@@ -131,7 +140,43 @@ final class FrameAggregator {
       }
       flushMerges();
       levelStarts[level] = nodes.getRowCount();
+      levelCount++;
       appendLevel(nodeCount);
+    }
+  }
+
+  /** Returns whether many different frames begin at the first row, and their states are small. */
+  private boolean isRunningTotal(WindowBlock.Frames frames) {
+    int[] ends = frames.ends();
+    return levelCount > 2
+        && !nodes.getRepresentations().contains(Representation.BYTES)
+        && Arrays.stream(frames.starts()).allMatch(start -> start == 0)
+        && ends[ends.length - 1] - ends[0] > ends.length / 2;
+  }
+
+  /** Derives the prefixes of each level from those of the level above, down to level 1. */
+  private void appendPrefixes(int rowCount) {
+    for (int level = levelCount - 1; level > 0; level--) {
+      int prefixCount = rowCount / Math.powExact(FAN_OUT, level) + 1;
+      accumulator.growTo(prefixCount);
+      for (int end = 0; end < prefixCount; end++) {
+        mergePrefix(end, level, end);
+      }
+      flushMerges();
+      prefixStart = nodes.getRowCount();
+      appendLevel(prefixCount);
+    }
+  }
+
+  /** Merges the nodes before {@code end}, using the prefixes of the next level if it has any. */
+  private void mergePrefix(int group, int level, int end) {
+    int start = 0;
+    if (prefixStart >= 0) {
+      mergeNode(group, prefixStart + end / FAN_OUT);
+      start = end / FAN_OUT * FAN_OUT;
+    }
+    for (int node = start; node < end; node++) {
+      mergeNode(group, levelStarts[level] + node);
     }
   }
 
@@ -155,7 +200,11 @@ final class FrameAggregator {
           groupCount = 0;
         }
         accumulator.growTo(++groupCount);
-        mergeRange(groupCount - 1, 0, starts[row], ends[row]);
+        if (prefixStart >= 0) {
+          mergePrefix(groupCount - 1, 0, ends[row]);
+        } else {
+          mergeRange(groupCount - 1, 0, starts[row], ends[row]);
+        }
       }
       resultIndexes[row] = distinctResults.getSize() + groupCount - 1;
     }
