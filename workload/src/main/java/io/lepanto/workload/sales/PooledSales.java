@@ -50,6 +50,7 @@ final class PooledSales {
   PooledSales(ServerDatabase database, Dataset dataset, SalesOptions options) {
     this.database = database;
     this.options = options;
+    KeyDerivationCache.installCache();
     transactions = new SalesTransactions(database.getDialect(), dataset, options.receiptBytes());
     schedule =
         new ArrivalSchedule(

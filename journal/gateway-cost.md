@@ -1,0 +1,68 @@
+# The gateway's cost of a purchase
+
+## Problem
+
+A purchase took 284 µs on the event loops and 476 µs in all, with 4 nodes on 5 cores at 8,000 purchases/s. The goal is 100 µs.
+Decoding and running the client's messages was 14% of the loop, and answering it 10%, nearly all of that in `sendto`.
+
+## Roofline
+
+For three tickets with receipts, about 6.3 KB, at the gateway alone:
+
+| Resource | Least | Before | Now |
+| --- | --- | --- | --- |
+| System calls for the client | 1 read, 1 write | often 2 or more reads, since a connection's buffer began at 2 KB and shrank again | 1 read for each write of the client, 1 write |
+| Copies of a receipt from the socket buffer to the encoded call | 1 | 4, and more whenever a buffer doubled | 3, one of them into a reused buffer |
+| Portals, marks, replay entries and transaction objects | none | some for each statement | none |
+| Time | the two system calls | | |
+
+The write alone takes about 20 µs here, because on loopback it also runs the receiver's TCP stack and wakes the client, and an
+interrupt between virtual cores is expensive. All system calls together are 29% of the loop. So 100 µs over all nodes is
+reachable on this machine only at rates that batch the calls between nodes.
+
+The keyed path had measured 3 to 7 µs in a tight loop ([keyed-statements.md](keyed-statements.md)) and takes several times that
+in a node, where every purchase finds the session, the code and the fresh heap out of cache. That is why removing objects and
+layers paid, although the earlier entry had judged them cheap.
+
+## Changes
+
+- **`KeyedTransaction`.** [session-state-machine.md](session-state-machine.md) rejected a fast path because it would implement
+  errors twice. This one implements none: it has no side effects but undoable Parse requests, and gives everything irregular
+  back to the steps. It must accept Parse and Describe, since with 30,000 terminals most purchases contain them.
+- **Fewer copies.** A binary `bytea` keeps the array that was read, and calls are encoded in a reused buffer. pgjdbc sends
+  every timestamp with `+00`, which had missed the ISO parser and gone through a regular expression.
+- **A 16 KB first read.**
+
+## Client sockets on further threads
+
+Only the socket moves: decoding, TLS and system calls. The session stays on the event loop, since everything that it calls lives
+there. Four nodes, 256 pgbench clients, a quiet machine, three alternating runs of 9 s at commit 335f46b:
+
+| Cores | Workload | Without, per second | With one thread | CPU µs without | With |
+| --- | --- | --- | --- | --- | --- |
+| 8 | Purchases, no receipts | 34,248; 32,981; 32,088 | 34,920; 32,916; 35,622 | 167, 169, 176 | 178, 192, 176 |
+| 16 | The same | 37,105; 36,557; 34,429 | 37,357; 37,216; 42,214 | 157, 157, 166 | 173, 175, 160 |
+| 8 | Interactive | 9,116; 8,056; 8,798 | 9,056; 8,434; 10,310 | 514, 601, 537 | 669, 717, 583 |
+| 16 | The same | 8,700; 8,471; 8,918 | 9,336; 10,530; 11,227 | 552, 559, 540 | 651, 610, 575 |
+
+The guess had been a quarter more. Waking the other thread costs much of what the socket write did. At a fixed rate on two cores
+a node, it was worse: 208 against 176 µs at 24,000/s, with a p99 of 43 against 12 ms (one run each, busy machine). So a node gets
+one such thread for each eight cores. That size itself was not measured, and neither was TLS.
+
+## The load generator
+
+- The terminals cost 160 to 190 µs a purchase, a third of it in waking threads. `bench capacity` therefore uses plain connections,
+  each of which takes its next arrival itself. A client with its own wire protocol would be cheaper still, but the figures would no
+  longer be those of pgjdbc.
+- 32,000 logins took 20 s on 8 cores. pgjdbc derives the SCRAM key every time, so the benchmark's terminals now share it. A login
+  then costs the client about 0.65 ms, the node's login thread 0.15 ms and its event loop 0.07 ms.
+- A pgjdbc connection holds about 50 KB, and more for each shape of statement. With 30,000 terminals the collector took a third of
+  the generator's CPU time, and a storm of logins in the same process delayed the measured terminals by seconds. The storm now has
+  its own processes, and terminals that sell rarely cache no statements.
+- PostgreSQL at first showed a p99 near 100 ms even at 3,500 purchases/s. The suspect was the creation of log files, which a server
+  that has run for a while does not do, so `bin/compare-postgresql` preallocates them.
+
+## Connections
+
+An idle session holds 3.4 KB of heap and no thread: the difference of two `GC.class_histogram`s with 5,000 connections, while the
+node went from 70 to 71 threads. A prepared statement adds about 90 bytes, since its plan is shared.
