@@ -87,6 +87,8 @@ public final class NodeCommandLine {
     // Unloading classes takes tens of milliseconds of each remark pause, and a node has none to
     // unload.
     options.add("-XX:-ClassUnloadingWithConcurrentMark");
+    // Without that unloading, metaspace growing past its threshold would cause a full collection.
+    options.add("-XX:MetaspaceSize=512m");
     options.addAll(List.of("-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch"));
     return options;
   }

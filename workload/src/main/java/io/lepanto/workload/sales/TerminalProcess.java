@@ -168,6 +168,9 @@ final class TerminalProcess implements TerminalGroup {
         "-XX:+UseTransparentHugePages",
         "-XX:+AlwaysPreTouch",
         "-XX:+UseCompactObjectHeaders",
+        // The first broken connection would otherwise deoptimize the code of all terminals.
+        "-XX:PerMethodTrapLimit=0",
+        "-XX:PerBytecodeTrapLimit=0",
         "-XX:+ExitOnOutOfMemoryError",
         "-XX:ActiveProcessorCount=" + processorCount,
         // Standard output carries the answers.
