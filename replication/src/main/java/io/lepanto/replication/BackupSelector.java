@@ -13,6 +13,8 @@ final class BackupSelector {
     CURRENT,
     /** It holds nothing that is needed, so it can start at the commit index. */
     UNUSED,
+    /** The same, but it is taking over the fragment of the failed node before it in the ring. */
+    UNUSED_BUT_LOADED,
     /** It must first receive the entries that it missed as a temporary backup. */
     FORMER_TEMPORARY,
     /** It may be far behind, or need a rebuild. */
@@ -53,8 +55,12 @@ final class BackupSelector {
     if (context.group().isHomeNode(nodeId)) {
       return Readiness.LAGGING_HOME;
     }
-    return configuration.getHolderNodeIds().contains(nodeId)
-        ? Readiness.FORMER_TEMPORARY
-        : Readiness.UNUSED;
+    if (configuration.getHolderNodeIds().contains(nodeId)) {
+      return Readiness.FORMER_TEMPORARY;
+    }
+    int previousNodeId = Math.floorMod(nodeId - 1, context.group().nodeCount());
+    return context.detector().isHealthy(previousNodeId)
+        ? Readiness.UNUSED
+        : Readiness.UNUSED_BUT_LOADED;
   }
 }
