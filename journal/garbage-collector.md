@@ -41,3 +41,36 @@ With a growing heap, the first run on a fresh machine had young pauses of up to 
 purchases over 200 ms. Later runs on the same machine paused for at most 68 ms, which points at the host's first touch of
 each page. The heap is therefore fixed in size and touched at start-up, and a local node's default fell from 6 to 3 GiB
 to keep that quick.
+
+## Shorter pauses
+
+Young pauses were 20 to 47 ms during the report, against a p99 target of 20 ms. What survived was receipts and keys in memtables,
+cached blocks, and the arrays of running queries. These changes were not measured one by one:
+
+- Receipts stay [in the log](wide-values.md), and a memtable row is words in arrays, with no object of its own.
+- `MaxTenuringThreshold=1`: a survivor is copied at most twice.
+- `MaxHeapFreeRatio=100`: with the default heap size G1 shrank the heap, and touched it again inside remark pauses of 500 to 870 ms
+  on one-core machines. `-ClassUnloadingWithConcurrentMark` removes most of a 40 to 90 ms remark there.
+
+Generational Shenandoah uses anonymous memory, so unlike ZGC it gets huge pages here. It was compared with G1 at commit b47a2ce,
+on an otherwise idle 32-core virtual machine, three alternating runs. The three clusters of a run shared the machine and its disk,
+on separate cores. Pauses are those of all nodes after their first 15 s, and CPU time includes start-up and the load.
+
+| Cluster | Figure | G1 | Shenandoah |
+| --- | --- | --- | --- |
+| 4 nodes on 8 cores, 30 million tickets, 15,000 purchases/s | Median pause, ms | 10.3, 9.4, 10.2 | 0.06, 0.07, 0.07 |
+| | Longest pause, ms | 41, 37, 40 | 0.8, 2.0, 3.5 |
+| | Purchase p99, ms | 482, 297, 301 | 959, 387, 301 |
+| | Report, s | 6.3, 4.6, 5.5 | 7.7, 5.7, 6.0 |
+| | CPU, s | 410, 317, 325 | 382, 360, 356 |
+| 4 nodes on 8 cores, 80 million tickets, no sales | Report, s | 1.93, 1.56, 1.64 | 1.86, 2.02, 1.70 |
+| 3 nodes on 3 cores, 10 million tickets, 1,000 purchases/s | Longest pause, ms | 104, 34, 33 | 0.7, 3.4, 2.8 |
+| | Purchase p99, ms | 28, 24, 25 | 49, 32, 24 |
+| | Report, s | 4.2, 3.7, 4.3 | 10.6, 7.2, 6.6 |
+
+The guess was that pauses set the p99. They do not: Shenandoah has almost none, and its p99 is no better. It costs about a tenth
+more CPU, and on one core the report takes over half as long again. G1 stays, and its pauses stay at about 10 ms, not the few
+that were the aim. In the one pause examined, 14.6 ms on a busy machine, copying took 4.7 ms and much of the rest was waking workers.
+
+To try Shenandoah on nodes with cores to spare, set `LEPANTO_NODE_JAVA_OPTIONS` to
+`-XX:-UseG1GC -XX:+UseShenandoahGC -XX:ShenandoahGCMode=generational`. ZGC was not measured again.

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The row versions of one slice of a {@link Memtable}, in order of arrival. A row is consecutive
- * words of one array, so adding it touches few cache lines and creates no object.
+ * words of a page, so adding it touches few cache lines and creates no object. A full page is never
+ * reallocated, so a young collection copies only the recent ones.
  *
  * <p>One thread writes while others read without locks. The writer fills a row before it publishes
  * the row count, and replaces full arrays with larger copies. Only deletion timestamps and bounds
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MemtableSlice {
   private static final int INITIAL_CAPACITY = 4;
+  private static final int PAGE_ROWS = 256;
   private static final int OBJECT_OVERHEAD_BYTES = 48;
   private static final int DECIMAL_BYTES = 112;
 
@@ -59,10 +61,12 @@ final class MemtableSlice {
   private final boolean[] hasReferences;
   private final AtomicInteger rowCount = new AtomicInteger();
   private long maximumTimestamp = Long.MIN_VALUE;
-  private volatile Storage storage;
+  private volatile Page[] pages = {Page.EMPTY};
+  private volatile int[] previousVersions = new int[0];
   private volatile int deletedCount;
 
   // The row that is being added.
+  private Page lastPage = Page.EMPTY;
   private int firstWord;
   private long addedBytes;
 
@@ -70,8 +74,16 @@ final class MemtableSlice {
    * {@code nulls} and {@code objects} are indexed like {@code words}. Only decimals and wide values
    * are objects, and that array is empty until the first one.
    */
-  private record Storage(
-      long[] words, boolean[] nulls, @Nullable Object[] objects, int[] previousVersions) {}
+  private record Page(long[] words, boolean[] nulls, @Nullable Object[] objects) {
+    static final Page EMPTY = new Page(new long[0], new boolean[0], new Object[0]);
+
+    Page resize(int wordCount, boolean hasObjects) {
+      return new Page(
+          Arrays.copyOf(words, wordCount),
+          Arrays.copyOf(nulls, wordCount),
+          Arrays.copyOf(objects, hasObjects ? wordCount : 0));
+    }
+  }
 
   MemtableSlice(TableSchema schema) {
     columns = schema.columns();
@@ -82,15 +94,21 @@ final class MemtableSlice {
     Arrays.setAll(bounds, slot -> slot % 2 == 0 ? Long.MAX_VALUE : Long.MIN_VALUE);
     nullCounts = new int[columns.size()];
     hasReferences = new boolean[columns.size()];
-    storage = new Storage(new long[0], new boolean[0], new Object[0], new int[0]);
   }
 
   /** Starts a row. The caller then sets every column once, and calls {@link #finishRow}. */
   void beginRow() {
     int row = rowCount.getPlain();
-    firstWord = row * rowWords;
-    if (firstWord == storage.words().length) {
-      resizeStorage(Math.max(INITIAL_CAPACITY, row + row / 2), storage.objects().length > 0);
+    firstWord = getSlot(row, 0);
+    if (row == previousVersions.length) {
+      previousVersions = Arrays.copyOf(previousVersions, Math.max(INITIAL_CAPACITY, row + row / 2));
+    }
+    if (row > 0 && firstWord == 0) {
+      publishLastPage(Page.EMPTY.resize(PAGE_ROWS * rowWords, false));
+    } else if (firstWord == lastPage.words().length) {
+      // Only the first page starts small, because most slices of most tables hold few rows.
+      int capacity = Math.max(INITIAL_CAPACITY, 2 * row);
+      publishLastPage(lastPage.resize(capacity * rowWords, lastPage.objects().length > 0));
     }
     addedBytes = ROW_OVERHEAD_BYTES + (long) COLUMN_BYTES * columns.size();
   }
@@ -99,7 +117,7 @@ final class MemtableSlice {
     switch (value) {
       case null -> {
         nullCounts[column]++;
-        storage.nulls()[firstWord + column] = true;
+        lastPage.nulls()[firstWord + column] = true;
       }
       case Long number -> setLong(column, number);
       case ByteString string when string.getLength() <= ValueReference.MAX_INLINE_BYTES ->
@@ -111,7 +129,7 @@ final class MemtableSlice {
   }
 
   void setLong(int column, long value) {
-    storage.words()[firstWord + column] = value;
+    lastPage.words()[firstWord + column] = value;
     bounds[2 * column] = Math.min(bounds[2 * column], value);
     bounds[2 * column + 1] = Math.max(bounds[2 * column + 1], value);
   }
@@ -121,7 +139,7 @@ final class MemtableSlice {
     if (length > ValueReference.MAX_INLINE_BYTES) {
       setValue(column, ByteString.copyOf(source, offset, length));
     } else {
-      storage.words()[firstWord + column] = strings.appendBytes(source, offset, length);
+      lastPage.words()[firstWord + column] = strings.appendBytes(source, offset, length);
       addedBytes += length + length / 4;
     }
   }
@@ -130,18 +148,17 @@ final class MemtableSlice {
     referenceWriter.clear();
     reference.write(referenceWriter);
     setBytes(column, referenceWriter.getBuffer(), 0, referenceWriter.getSize());
-    storage.words()[firstWord + column] |= REFERENCE_FLAG;
+    lastPage.words()[firstWord + column] |= REFERENCE_FLAG;
     hasReferences[column] = true;
   }
 
   /** Publishes the row as the newest version of {@code key}, and returns its heap bytes. */
   long finishRow(ByteString key, long timestamp) {
     int row = rowCount.getPlain();
-    Storage arrays = storage;
-    arrays.words()[firstWord + commitSlot] = timestamp;
-    arrays.words()[firstWord + deleteSlot] = GroupDeletes.NEVER;
+    lastPage.words()[firstWord + commitSlot] = timestamp;
+    lastPage.words()[firstWord + deleteSlot] = GroupDeletes.NEVER;
     maximumTimestamp = Math.max(maximumTimestamp, timestamp);
-    index.putRow(key, row, arrays.previousVersions());
+    index.putRow(key, row, previousVersions);
     rowCount.setRelease(row + 1);
     return addedBytes + key.getLength();
   }
@@ -151,7 +168,7 @@ final class MemtableSlice {
   boolean deleteRow(ByteString key, long timestamp) {
     int row = index.findRow(key);
     if (row != KeyIndex.NO_ROW && getDeleteTimestamp(row) == GroupDeletes.NEVER) {
-      storage.words()[row * rowWords + deleteSlot] = timestamp;
+      getPage(row).words()[getSlot(row, deleteSlot)] = timestamp;
       deletedCount++;
     }
     return row != KeyIndex.NO_ROW;
@@ -162,13 +179,13 @@ final class MemtableSlice {
   }
 
   int getPreviousVersion(int row) {
-    return storage.previousVersions()[row];
+    return previousVersions[row];
   }
 
   /** Returns {@code newestRow} or the newest earlier version that is not after the timestamp. */
   int findVersionAt(int newestRow, long timestamp) {
     int row = newestRow;
-    while (row != KeyIndex.NO_ROW && storage.words()[row * rowWords + commitSlot] > timestamp) {
+    while (row != KeyIndex.NO_ROW && getWord(row, commitSlot) > timestamp) {
       row = getPreviousVersion(row);
     }
     return row;
@@ -187,7 +204,7 @@ final class MemtableSlice {
   }
 
   long getDeleteTimestamp(int row) {
-    return storage.words()[row * rowWords + deleteSlot];
+    return getWord(row, deleteSlot);
   }
 
   GroupDeletes collectDeletes() {
@@ -225,30 +242,31 @@ final class MemtableSlice {
 
   /** Returns whether a value of a column of byte strings is a reference. */
   boolean isReference(int column, int row) {
-    return (storage.words()[row * rowWords + column] & REFERENCE_FLAG) != 0;
+    return (getWord(row, column) & REFERENCE_FLAG) != 0;
   }
 
   /** Reads rows of a column. A value that is in the log yields its encoded reference. */
   void readColumn(int column, RowSelection rows, ColumnVector output) {
-    Storage arrays = storage;
     if (output instanceof LongVector longs) {
       copyWords(column, rows, longs);
       if (nullCounts[column] > 0) {
         boolean[] nulls = output.getWritableNulls();
         for (int position = 0; position < rows.getCount(); position++) {
-          nulls[position] = arrays.nulls()[rows.getRow(position) * rowWords + column];
+          int row = rows.getRow(position);
+          nulls[position] = getPage(row).nulls()[getSlot(row, column)];
         }
       }
       return;
     }
     output.reset(rows.getCount());
     for (int position = 0; position < rows.getCount(); position++) {
-      int slot = rows.getRow(position) * rowWords + column;
-      long range = arrays.words()[slot] & ~REFERENCE_FLAG;
-      if (arrays.nulls()[slot]) {
+      Page page = getPage(rows.getRow(position));
+      int slot = getSlot(rows.getRow(position), column);
+      long range = page.words()[slot] & ~REFERENCE_FLAG;
+      if (page.nulls()[slot]) {
         output.setNull(position);
       } else if (range == OBJECT_WORD) {
-        output.setValue(position, arrays.objects()[slot]);
+        output.setValue(position, page.objects()[slot]);
       } else {
         ((BytesVector) output)
             .setBytes(
@@ -262,15 +280,15 @@ final class MemtableSlice {
 
   /** Returns one scalar, or the {@link ValueReference} of a value that is in the log. */
   @Nullable Object getValue(int column, int row) {
-    Storage arrays = storage;
-    int slot = row * rowWords + column;
-    long word = arrays.words()[slot];
-    if (arrays.nulls()[slot]) {
+    Page page = getPage(row);
+    int slot = getSlot(row, column);
+    long word = page.words()[slot];
+    if (page.nulls()[slot]) {
       return null;
     } else if (isLong(column)) {
       return word;
     } else if (word == OBJECT_WORD) {
-      return arrays.objects()[slot];
+      return page.objects()[slot];
     }
     ByteString string = strings.copyRange(word & ~REFERENCE_FLAG);
     return (word & REFERENCE_FLAG) == 0
@@ -279,20 +297,20 @@ final class MemtableSlice {
   }
 
   private void setObject(int column, Object value, int byteCount) {
-    if (storage.objects().length == 0) {
-      resizeStorage(storage.previousVersions().length, true);
+    if (lastPage.objects().length == 0) {
+      publishLastPage(lastPage.resize(lastPage.words().length, true));
     }
-    storage.words()[firstWord + column] = OBJECT_WORD;
-    storage.objects()[firstWord + column] = value;
+    lastPage.words()[firstWord + column] = OBJECT_WORD;
+    lastPage.objects()[firstWord + column] = value;
     addedBytes += byteCount + (long) Integer.BYTES * rowWords;
   }
 
   private void copyWords(int slot, RowSelection rows, LongVector output) {
     output.reset(rows.getCount());
-    long[] words = storage.words();
+
     long[] values = output.getValues();
     for (int position = 0; position < rows.getCount(); position++) {
-      values[position] = words[rows.getRow(position) * rowWords + slot];
+      values[position] = getWord(rows.getRow(position), slot);
     }
   }
 
@@ -300,14 +318,24 @@ final class MemtableSlice {
     return columns.get(column).representation() == Representation.LONG;
   }
 
-  private void resizeStorage(int capacity, boolean hasObjects) {
-    Storage old = storage;
-    int wordCount = Math.multiplyExact(capacity, rowWords);
-    storage =
-        new Storage(
-            Arrays.copyOf(old.words(), wordCount),
-            Arrays.copyOf(old.nulls(), wordCount),
-            Arrays.copyOf(old.objects(), hasObjects ? wordCount : 0),
-            Arrays.copyOf(old.previousVersions(), capacity));
+  private Page getPage(int row) {
+    return pages[row / PAGE_ROWS];
+  }
+
+  private int getSlot(int row, int column) {
+    return row % PAGE_ROWS * rowWords + column;
+  }
+
+  private long getWord(int row, int column) {
+    return getPage(row).words()[getSlot(row, column)];
+  }
+
+  /** Makes {@code page} the one of the row that is being added. */
+  private void publishLastPage(Page page) {
+    int pageIndex = rowCount.getPlain() / PAGE_ROWS;
+    Page[] copy = Arrays.copyOf(pages, pageIndex + 1);
+    copy[pageIndex] = page;
+    lastPage = page;
+    pages = copy;
   }
 }
