@@ -11,7 +11,7 @@ For three tickets with receipts, about 6.3 KB, at the gateway alone:
 
 | Resource | Least | Before | Now |
 | --- | --- | --- | --- |
-| System calls for the client | 1 read, 1 write | often 2 or more reads, since a connection's buffer began at 2 KB and shrank again | 1 read for each write of the client, 1 write |
+| System calls for the client | 1 read, 1 write | 1 or more reads, 1 write | The same |
 | Copies of a receipt from the socket buffer to the encoded call | 1 | 4, and more whenever a buffer doubled | 3, one of them into a reused buffer |
 | Portals, marks, replay entries and transaction objects | none | some for each statement | none |
 | Time | the two system calls | | |
@@ -21,8 +21,8 @@ interrupt between virtual cores is expensive. All system calls together are 29% 
 reachable on this machine only at rates that batch the calls between nodes.
 
 The keyed path had measured 3 to 7 µs in a tight loop ([keyed-statements.md](keyed-statements.md)) and takes several times that
-in a node, where every purchase finds the session, the code and the fresh heap out of cache. That is why removing objects and
-layers paid, although the earlier entry had judged them cheap.
+in a node, where every purchase finds the session, the code and the fresh heap out of cache. The guess was that removing objects and
+layers would therefore halve the gateway's share.
 
 ## Changes
 
@@ -31,7 +31,22 @@ layers paid, although the earlier entry had judged them cheap.
   back to the steps. It must accept Parse and Describe, since with 30,000 terminals most purchases contain them.
 - **Fewer copies.** A binary `bytea` keeps the array that was read, and calls are encoded in a reused buffer. pgjdbc sends
   every timestamp with `+00`, which had missed the ISO parser and gone through a regular expression.
-- **A 16 KB first read.**
+- **A 16 KB first read**, instead of Netty's adaptive buffer, which begins at 2 KB.
+
+Each change's own gain was measured with four nodes that ran at once, one with all changes and three with one switched off, so
+that they shared the machine's noise. The roles rotated over four runs: 6,000 purchases/s with receipts, 6 cores, a busy host.
+
+| Event-loop µs for each purchase | Run 1 | Run 2 | Run 3 | Run 4 | Mean difference |
+| --- | --- | --- | --- | --- | --- |
+| All changes | 324.7 | 344.8 | 342.7 | 338.9 | |
+| Without `KeyedTransaction` | 325.3 | 350.0 | 346.0 | 341.7 | +3.0 |
+| Without the fewer copies and the timestamp parser | 321.4 | 349.0 | 344.9 | 343.0 | +1.8 |
+| Without the 16 KB read | 321.8 | 344.5 | 337.1 | 337.3 | -2.6 |
+
+So each gains about 1% or nothing, far less than guessed, and the larger read may even cost, so it was removed again. `KeyedTransaction` stays also
+because it commits a pipelined `BEGIN ... COMMIT` in one exchange. The table shows where the time goes instead: the same loops took
+169 µs a purchase at 15,000/s and about 120 µs, without receipts, at 33,000/s. Most of the cost at a low rate is for each round of
+wake-ups, syncs and messages, not for each purchase, so a loop that is 70% busy is much further from its limit than it seems.
 
 ## Client sockets on further threads
 

@@ -45,7 +45,7 @@ Only the third was built, so there is no measured comparison.
   fixes, 200 seeds of each generator gave equal replies. The COPY generator avoids NULL keys, since with
   two bad lines the servers may report different ones.
 
-## Open
+## Later
 
-All clients of a node share its one event loop with transactions and replication. If that loop
-saturates while cores are idle, the sockets can move to their own loops, at two hand-offs a purchase.
+[gateway-cost.md](gateway-cost.md) continues this entry, with a fast path after all and with sockets on
+their own threads.

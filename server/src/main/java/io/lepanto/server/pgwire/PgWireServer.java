@@ -6,14 +6,12 @@ import io.lepanto.rpc.security.LoginGate;
 import io.lepanto.rpc.security.TlsContexts;
 import io.lepanto.server.security.Authenticator;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -38,10 +36,6 @@ public final class PgWireServer implements AutoCloseable {
 
   private static final WriteBufferWaterMark UNSENT_BYTES =
       new WriteBufferWaterMark(64 << 10, 256 << 10);
-
-  /** One read takes a whole short transaction. A connection holds no buffer between reads. */
-  private static final RecvByteBufAllocator RECEIVE_BUFFERS =
-      new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 64 << 10);
 
   private static final long MESSAGE_SECONDS = 60;
   private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 4096;
@@ -80,7 +74,6 @@ public final class PgWireServer implements AutoCloseable {
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
-            .childOption(ChannelOption.RECVBUF_ALLOCATOR, RECEIVE_BUFFERS)
             .handler(new LoginGate(MAX_UNAUTHENTICATED_CONNECTIONS, LOGIN_TIMEOUT))
             .childHandler(
                 new ChannelInitializer<Channel>() {
