@@ -16,6 +16,10 @@ import jdk.incubator.vector.VectorSpecies;
  *
  * <p>The API is a hundred times slower until it is compiled, so no kernel has a branch other than
  * its loop: one that is first taken in a query would send the kernel back to the interpreter.
+ *
+ * <p>A vector that a loop carries is never the receiver of an operation. The compiler does not know
+ * its class, and without a clean profile it keeps the slow code for good. See
+ * journal/first-query.md.
  */
 final class SimdKernels {
   static final int VECTOR_BYTES = 64;
@@ -148,7 +152,7 @@ final class SimdKernels {
   static int combineBits(int[] values, int count) {
     IntVector bits = IntVector.zero(INTS);
     for (int index = 0; index < count; index += INT_LANES) {
-      bits = bits.or(IntVector.fromArray(INTS, values, index));
+      bits = IntVector.fromArray(INTS, values, index).or(bits);
     }
     return bits.reduceLanes(VectorOperators.OR);
   }
@@ -158,8 +162,9 @@ final class SimdKernels {
     LongVector minimum = LongVector.broadcast(LONGS, Long.MAX_VALUE);
     for (int index = 0; index < count; index += LONG_LANES) {
       minimum =
-          minimum.min(
-              LongVector.fromArray(LONGS, values, index).lanewise(VectorOperators.XOR, inversion));
+          LongVector.fromArray(LONGS, values, index)
+              .lanewise(VectorOperators.XOR, inversion)
+              .min(minimum);
     }
     return minimum.reduceLanes(VectorOperators.MIN);
   }
@@ -167,7 +172,7 @@ final class SimdKernels {
   static long sumValues(long[] values, int count) {
     LongVector sum = LongVector.zero(LONGS);
     for (int index = 0; index < count; index += LONG_LANES) {
-      sum = sum.add(LongVector.fromArray(LONGS, values, index));
+      sum = LongVector.fromArray(LONGS, values, index).add(sum);
     }
     return sum.reduceLanes(VectorOperators.ADD);
   }

@@ -43,7 +43,7 @@ final class SimdKernels {
       sums = sums.add(twoBack.selectFrom(zero, sums));
       sums = sums.add(fourBack.selectFrom(zero, sums));
       sums.add(carry).intoArray(values, index);
-      carry = carry.add(lastLane.selectFrom(sums));
+      carry = lastLane.selectFrom(sums).add(carry);
     }
     return accumulatedCount;
   }
