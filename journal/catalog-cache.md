@@ -42,3 +42,11 @@ live copy, and a catalog read moves on after 57P03, since a live node may hold a
 `ALTER TABLE ... ADD PRIMARY KEY` always ended in 40001, which `pgbench -i` exposed. It copies the old
 table, and that scan checked the old version against the catalog row that the same transaction had just
 replaced. The load of DDL now has no version check, because its relations are already locked.
+
+## Reading in pages
+
+One call read every row on the event loop of a primary, which took 170 ms with 1,300 views. A counter of changes would
+avoid the read, but its row lock would serialize all DDL. The catalog is now read in pages of 128 rows, which bounds each
+call and leaves the total work as it was. Pages from different moments could show half of a DDL transaction, so a read of
+several pages counts only if it equals the previous one. A change to a large catalog therefore costs two reads. The pause
+with pages was not measured.

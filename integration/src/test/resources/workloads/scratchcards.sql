@@ -40,3 +40,10 @@ SELECT count(*) FROM sc_cards WHERE prize >= ALL (SELECT max(prize) FROM sc_card
 SELECT * FROM sc_cards WHERE (game_id, pack_no, card_no) > (1, 10, 97) ORDER BY game_id, pack_no, card_no LIMIT 5;
 CREATE TABLE sc_suspects AS SELECT retailer_id FROM sc_claims WHERE paid >= 100 GROUP BY 1 HAVING count(DISTINCT claimant) * 2 < count(*);
 SELECT count(*) FROM sc_suspects;
+SELECT k.retailer_id % 7, count(*), count(c.prize), sum(c.prize), round(avg(c.card_no), 3), max(c.card_no)
+FROM sc_packs k LEFT JOIN sc_cards c ON c.game_id = k.game_id AND c.pack_no = k.pack_no + 2 GROUP BY 1 ORDER BY 1;
+SELECT k.game_id, k.pack_no, count(*), count(c.prize), sum(c.prize)
+FROM sc_cards c RIGHT JOIN sc_packs k ON c.pack_no = k.pack_no AND c.game_id = 1 GROUP BY k.game_id, k.pack_no ORDER BY 2 LIMIT 20;
+SELECT g.price, c.game_id % 2, count(*), sum(c.prize * 0.19) FILTER (WHERE c.card_no > 50), bool_or(c.prize > 100)
+FROM sc_cards c LEFT JOIN sc_games g ON g.game_id BETWEEN c.game_id + 1 AND c.game_id + 2 GROUP BY 1, 2 ORDER BY 1, 2;
+SELECT g.name, sum(100 / c.prize) FROM sc_cards c JOIN sc_games g ON g.game_id = c.game_id AND c.prize > g.price - g.price GROUP BY 1 ORDER BY 1;

@@ -2,6 +2,7 @@ package io.lepanto.sql.plan;
 
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.function.FunctionSignature;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -125,12 +126,26 @@ public sealed interface PlanNode {
       implements PlanNode {
     @Override
     public List<Column> getOutputs() {
-      return Stream.of(
-              type.emitsLeftColumns() ? left.getOutputs() : List.<Column>of(),
-              type.emitsRightColumns() ? right.getOutputs() : List.<Column>of(),
-              mark == null ? List.<Column>of() : List.of(mark))
-          .flatMap(List::stream)
-          .toList();
+      List<Column> outputs = new ArrayList<>();
+      appendOutputs(this, outputs);
+      return List.copyOf(outputs);
+    }
+
+    /** A list for each level of a tree of joins would take quadratic time. */
+    private static void appendOutputs(PlanNode node, List<Column> outputs) {
+      if (!(node instanceof Join join)) {
+        outputs.addAll(node.getOutputs());
+        return;
+      }
+      if (join.type.emitsLeftColumns()) {
+        appendOutputs(join.left, outputs);
+      }
+      if (join.type.emitsRightColumns()) {
+        appendOutputs(join.right, outputs);
+      }
+      if (join.mark != null) {
+        outputs.add(join.mark);
+      }
     }
 
     @Override
