@@ -135,7 +135,7 @@ public final class DrawNight {
     night =
         finished.withLaterSteps(
             fault == null ? null : repairFault(fault),
-            plan.load().bulkTicketCount() == 0 ? null : runBulkLoad());
+            plan.load().bulkTicketCount() == 0 ? null : runBulkLoad(finished));
     return night;
   }
 
@@ -148,7 +148,10 @@ public final class DrawNight {
         fault.getDescription(), startMicros, Timestamps.getCurrentMicros());
   }
 
-  private NightRecord.BulkLoad runBulkLoad() throws SQLException, InterruptedException {
+  private NightRecord.BulkLoad runBulkLoad(NightRecord finished)
+      throws SQLException, InterruptedException {
+    long rateEndMicros = RunResult.computeRateEndMicros(finished, plan.sales().rate());
+    TimeUnit.MICROSECONDS.sleep(rateEndMicros - Timestamps.getCurrentMicros());
     printStep("Loading a scratch table");
     long startMicros = Timestamps.getCurrentMicros();
     long ticketCount = new Loader(database, dataset, plan.load()).loadScratchTable();

@@ -6,9 +6,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * Keeps short transactions ahead of all other work on a node, in a closed loop. Its signal is the
- * queueing delay of commits: their time from the log append to the apply, less twice the recent
- * minimum. That covers the CPU, disk and link of both copies, so the congested resource need not be
- * known.
+ * queueing delay of commits: their mean time from the log append to the apply, less twice the
+ * recent minimum. That covers the CPU, disk and link of both copies, so the congested resource need
+ * not be known.
  *
  * <p>At each tick with a delay over the target, the CPU share of queries and the rate of each
  * {@link RateLimiter} are cut. At every other tick they grow. A node without commits therefore
@@ -31,14 +31,16 @@ public final class AdmissionController {
   private static final double DECREASE_FACTOR = 0.7;
   private static final double INCREASE_FACTOR = 1.08;
 
-  /** The golden ratio's fraction spreads the phases of consecutive thread ids evenly. */
-  private static final double PHASE_STEP = 0.618_033_988_75;
-
   private final Clock clock;
+
+  /** Keeps nodes that share a machine, and so a clock, from running their queries in unison. */
+  private final long offsetNanos;
+
   private final List<RateLimiter> limiters = new CopyOnWriteArrayList<>();
   private volatile double cpuShare = 1;
 
-  private long maxCommitNanos;
+  private long totalCommitNanos;
+  private int commitCount;
   private long maxHeartbeatDelayNanos;
   private long minCommitNanos = Long.MAX_VALUE;
   private long previousMinCommitNanos = Long.MAX_VALUE;
@@ -47,6 +49,7 @@ public final class AdmissionController {
   public AdmissionController(Clock clock) {
     this.clock = clock;
     windowStartNanos = clock.getNanos();
+    offsetNanos = windowStartNanos;
   }
 
   /** Puts the ordinary reservations of {@code limiter} under this controller. */
@@ -56,7 +59,8 @@ public final class AdmissionController {
 
   /** Records how long a short transaction's log entry took to become durable and be applied. */
   public void recordCommit(long elapsedNanos) {
-    maxCommitNanos = Math.max(maxCommitNanos, elapsedNanos);
+    totalCommitNanos += elapsedNanos;
+    commitCount++;
     minCommitNanos = Math.min(minCommitNanos, elapsedNanos);
   }
 
@@ -68,14 +72,16 @@ public final class AdmissionController {
   public void adjustLimits() {
     // The jitter of an unloaded disk or link is of the order of its minimum.
     double commitDelayNanos =
-        (double) maxCommitNanos - 2.0 * (double) Math.min(minCommitNanos, previousMinCommitNanos);
+        (double) totalCommitNanos / Math.max(1, commitCount)
+            - 2.0 * (double) Math.min(minCommitNanos, previousMinCommitNanos);
     boolean areCommitsLate = IS_ENABLED && commitDelayNanos > (double) TARGET_COMMIT_DELAY_NANOS;
     boolean areHeartbeatsLate = IS_ENABLED && maxHeartbeatDelayNanos > TARGET_HEARTBEAT_DELAY_NANOS;
     cpuShare = Math.clamp(cpuShare * chooseFactor(areCommitsLate), MIN_CPU_SHARE, 1);
     for (RateLimiter limiter : limiters) {
       limiter.scaleOrdinaryRate(chooseFactor(areCommitsLate || areHeartbeatsLate));
     }
-    maxCommitNanos = 0;
+    totalCommitNanos = 0;
+    commitCount = 0;
     maxHeartbeatDelayNanos = 0;
     if (clock.getNanos() - windowStartNanos >= MINIMUM_WINDOW_NANOS) {
       windowStartNanos = clock.getNanos();
@@ -90,11 +96,10 @@ public final class AdmissionController {
   }
 
   /**
-   * Returns how long a thread must pause before its next batch. Each thread has its own phase in
-   * the period, so that the threads take turns instead of running in bursts.
+   * Returns how long a thread must pause before its next batch. All threads pause together, or
+   * enough of them would fill every core at any share.
    */
-  public long getPauseNanos(long threadId) {
-    long offsetNanos = (long) ((double) threadId * PHASE_STEP % 1 * (double) DUTY_PERIOD_NANOS);
+  public long getPauseNanos() {
     long phaseNanos = Math.floorMod(clock.getNanos() + offsetNanos, DUTY_PERIOD_NANOS);
     return (double) phaseNanos < cpuShare * (double) DUTY_PERIOD_NANOS
         ? 0

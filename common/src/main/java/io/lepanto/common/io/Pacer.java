@@ -23,7 +23,7 @@ public final class Pacer {
   /** Called between batches, at least about once a millisecond. It may block for a few. */
   @SuppressWarnings("ThreadPriorityCheck") // Yielding is the only way to share a carrier.
   public void pauseIfDue() {
-    long pauseNanos = admission.getPauseNanos(Thread.currentThread().threadId());
+    long pauseNanos = admission.getPauseNanos();
     if (pauseNanos > 0) {
       LockSupport.parkNanos(pauseNanos);
     }

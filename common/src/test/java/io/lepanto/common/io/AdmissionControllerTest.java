@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.time.Duration;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -104,6 +103,11 @@ class AdmissionControllerTest {
   }
 
   private double measureRunningShare() {
-    return LongStream.range(0, 1_000).filter(id -> controller.getPauseNanos(id) == 0).count() / 1e3;
+    int runningCount = 0;
+    for (int sample = 0; sample < 1_000; sample++) {
+      clock.nanos += 20_000;
+      runningCount += controller.getPauseNanos() == 0 ? 1 : 0;
+    }
+    return runningCount / 1e3;
   }
 }
