@@ -27,3 +27,15 @@ copy-on-write leaves, which readers use without locks.
 | Flush, ascending keys | 2.33, 1.56, 1.85 | 3.41, 4.66, 2.84 |
 
 Ascending inserts show no gain beyond the noise in this loop, where the skip list's right edge stays in the cache.
+
+**Cold reads by random key.** A read by key loaded each column's whole block of 16,384 rows, several hundred kilobytes for one
+row. Blocks now have a checksum for each 8 KiB, and a point read fills only the chunks that it needs into a buffer of the block's
+length, so the decoders are unchanged. That change was not measured alone. The next profile, with 96 overlapping segments just after
+a load, was led by the search for each segment's key filter, so a segment now keeps a handle on its cached filters. Between those
+two runs reads rose from 4,600 to 9,300 a second and inserts from 9,600 to 26,400, but compaction had also cut the segments to 18,
+so that is not the change's own gain.
+
+Against PostgreSQL ([figures](../docs/benchmarks.md#keys-contention-and-steady-state)), claims and inserts have the higher rate and reads
+a fifth of it. A row of five columns is still about 15 chunks where PostgreSQL reads two pages, and a cold read runs three times: on
+the event loop until the first miss, in the background, and on the event loop again. What would help and was not built: smaller key
+pages, passing the background result to lock-free readers, and reading from the page cache on the event loop with `RWF_NOWAIT`.
