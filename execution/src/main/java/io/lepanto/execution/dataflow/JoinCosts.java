@@ -3,7 +3,8 @@ package io.lepanto.execution.dataflow;
 /**
  * Compares the ways to bring the inputs of a join together, by the work of one node. Sizes are
  * weights, and the unit of cost is to repartition a weight of one. Every node handles all of a
- * broadcast input, but only its share of a repartitioned one. See journal/join-distribution.md.
+ * broadcast input, but only its share of a repartitioned one, and a row costs about the same either
+ * way. See journal/join-distribution.md.
  *
  * @param buildWeight the build side over all nodes
  * @param movesBuild whether a repartition would move the build side, and so for the probe side
@@ -18,9 +19,6 @@ record JoinCosts(
     long memoryLimitBytes) {
   /** Hashing, routing and a table entry cost about as much as this many bytes of a row. */
   private static final int ROW_OVERHEAD_BYTES = 16;
-
-  /** To receive a row and build a table of it, relative to repartitioning it. */
-  private static final double BROADCAST_COST = 1.5;
 
   /** The shares of the query's memory for a broadcast input and for buffered probe rows. */
   private static final int BROADCAST_MEMORY_DIVISOR = 4;
@@ -52,7 +50,7 @@ record JoinCosts(
     if (mayBroadcastBuild()) {
       weight = getBuildBroadcastCost() - (movesBuild ? (double) buildWeight / nodeCount : 0);
     } else if (movesBuild && criteria.canBroadcastLeft()) {
-      weight = buildWeight / BROADCAST_COST / nodeCount;
+      weight = (double) buildWeight / nodeCount;
     }
     return (long) Math.min(weight, (double) memoryLimitBytes / PREFETCH_MEMORY_DIVISOR);
   }
@@ -94,6 +92,6 @@ record JoinCosts(
   /** Reporting each right row once takes a second exchange and further joins. */
   private static double getBroadcastCost(JoinCriteria oriented, long rightWeight) {
     int passCount = oriented.isRightOuter() ? 4 : oriented.type().tracksRightMatches() ? 2 : 1;
-    return BROADCAST_COST * passCount * (double) rightWeight;
+    return passCount * (double) rightWeight;
   }
 }

@@ -39,6 +39,9 @@ final class JoinFilters {
   /** The query memory that each key of a shared filter needs while its pieces are combined. */
   private static final int MEMORY_BYTES_PER_SHARED_KEY = 8;
 
+  /** Every node receives all keys, so its own scan must have this many rows for each. */
+  private static final int MIN_LOCAL_ROWS_PER_SHARED_KEY = 4;
+
   /** Keys are repartitioned for a filter only if the scan has this many rows for each. */
   private static final int MIN_ROWS_PER_MOVED_KEY = 16;
 
@@ -99,7 +102,7 @@ final class JoinFilters {
     }
     long keyCount = build.getSize().rowCount();
     long rowsPerKey = build.getProbeScanRowCount() / Math.max(1, keyCount);
-    if (rowsPerKey < (isBuildPartitioned ? 4 : MIN_ROWS_PER_MOVED_KEY)
+    if ((!isBuildPartitioned && rowsPerKey < MIN_ROWS_PER_MOVED_KEY)
         || (!isScanPartitionedOnKey && !isWorthSharing(keyCount, rowsPerKey))) {
       return null;
     }
@@ -110,9 +113,8 @@ final class JoinFilters {
     return isScanPartitionedOnKey ? piece : sharePieces(piece, keyCount);
   }
 
-  /** Every node receives all keys, so it should have at least as many rows to test. */
   private boolean isWorthSharing(long keyCount, long rowsPerKey) {
-    return rowsPerKey >= task.getAssignment().nodeIds().size()
+    return rowsPerKey / task.getAssignment().nodeIds().size() >= MIN_LOCAL_ROWS_PER_SHARED_KEY
         && keyCount <= MAX_SHARED_KEY_COUNT
         && keyCount * MEMORY_BYTES_PER_SHARED_KEY <= build.getMemoryLimitBytes();
   }

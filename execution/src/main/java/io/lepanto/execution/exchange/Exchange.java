@@ -242,6 +242,7 @@ public final class Exchange {
           writePages(input, new Targets(nodeIds, tree.localNodeId(), sender, pages), routers);
           sender.flushPages();
           pages.endLocalPages();
+          sender.awaitDrained();
           long[] rowCounts = getNodeIds().stream().mapToLong(sender::getRowCount).toArray();
           awaitTotal(
               startReduction(id, rowCounts, long[].class, Exchange::addArrays)
@@ -250,7 +251,6 @@ public final class Exchange {
                         pages.expectRows(totals[localIndex]);
                         return totals;
                       }));
-          sender.awaitDrained();
         };
     T result = transfer(send, received, received.readUnordered(), receiver);
     channels.removeExchange(id);

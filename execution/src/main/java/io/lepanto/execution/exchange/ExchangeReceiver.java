@@ -36,9 +36,6 @@ final class ExchangeReceiver {
   /** Stands for every sender in {@link #takePage}. */
   static final int ANY_SENDER = -1;
 
-  /** Spreads the credit over senders, and bounds what a sender's transport has to queue. */
-  private static final int MAX_GRANTS_PER_SENDER = 4;
-
   /** What each sender may have in flight or queued if credit is not shared. */
   private static final int SENDER_WINDOW_BYTES = 256 << 10;
 
@@ -48,7 +45,6 @@ final class ExchangeReceiver {
   private static final class Inflow {
     final int senderId;
     final Deque<Integer> offeredSizes = new ArrayDeque<>(2);
-    int grantCount;
 
     /** The bytes that are granted or queued. */
     long unconsumedBytes;
@@ -142,7 +138,7 @@ final class ExchangeReceiver {
     runLocked(() -> expectedSenderCount = senderCount);
   }
 
-  /** Declares that other nodes have sent or offered so many rows, and will add none. */
+  /** Declares that other nodes have sent so many rows, and will add none. */
   void expectRows(long rowCount) {
     runLocked(
         () -> {
@@ -202,7 +198,7 @@ final class ExchangeReceiver {
           receivedRowCount += chunk.rowCount();
           chunk.pages().forEach(bytes -> pages.add(new EncodedPage(inflow, bytes.length, bytes)));
           if (chunk.usesCredit()) {
-            inflow.grantCount--;
+
             releaseCredit(1, byteCount);
           } else {
             addBufferedBytes(inflow, byteCount);
@@ -271,22 +267,15 @@ final class ExchangeReceiver {
     if (awaited != null && awaited.unconsumedBytes == 0) {
       return grantOffer(awaited);
     }
-    if (bufferedBytes >= 2 * controller.getBudgetBytes()) {
+    if (offeringInflows.isEmpty() || bufferedBytes >= 2 * controller.getBudgetBytes()) {
       return 0;
     }
-    int senderId = lastGrantedSenderId;
-    for (int attempt = 0; attempt < offeringInflows.size(); attempt++) {
-      Inflow inflow =
-          Objects.requireNonNullElseGet(
-                  offeringInflows.lowerEntry(senderId), offeringInflows::lastEntry)
-              .getValue();
-      senderId = inflow.senderId;
-      if (inflow.grantCount < MAX_GRANTS_PER_SENDER) {
-        lastGrantedSenderId = senderId;
-        return grantOffer(inflow);
-      }
-    }
-    return 0;
+    Inflow inflow =
+        Objects.requireNonNullElseGet(
+                offeringInflows.lowerEntry(lastGrantedSenderId), offeringInflows::lastEntry)
+            .getValue();
+    lastGrantedSenderId = inflow.senderId;
+    return grantOffer(inflow);
   }
 
   /** Grants what a change in the offers or the queued pages of {@code inflow} allows. */
@@ -307,7 +296,7 @@ final class ExchangeReceiver {
     if (inflow.offeredSizes.isEmpty()) {
       offeringInflows.remove(inflow.senderId);
     }
-    inflow.grantCount++;
+
     grantCount++;
     grantedBytes += byteCount;
     addBufferedBytes(inflow, byteCount);
@@ -352,7 +341,7 @@ final class ExchangeReceiver {
     }
   }
 
-  /** Rows that were counted, but neither offered nor delivered in time, were lost in transit. */
+  /** Rows that were counted, but not delivered in time, were lost in transit. */
   @SuppressWarnings("WaitNotInLoop") // The caller loops.
   private void awaitChange() {
     if (expectedRowCount <= receivedRowCount) {
@@ -363,9 +352,7 @@ final class ExchangeReceiver {
     try {
       boolean isSignalled =
           pagesAvailable.await(service.getLossTimeout().toNanos(), TimeUnit.NANOSECONDS);
-      if (!isSignalled
-          && receivedRowCount == previousRowCount
-          && (offeringInflows.isEmpty() || grantCount > 0)) {
+      if (!isSignalled && receivedRowCount == previousRowCount) {
         abort(createLossError(expectedRowCount, receivedRowCount));
       }
     } catch (InterruptedException interrupt) {

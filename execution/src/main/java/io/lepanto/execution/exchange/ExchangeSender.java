@@ -6,13 +6,13 @@ import io.lepanto.execution.exchange.ExchangeMessage.End;
 import io.lepanto.execution.exchange.ExchangeMessage.ExchangeId;
 import io.lepanto.execution.exchange.ExchangeMessage.Offer;
 import io.lepanto.rpc.Rpc;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -21,29 +21,50 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sending end of one exchange on one node. It collects pages into chunks, holds those until
  * their receivers grant credit, and blocks producers while its buffer is full. With more receivers
- * the chunks shrink, so the buffer does not grow. Thread-safe.
+ * the chunks shrink, so the buffer does not grow.
+ *
+ * <p>Only a few offers are open at a time. The next follows the last chunk through the node's link,
+ * so that link's queue stays as short as a receiver's. Thread-safe.
  */
 final class ExchangeSender {
+  /** Enough to keep a single flow busy. */
+  private static final int MAX_OFFERS_PER_RECEIVER = 4;
+
   /** What goes to one receiver. */
   private static final class Outflow {
-    final Deque<Chunk> offeredChunks = new ArrayDeque<>(2);
+    final int receiverId;
+
+    /** Complete chunks, of which the first {@code offerCount} have been offered. */
+    final List<Chunk> chunks = new ArrayList<>();
+
+    int offerCount;
     List<byte[]> openPages = new ArrayList<>();
     int openBytes;
     int openRowCount;
     long unsolicitedBytes;
     long rowCount;
+
+    Outflow(int receiverId) {
+      this.receiverId = receiverId;
+    }
   }
 
   private final ExchangeId id;
   private final Rpc rpc;
   private final ExchangeMonitor monitor;
   private final long maxUnsolicitedBytes;
-  private final long maxOfferedBytes;
+  private final long maxQueuedBytes;
   private final long chunkBytes;
   private final Map<Integer, Outflow> outflows = new LinkedHashMap<>();
+  private final boolean limitsOffers;
+
+  /** The outflows that have a chunk to offer, in the order of their turns. */
+  private final Set<Outflow> waitingOutflows = new LinkedHashSet<>();
+
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition chunksSent = lock.newCondition();
-  private long offeredBytes;
+  private int offerCount;
+  private long queuedBytes;
   private long bufferedBytes;
   private long peakBufferedBytes;
   private long totalBytes;
@@ -51,7 +72,7 @@ final class ExchangeSender {
 
   /**
    * Creates a sender to {@code receiverIds}, each of which may get {@code maxUnsolicitedBytes}
-   * without credit. A quarter of the send buffer is for open chunks, and half for offered ones.
+   * without credit. A quarter of the send buffer is for open chunks, and half for complete ones.
    */
   ExchangeSender(
       ExchangeId id,
@@ -65,16 +86,17 @@ final class ExchangeSender {
     this.rpc = rpc;
     this.monitor = monitor;
     this.maxUnsolicitedBytes = maxUnsolicitedBytes;
-    maxOfferedBytes = bufferBytes / 2;
+    limitsOffers = options.sharesCredit();
+    maxQueuedBytes = bufferBytes / 2;
     chunkBytes = Math.min(options.getChunkBytes(), bufferBytes / 4 / receiverIds.size());
-    receiverIds.forEach(receiverId -> outflows.put(receiverId, new Outflow()));
+    receiverIds.forEach(receiverId -> outflows.put(receiverId, new Outflow(receiverId)));
   }
 
   /** Queues an encoded batch. Pages reach one receiver in the order of these calls. */
   void addPage(int receiverId, int rowCount, byte[] page) {
     lock.lock();
     try {
-      waitUntil(() -> offeredBytes < maxOfferedBytes);
+      waitUntil(() -> queuedBytes < maxQueuedBytes);
       Outflow outflow = getOutflow(receiverId);
       outflow.openPages.add(page);
       outflow.openBytes += page.length;
@@ -85,18 +107,18 @@ final class ExchangeSender {
       peakBufferedBytes = Math.max(peakBufferedBytes, bufferedBytes);
       // Another page of this size would make the chunk too large.
       if (outflow.openBytes + page.length > chunkBytes) {
-        closeChunk(receiverId, outflow);
+        closeChunk(outflow);
       }
     } finally {
       lock.unlock();
     }
   }
 
-  /** Sends or offers all remaining pages. None may be added afterwards. */
+  /** Sends or queues all remaining pages. None may be added afterwards. */
   void flushPages() {
     lock.lock();
     try {
-      outflows.forEach(this::closeChunk);
+      outflows.values().forEach(this::closeChunk);
     } finally {
       lock.unlock();
     }
@@ -112,7 +134,7 @@ final class ExchangeSender {
   void awaitDrained() {
     lock.lock();
     try {
-      waitUntil(() -> offeredBytes == 0);
+      waitUntil(() -> queuedBytes == 0);
     } finally {
       lock.unlock();
     }
@@ -129,13 +151,17 @@ final class ExchangeSender {
   void handleGrant(int receiverId) {
     lock.lock();
     try {
-      Chunk chunk = getOutflow(receiverId).offeredChunks.remove();
+      Outflow outflow = getOutflow(receiverId);
+      Chunk chunk = outflow.chunks.removeFirst();
+      outflow.offerCount--;
+      offerCount--;
       int byteCount = chunk.countBytes();
-      offeredBytes -= byteCount;
+      queuedBytes -= byteCount;
       bufferedBytes -= byteCount;
       send(receiverId, chunk);
+      offerChunks();
       // Producers resume with room for several chunks, and so are woken less often.
-      if (offeredBytes <= maxOfferedBytes / 8 * 7) {
+      if (queuedBytes <= maxQueuedBytes / 8 * 7) {
         chunksSent.signalAll();
       }
     } finally {
@@ -154,26 +180,56 @@ final class ExchangeSender {
     }
   }
 
-  private void closeChunk(int receiverId, Outflow outflow) {
+  private void closeChunk(Outflow outflow) {
     if (outflow.openPages.isEmpty()) {
       return;
     }
     boolean usesCredit =
-        !outflow.offeredChunks.isEmpty()
+        !outflow.chunks.isEmpty()
             || outflow.unsolicitedBytes + outflow.openBytes > maxUnsolicitedBytes;
     Chunk chunk = new Chunk(id, usesCredit, outflow.openRowCount, outflow.openPages);
     if (usesCredit) {
-      outflow.offeredChunks.add(chunk);
-      offeredBytes += outflow.openBytes;
-      send(receiverId, new Offer(id, outflow.openBytes));
+      outflow.chunks.add(chunk);
+      queuedBytes += outflow.openBytes;
+      waitingOutflows.add(outflow);
+      offerChunks();
     } else {
       outflow.unsolicitedBytes += outflow.openBytes;
       bufferedBytes -= outflow.openBytes;
-      send(receiverId, chunk);
+      send(outflow.receiverId, chunk);
     }
     outflow.openPages = new ArrayList<>();
     outflow.openBytes = 0;
     outflow.openRowCount = 0;
+  }
+
+  private void offerChunks() {
+    while (!limitsOffers || offerCount < ExchangeOptions.MAX_GRANT_COUNT) {
+      Outflow outflow = findLeastOfferedOutflow();
+      if (outflow == null || (limitsOffers && outflow.offerCount == MAX_OFFERS_PER_RECEIVER)) {
+        return;
+      }
+      send(
+          outflow.receiverId, new Offer(id, outflow.chunks.get(outflow.offerCount++).countBytes()));
+      offerCount++;
+      waitingOutflows.remove(outflow);
+      if (outflow.offerCount < outflow.chunks.size()) {
+        waitingOutflows.add(outflow);
+      }
+    }
+  }
+
+  /** Prefers receivers without an open offer, so that slow ones do not take all offers. */
+  private @Nullable Outflow findLeastOfferedOutflow() {
+    Outflow best = null;
+    for (Outflow outflow : waitingOutflows) {
+      if (outflow.offerCount == 0) {
+        return outflow;
+      } else if (best == null || outflow.offerCount < best.offerCount) {
+        best = outflow;
+      }
+    }
+    return best;
   }
 
   private void waitUntil(BooleanSupplier condition) {

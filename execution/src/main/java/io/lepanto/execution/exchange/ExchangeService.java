@@ -7,8 +7,12 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** A node's exchange endpoint. It routes messages to queries, which share one credit budget. */
 public final class ExchangeService {
-  /** About 8 ms of a 1 Gbit/s link, which bounds the queueing that an exchange can cause. */
-  public static final long DEFAULT_CREDIT_BYTES = 1 << 20;
+  /**
+   * By default about 8 ms of a 1 Gbit/s link, which bounds the queueing that an exchange can cause.
+   * Lower it where a switch port buffers less; see journal/exchange.md.
+   */
+  public static final long DEFAULT_CREDIT_BYTES =
+      Math.clamp(Long.getLong("lepanto.exchangeCreditKilobytes", 1024), 16, 1 << 16) * 1024L;
 
   /** Longer than it takes the transport to give up on a connection. */
   public static final Duration DEFAULT_LOSS_TIMEOUT = Duration.ofSeconds(30);

@@ -43,8 +43,8 @@ final class ExchangeCluster {
   int nodeCount = 12;
   int fanOut = 3;
 
-  /** Less than one full chunk, so that a receiver grants one at a time. */
-  long creditBytes = 100;
+  /** Less than any chunk, so that a receiver grants one at a time. */
+  long creditBytes = 1;
 
   Duration lossTimeout = ExchangeService.DEFAULT_LOSS_TIMEOUT;
   boolean sharesCredit = true;

@@ -52,6 +52,8 @@ class ExchangeTest {
           .isEqualTo(
               listValues(ROWS_PER_NODE).filter(value -> findOwner(value) == ownerId).toList());
       assertThat(cluster.network.getTraffic(nodeId).peakGrantCount).hasValue(1);
+      assertThat(cluster.network.getTraffic(nodeId).peakOfferCount)
+          .hasValueBetween(1, ExchangeOptions.MAX_GRANT_COUNT);
     }
   }
 
@@ -63,7 +65,7 @@ class ExchangeTest {
 
     assertThat(rowCounts.stream().mapToLong(Long::longValue).sum())
         .isEqualTo(10L * ROWS_PER_NODE * cluster.nodeCount);
-    assertThat(cluster.peaks.receiveBytes).hasValueGreaterThan(2 * cluster.creditBytes);
+    assertThat(cluster.network.getTraffic(0).peakGrantCount).hasValueGreaterThan(1);
   }
 
   @ParameterizedTest(name = "nodeCount={0}")

@@ -27,6 +27,10 @@ final class InMemoryNetwork implements AutoCloseable {
     /** The most chunks that the node had granted and not yet received. */
     final AtomicInteger peakGrantCount = new AtomicInteger();
 
+    /** The most chunks that the node had offered and not yet sent. */
+    final AtomicInteger peakOfferCount = new AtomicInteger();
+
+    private final AtomicInteger offerCount = new AtomicInteger();
     private final AtomicInteger grantCount = new AtomicInteger();
   }
 
@@ -57,7 +61,10 @@ final class InMemoryNetwork implements AutoCloseable {
         traffic.peerIds.add(destinationNodeId);
         if (message instanceof Grant) {
           traffic.peakGrantCount.accumulateAndGet(traffic.grantCount.incrementAndGet(), Math::max);
+        } else if (message instanceof ExchangeMessage.Offer) {
+          traffic.peakOfferCount.accumulateAndGet(traffic.offerCount.incrementAndGet(), Math::max);
         } else if (message instanceof Chunk chunk) {
+          traffic.offerCount.addAndGet(chunk.usesCredit() ? -1 : 0);
           traffic.pageBytes.addAndGet(chunk.countBytes());
           traffic.rowCount.addAndGet(chunk.rowCount());
         }

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queries while node 2 of five fails. */
 class QueryFailoverTest {
@@ -56,13 +58,16 @@ class QueryFailoverTest {
     cluster.awaitInSync(Duration.ofMinutes(3));
   }
 
-  @Test
-  void rerunsAQueryOnItsSnapshotWhenANodeStopsAnswering() throws Exception {
+  /** With a fan-out of 1, the failing node is the only path to two others. */
+  @ParameterizedTest(name = "relay_fan_out={0}")
+  @ValueSource(ints = {16, 1})
+  void rerunsAQueryOnItsSnapshotWhenANodeStopsAnswering(int fanOut) throws Exception {
     String join = "SELECT count(*) FROM events c JOIN events p ON p.id = c.parent_id";
     try (Connection reader = cluster.openConnection(0);
         Connection writer = cluster.openConnection(1);
         Statement reads = reader.createStatement();
         Statement writes = writer.createStatement()) {
+      reads.execute("SET relay_fan_out = " + fanOut);
       reader.setAutoCommit(false);
       assertThat(queryLong(reads, join)).isEqualTo(ROW_COUNT);
       writes.execute("INSERT INTO events SELECT -id, 0 FROM generate_series(1, 100) AS id");
@@ -76,10 +81,12 @@ class QueryFailoverTest {
     }
   }
 
-  @Test
-  void endsAResultThatHasStartedWithAnErrorWhenANodeDies() throws Exception {
+  @ParameterizedTest(name = "relay_fan_out={0}")
+  @ValueSource(ints = {16, 1})
+  void endsAResultThatHasStartedWithAnErrorWhenANodeDies(int fanOut) throws Exception {
     try (Connection connection = cluster.openConnection(0);
         Statement statement = connection.createStatement()) {
+      statement.execute("SET relay_fan_out = " + fanOut);
       connection.setAutoCommit(false);
       statement.setFetchSize(10);
       // Each node has 80 MB to send, far more than the exchange buffers.

@@ -67,7 +67,8 @@ public record ExchangeBenchmark(QueryMeter meter) {
         "receive KiB",
         "send KiB");
     double flowRate =
-        measureTraffic(new Traffic("one flow", constantKey, "fragment = 1", 1), "1MB", 0, output);
+        measureTraffic(
+            new Traffic("one flow", constantKey, "fragment = 1", 1), credits.getFirst(), 0, output);
     for (Traffic traffic :
         List.of(
             new Traffic("all to one", constantKey, oneShare, 1),
@@ -97,14 +98,22 @@ public record ExchangeBenchmark(QueryMeter meter) {
                 .formatted(traffic.key(), TABLE, traffic.condition(), KEY_TABLE),
             "join_distribution = repartition",
             "skew_handling = off",
-            credit == null
-                ? "shared_exchange_credit = off"
-                : "exchange_credit = '%s'".formatted(credit));
+            credit == null ? "shared_exchange_credit = off" : "exchange_credit = " + credit);
+    String creditName = Objects.requireNonNullElse(credit, "each sender");
     List<AnalyzedPlan> runs = new ArrayList<>();
     for (int round = -meter.getWarmUpCount(); round < meter.getRepeatCount(); round++) {
-      AnalyzedPlan run = meter.analyzeVariant(variant);
-      if (round >= 0) {
-        runs.add(run);
+      try {
+        AnalyzedPlan run = meter.analyzeVariant(variant);
+        if (round >= 0) {
+          runs.add(run);
+        }
+      } catch (SQLException failure) {
+        if (credit != null) {
+          throw failure;
+        }
+        // Without the remedy, connections can time out. That is a result too.
+        output.printf("%-10s %-11s %s%n", traffic.name(), creditName, failure.getMessage());
+        return 0;
       }
     }
     runs.sort(Comparator.comparingDouble(AnalyzedPlan::getExecutionMillis));
@@ -114,7 +123,7 @@ public record ExchangeBenchmark(QueryMeter meter) {
         Locale.ROOT,
         "%-10s %-11s %9.2f %9.2f %8.0f%% %12.0f %12.0f %12.0f%n",
         traffic.name(),
-        Objects.requireNonNullElse(credit, "each sender"),
+        creditName,
         rate,
         computeRate(runs.getLast(), traffic),
         flowRate == 0 ? 100 : 100 * rate / flowRate,

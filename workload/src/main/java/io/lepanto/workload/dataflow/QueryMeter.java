@@ -107,7 +107,7 @@ public final class QueryMeter {
   private void applySettings(Variant variant) throws SQLException {
     executeStatements(
         Stream.concat(commonSettings.stream(), variant.settings().stream())
-            .map(setting -> "; SET " + setting)
+            .map(setting -> "; SET " + setting.replaceFirst(" *= *(.*)", " = '$1'"))
             .collect(Collectors.joining("", "RESET ALL", "")));
   }
 

@@ -62,6 +62,12 @@ public record SkewBenchmark(QueryMeter meter) {
         SELECT count(*) FROM (SELECT $key FROM $facts WHERE amount < 50
                               INTERSECT SELECT $key FROM $facts WHERE amount >= 50) s
         """);
+    operators.put(
+        "window",
+        """
+        SELECT max(total)
+        FROM (SELECT sum(amount) OVER (PARTITION BY $key ORDER BY id) AS total FROM $facts) w
+        """);
     return operators;
   }
 
