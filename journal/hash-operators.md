@@ -101,3 +101,5 @@ now follows the memory limit.
 - A scan decodes all output columns before a join's residual condition drops 99.9% of the rows, as in `frequent_winners`.
 - A selection in plain Java costs 0.7 to 1.8 ns for each row, and a lookup with its aggregates makes about eight such passes.
 - One thread merges sorted runs, a row at a time.
+
+[Scans, vectors and buffered rows](vector-kernels.md) takes up the first three of these, and [the first query](first-query.md) the warm-up.
