@@ -1,0 +1,56 @@
+# Keeping sales ahead of queries
+
+## Problem
+
+The first controller watched how late the event loop's timers were, and cut only the CPU share of queries
+([overload.md](overload.md)). It could not see a congested link or disk, and could not slow them.
+
+## Design
+
+- **Signal.** The time from a short transaction's log append to its apply. It passes through the CPU, the disk and the link of
+  both copies, so the congested resource need not be identified. Twice the minimum of the last 10 to 20 s is subtracted, so that
+  a slow disk or a long link is not taken for congestion. Bulk writes and snapshot barriers give no sample, so a cluster without
+  sales is never throttled.
+- **Control.** Every 10 ms the limits are multiplied by 0.7 if the delay is over 5 ms, and by 1.08 otherwise. A disk or link has
+  no known capacity, so its cut applies to the rate that was really used.
+- **Priority.** Carriers of query threads get nice +10. Threads on which commits wait get a 0.1 ms time slice, with which Linux
+  6.12 and later lets them preempt on waking. `SCHED_IDLE` was not built: an unprivileged thread cannot leave it, and a starved
+  thread would hold up every safepoint.
+
+## What failed
+
+All local runs: `bench draw-night --nodes 8 --tickets 100000000 --rate 15000 --terminals 2000`, on 32 cores, one run each.
+
+**The slowest commit of a tick as the signal.** With 19 commits in a tick, one is over 5 ms most of the time, with or without
+queries. The report ran at the floor, and purchases gained nothing:
+
+| Controller and priority | Report | Purchase p50 | p99 | Maximum |
+| --- | --- | --- | --- | --- |
+| On, slowest commit | 3.4 s | 5.5 ms | 39 ms | 99 ms |
+| Off | 1.2 s | 7.1 ms | 36 ms | 84 ms |
+
+**A phase for each thread.** Each thread ran in its own share of a 4 ms period, so that threads would take turns. A bulk load has
+many more threads than cores, and kept 8 to 11 cores busy whatever the share. All threads of a node now pause together.
+
+**Blaming queries for a collector's pause.** Six runs with different settings had maxima of 117 to 826 ms in no order. The cause
+was one full collection on each node, of 70 to 150 ms, when class metadata first passed its threshold. Turning off class
+unloading, to shorten remark pauses of 40 to 90 ms on one-core machines, had turned that concurrent cycle into a full one.
+
+**A floor of 10 MB/s and the bare minimum as the base.** On one-core virtual machines the median commit takes twice the minimum
+with no query running. The limits stayed at their floors, and a report had not finished after three minutes.
+
+## One-core machines
+
+Eight one-core virtual machines with 4 GiB, links capped at 1 Gbit/s and disks at 200 MB/s; 40 million tickets on each, 470
+purchases/s in all, which is the target's rate for each node. Their network is a tunnel that runs on the same core. At commit
+b6bbd10, one run each:
+
+| Work | Report | Purchase p50 | p99 | Maximum |
+| --- | --- | --- | --- | --- |
+| Sales alone, four samples of 4 s | | 9.5 to 18 ms | 32 to 183 ms | 60 to 264 ms |
+| Report, controller off | 16 and 14 s | 21 and 23 ms | 185 and 178 ms | 401 and 315 ms |
+| Report, controller on with a 12 ms target | 26 and 32 s | 23 and 18 ms | 219 and 272 ms | 498 and 888 ms |
+
+Throttling did not help, because queries used only about a tenth of the core. Sales and heartbeats alone used 45%, nearly all
+of it for packets, and the host took a further 5 to 28% once the guest was busy. An idle node used 17%. That finding led to
+bidirectional commit connections and to dropping the commit notice.
