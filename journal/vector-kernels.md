@@ -90,6 +90,6 @@ Batches are now halved down to 2 MiB, merges count bytes, and such states are fl
 
 ## Headroom
 
-The report's CPU time is about five times its roofline ([benchmarks](../docs/benchmarks.md)). The profile is flat: gathers have 6%, the network's threads 11%.
+The report's CPU time is about six times its roofline ([benchmarks](../docs/benchmarks.md)). The profile is flat: gathers have 6%, the network's threads 11%.
 The three large groupings have 60% of the time, because each row is partitioned twice, once for its node and once for the cache.
 A node still allocates each driver's tables and staging vectors anew in each query, and three copies of each page that it exchanges.
