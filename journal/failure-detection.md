@@ -40,3 +40,61 @@ that thread too. The cost is that a loop which is really stuck is noticed after 
 
 The false alarms that remained on an otherwise idle machine were log syncs of 90 to 160 ms on every node at once. A peer's stall now
 counts only beyond twice the observer's own.
+
+## Needless failovers
+
+The first timeout rose with every late heartbeat up to 90 ms, and by half with every false alarm. A load was still aborted
+by any stall of 90 ms, and every fail-back aborted open transactions again.
+
+| Option | Verdict |
+| --- | --- |
+| Carry unprepared transactions over to the new primary | Not built. Their rows are produced by tasks on the old primary's node, which would have to follow. |
+| Raise the timeout to the longest recent stall | Rejected by reasoning. Two nodes paused in turn for 500 ms would leave a timeout of a second for the third, although failing over was right each time. |
+| Raise it only after three stalls of the observer itself | In the simulator, eight nodes that stall at random for up to 300 ms stop changing roles within 15 s. On real processes it was too weak (below). |
+| Count the neighbours' stalls too, if they are under four timeouts | Chosen. |
+| A longer timeout while a node has only long transactions | Chosen. Nobody is waiting for that failover. |
+| Make a node that keeps stalling wait longer for its roles | Chosen. It stops flapping without slowing the next real failover. |
+
+64 nodes of 100 MiB on 8 cores loaded 2 million tickets and sold 200 purchases/s, for 130 s, one run each on a busy host.
+With the observer's own stalls alone there were 71 suspicions and 74 changes of primary. None spread beyond a few
+neighbours, and the load finished. STARVED
+
+A detector that was paused in the middle of a tick suspected both neighbours on resuming, because it read the clock again
+after crediting its own lateness. A tick now uses one reading.
+
+The first planned fail-back still aborted a transaction now and then. Its first request was in flight to the old primary when
+the new placement arrived, and the gateway gave it up with an unknown outcome. The gateway now waits for the refusal.
+
+## Partitions stalled terminals for 3 to 8 s
+
+Three causes were found by reading, and the last was then seen in a trace:
+
+- A refused terminal dropped a connection after a second, waited up to 3 s, and logged in to a random node. It now logs in to the
+  fragment's two home nodes at once, and keeps its connections until that succeeds.
+- TCP doubles its retransmission delay throughout a partition, so a 4 s cut can leave a connection silent until 6.2 s. The control
+  connection now gives up after 1 s and takes the others with it.
+- A primary on the minority side held its requests until a 3 s stall timer. It now steps down when most of its register is gone.
+
+Six nodes in network namespaces were cut three times for 4 s (halves, two adjacent nodes, odd from even) under the promise
+check. With the first two fixes, one terminal stalled for 3,009 ms from the third cause, and no other for more than 696 ms.
+PARTITION
+
+## What grows with the node count
+
+`ScalingTest` counts the messages that each node sends in one simulated second. The second with an operation includes the idle traffic.
+
+| Nodes | Idle, median | Snapshot, maximum | Commit on all fragments, maximum | Failover, median | Failover, maximum | Connections |
+| --- | --- | --- | --- | --- | --- | --- |
+| 16 | 203 | 220 | 222 | 206 | 468 | 17 |
+| 64 | 229 | 295 | 299 | 239 | 592 | 65 |
+| 256 | 271 | 451 | 507 | 269 | 1,006 | 257 |
+| 1,000 | 175 | 1,174 | 1,177 | 176 | 2,401 | 1,001 |
+
+The typical node's traffic is constant. A gateway or a new primary sends one or two messages to each node. Each node keeps a
+control connection to every other. The 1,000 nodes, with empty stores, took 891 MiB of heap together. The threads of a node do not
+depend on the node count. Three things grew faster than necessary:
+
+- Heartbeats to distant nodes left in one burst, since their intervals were equal. The intervals are now random.
+- A distant node stayed down until its next heartbeat after a lost connection: 10 s at 1,000 nodes. It is now asked at once.
+- A starting node rebuilt its placement, which is linear, after each of several changes for each node. The 1,000 nodes had not started after
+  226 s of CPU. With publications paced, the whole test takes 180 s.

@@ -76,7 +76,13 @@ public final class PrimaryRouter {
   /** Delivers {@code request} again whenever its answer may have been lost. */
   public <Q extends FragmentRequest, R> CompletableFuture<R> sendIdempotent(
       RequestType<Q, R> type, Q request) {
-    return new Call<>(type, request, REQUEST_TIMEOUT, true).start();
+    return sendIdempotent(type, request, REQUEST_TIMEOUT);
+  }
+
+  /** Also delivers {@code request} again when it has been unanswered for {@code timeout}. */
+  public <Q extends FragmentRequest, R> CompletableFuture<R> sendIdempotent(
+      RequestType<Q, R> type, Q request, Duration timeout) {
+    return new Call<>(type, request, timeout, true).start();
   }
 
   /** Returns the 57P03 error that names {@code fragmentId} and its nodes. */

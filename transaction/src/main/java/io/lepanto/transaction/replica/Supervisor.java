@@ -34,6 +34,10 @@ final class Supervisor {
 
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RESOLVE_RETRY_DELAY = Duration.ofMillis(200);
+
+  /** An answer can be lost unnoticed, on a connection to this node's previous run. */
+  private static final Duration RESOLVE_TIMEOUT = Duration.ofSeconds(2);
+
   private static final int PROBE_TICKS = 100;
   private static final int CONTENDED_PROBE_TICKS = 2;
   private static final int CONTENDED_SILENCE_TICKS = 5;
@@ -183,7 +187,7 @@ final class Supervisor {
         Objects.requireNonNull(term.state().findPrepared(participant.id)).transaction();
     Resolve request = new Resolve(prepared.deciderFragmentId(), prepared.commitId());
     scheduler.addCallbacks(
-        term.node().router().sendIdempotent(Messages.RESOLVE, request),
+        term.node().router().sendIdempotent(Messages.RESOLVE, request, RESOLVE_TIMEOUT),
         outcome -> onResolved(participant, outcome),
         error -> onDeciderUnavailable(participant, error));
   }
