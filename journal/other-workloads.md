@@ -40,7 +40,8 @@ followed from its plans:
 | Q9, Q13, Q16, Q22: `LIKE`, `extract` and `substring` made one boxed call for each row | `LIKE` searches for literals eight bytes at a time, `substring` has its own loop, and any function of one date or pooled string runs once for each distinct value |
 | Q1: checked decimal arithmetic does not vectorize | One pass proves that a batch cannot overflow, and an unchecked loop follows |
 
-Scans and operators changed over the same commits, so the gain of each of these changes alone was not measured.
+Scans and operators changed over the same commits, so the gain of each of these changes alone was not measured. On 8 cores the ratio
+was 0.95 with the plan changes, and 1.15 in a later run on a much busier host, which also had the function changes.
 
 Aggregation before a join evaluates arguments for rows that the join would remove. It therefore applies only to arguments
 that cannot fail, which excludes integer arithmetic.
