@@ -33,7 +33,7 @@ a flag, because an interrupt closes any `FileChannel` that the thread is reading
 | Automatic: both small sides broadcast, with filters | 1,979,722 |
 
 The automatic choice ships more than the forced one here. It judges the probe side by its scan (3.3 million rows) and does
-not see that an earlier filter leaves 19,514, so it broadcasts 20,000 retailers. Measuring a filtered probe side is open.
+not see that an earlier filter leaves 19,514, so it broadcasts 20,000 retailers. 
 
 | Bytes read by a scan of `tickets`, one node dead | Busiest node | Survivors' mean | Excess |
 | --- | --- | --- | --- |
@@ -44,7 +44,7 @@ not see that an earlier filter leaves 19,514, so it broadcasts 20,000 retailers.
 
 A healthy node reads 8,127,417 bytes of 8 and 2,023,519 of 32, so without spreading the neighbour's load doubles.
 
-## Not built
+## Later work
 
-Plans and broadcasts go directly to each node instead of along a tree, hot join keys are not treated specially, and a rerun
-after a failure repeats the whole query instead of only the lost slices.
+Trees and credit are in [exchange.md](exchange.md), the measured probe side in [join-distribution.md](join-distribution.md), and
+hot keys in [skew.md](skew.md). A rerun after a failure still repeats the whole statement instead of only the lost slices.

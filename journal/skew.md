@@ -4,7 +4,7 @@
 
 A key with share x of the rows gives its owner 1 + Nx/(1 - x) times the load of the others, so at 1,000 nodes 0.1% doubles a
 node. Groupings already aggregated frequent keys before the exchange. Joins did nothing: `bench skew` with
-`skew_handling = off` shows up to 3.7 times the uniform time on eight machines, and one node spilling alone.
+`skew_handling = off` shows up to 4.8 times the uniform time on eight machines, and one node spilling alone.
 
 ## Options
 

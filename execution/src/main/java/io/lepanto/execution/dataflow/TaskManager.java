@@ -141,7 +141,10 @@ final class TaskManager {
 
   private void startTask(Task task, Supplier<TaskStart> message) {
     tasks.put(task.getDescriptor().queryId(), task);
-    watchdog.checkPlacement(task);
+    // A worker's view of the cluster may lag behind that from which the gateway assigned the work.
+    if (task.getTree().isRoot()) {
+      watchdog.checkPlacement(task);
+    }
     task.start(message);
   }
 
