@@ -60,3 +60,6 @@ than the 45 to 130 packets that these links seem to have. A budget that follows 
 busy core the delay comes from the processor and would shrink the budget for nothing.
 
 On 16 local nodes with links of 100 Mbit/s and eight cores, the just-started JVMs could not fill the links at all (2.4 MB/s each).
+
+The processor time and the latency that the tree, the unencoded local pages and the missing prepare round save have not been
+measured by themselves.
