@@ -12,9 +12,12 @@ import java.time.Duration;
  */
 public record RetryPolicy(
     boolean hasStandby, Duration hedgeDelay, Duration attemptTimeout, Duration transactionTimeout) {
-  /** Leaves a hedged attempt 150 ms of a 200 ms latency limit. */
+  /**
+   * Hedges about when a silent node is suspected. An earlier hedge repeats the purchases that only
+   * wait for the failover, on the node that is taking over (journal/failover-latency.md).
+   */
   public static final RetryPolicy DEFAULT =
-      new RetryPolicy(true, Duration.ofMillis(50), Duration.ofSeconds(5), Duration.ofSeconds(30));
+      new RetryPolicy(true, Duration.ofMillis(80), Duration.ofSeconds(5), Duration.ofSeconds(30));
 
   public RetryPolicy {
     if (!hedgeDelay.isPositive()
