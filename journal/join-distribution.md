@@ -36,7 +36,8 @@ factor of 0.9, so it is now 1. Equal plans differed by up to 38% on these machin
 ## Filters
 
 Pieces were first shared whenever each node scanned as many rows as the filter had keys. `returning_players` then sent 2.47 MB
-with its filter and 0.97 MB without, on 8 nodes and 40 million tickets. The limit is now four rows for each key.
+with its filter and 0.97 MB without, on 8 nodes and 40 million tickets. The limit is now four rows for each key, and
+the query sends 1.0 MB either way.
 
 `top_winners` sends 0.5 MB where a plain repartition sends 2.5 kB, because the two small tables are broadcast at once: they are
 negligible against the scan, and waiting for the probe side would cost a round and a shared filter.
