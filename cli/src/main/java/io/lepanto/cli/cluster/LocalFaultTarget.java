@@ -28,6 +28,11 @@ public record LocalFaultTarget(LocalCluster cluster) implements FaultTarget {
   }
 
   @Override
+  public void requestStop(int nodeId) throws IOException {
+    cluster.findProcess(nodeId).ifPresent(ProcessHandle::destroy);
+  }
+
+  @Override
   public void launchNode(int nodeId) throws IOException {
     cluster.launchNode(nodeId);
   }

@@ -194,6 +194,21 @@ class ExchangeTest {
   }
 
   @Test
+  void failsInsteadOfSharingFewerRowsWhenAChunkIsLost() {
+    cluster.network.dropMessages(message -> message instanceof Chunk);
+    cluster.relaysBroadcasts = false; // Otherwise so few rows travel with the sums, in no chunk.
+    cluster.creditBytes = 1 << 20;
+    cluster.lossTimeout = Duration.ofMillis(50);
+    RowBatch row = RowBatch.create(ONE_LONG);
+    row.appendValues(List.of(1L));
+
+    assertThatThrownBy(() -> runOnAllNodes((_, exchange) -> exchange.shareRows(row)))
+        .rootCause()
+        .isInstanceOf(DatabaseException.class)
+        .hasMessageContaining("receivedRows=0");
+  }
+
+  @Test
   void failsInsteadOfWaitingForeverWhenAChunkOfARepartitionIsLost() {
     cluster.network.dropMessages(message -> message instanceof Chunk);
     cluster.creditBytes = 1 << 20;

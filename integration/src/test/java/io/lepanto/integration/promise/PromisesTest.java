@@ -52,6 +52,11 @@ class PromisesTest {
   }
 
   @Test
+  void keepsPromisesThroughGracefulStops() throws Exception {
+    checkPromises(3, 4, FaultKind.STOP, FaultKind.STOP_ALL, FaultKind.KILL_IN_STOP);
+  }
+
+  @Test
   void keepsPromisesOnTwoNodes() throws Exception {
     checkPromises(2, 3, FaultKind.EMPTY_DISK, FaultKind.KILL_ALL_DISK_LOSS);
   }

@@ -2,11 +2,15 @@ package io.lepanto.transaction.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lepanto.replication.ReplicationOptions;
 import io.lepanto.simulation.PlantedBug;
 import io.lepanto.simulation.SeedRunner;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks every {@link Invariant} under random faults, for the seeds of a {@link SeedRunner}. */
 class RandomFaultTest {
@@ -16,11 +20,23 @@ class RandomFaultTest {
   }
 
   @Test
-  void keepsInvariantsWithWideValuesInLogFiles() {
+  void keepsInvariantsWhileScrubbing() {
+    LongConsumer simulation =
+        seed -> RandomFaultSimulation.runSeed(seed, TransactionCluster.SHORT_SCRUB_INTERVAL);
+    assertThat(SeedRunner.findFailures(128, simulation)).isEmpty();
+  }
+
+  @ParameterizedTest(name = "scrubs={0}")
+  @ValueSource(booleans = {false, true})
+  void keepsInvariantsWithWideValuesInLogFiles(boolean scrubs) {
+    Duration scrubInterval =
+        scrubs
+            ? TransactionCluster.SHORT_SCRUB_INTERVAL
+            : ReplicationOptions.DEFAULTS.scrubInterval();
     LongConsumer simulation =
         seed ->
             ScopedValue.where(Ledger.PADDING_BYTES, 3_000)
-                .run(() -> RandomFaultSimulation.runSeed(seed));
+                .run(() -> RandomFaultSimulation.runSeed(seed, scrubInterval));
     assertThat(SeedRunner.findFailures(64, simulation)).isEmpty();
   }
 

@@ -3,6 +3,7 @@ package io.lepanto.transaction.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.replication.ReplicationOptions;
 import io.lepanto.simulation.SimulatedNetwork;
 import io.lepanto.simulation.SimulatedNode;
 import io.lepanto.transaction.ProcedureCall;
@@ -28,7 +29,7 @@ final class ScenarioCluster {
   }
 
   ScenarioCluster(long seed, int nodeCount) {
-    cluster = new TransactionCluster(seed, nodeCount);
+    cluster = new TransactionCluster(seed, nodeCount, ReplicationOptions.DEFAULTS.scrubInterval());
   }
 
   static ProcedureCall createAppend(RowId id, int writer) {

@@ -49,6 +49,11 @@ import java.util.stream.IntStream;
 final class TransactionCluster implements FaultInjector.Cluster {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+  /**
+   * Repairs damaged files within a run. With the default interval, they stay until they are read.
+   */
+  static final Duration SHORT_SCRUB_INTERVAL = Duration.ofSeconds(3);
+
   private static final Duration REMOTE_CALL_TIMEOUT = Duration.ofSeconds(20);
   private static final StorageConfiguration STORAGE = new StorageConfiguration(16_384, 32_768, 2);
   private static final ReplicationOptions REPLICATION =
@@ -60,7 +65,7 @@ final class TransactionCluster implements FaultInjector.Cluster {
           8_192,
           16_384,
           1_000_000,
-          Duration.ofSeconds(3));
+          ReplicationOptions.DEFAULTS.scrubInterval());
 
   /** The services of a node since its last start. */
   record Process(
@@ -77,12 +82,14 @@ final class TransactionCluster implements FaultInjector.Cluster {
   /** A dataflow statement's writes to one fragment, as staged segments or under key locks. */
   record BulkWrite(int fragmentId, List<RowId> deletes, List<Row> inserts, boolean isStaged) {}
 
+  private final ReplicationOptions options;
   private final Simulation simulation;
   private final Map<Integer, Process> processes = new TreeMap<>();
   private Consumer<Process> startListener = _ -> {};
   private boolean hasDiskFault;
 
-  TransactionCluster(long seed, int nodeCount) {
+  TransactionCluster(long seed, int nodeCount, Duration scrubInterval) {
+    options = REPLICATION.withTimers(REPLICATION.suspicionTimeout(), scrubInterval);
     simulation = new Simulation(seed, nodeCount);
     IntStream.range(0, nodeCount).forEach(this::startNode);
     waitUntilRecovered();
@@ -268,7 +275,7 @@ final class TransactionCluster implements FaultInjector.Cluster {
         new TransactionService(
             environment, rpc, storage, List.of(Ledger.SCHEMA), Ledger::runProcedure);
     ReplicationService replication =
-        new ReplicationService(environment, rpc, REPLICATION, service.getStateMachineFactory());
+        new ReplicationService(environment, rpc, options, service.getStateMachineFactory());
     service.start(replication.getPlacementMap());
     rpc.start();
     replication.start();

@@ -3,12 +3,14 @@ package io.lepanto.workload.promise;
 import io.lepanto.workload.promise.Access.Append;
 import io.lepanto.workload.promise.Access.Read;
 import io.lepanto.workload.promise.SqlCall.Row;
+import io.lepanto.workload.sql.Dialect;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Random;
 import java.util.TreeMap;
@@ -29,12 +31,14 @@ final class AppendWorkload implements Workload {
   private static final int MAX_STEP_COUNT = 4;
   private static final int KEYED_CLIENT_COUNT = 8;
   private static final int SCANNING_CLIENT_COUNT = 4;
+  private static final int MAX_IDLE_MILLIS = 1500;
   private static final String READ_LISTS = "SELECT list_key, elements FROM promise_lists";
   private static final String READ_SETS = "SELECT set_key, element FROM promise_sets";
 
   /** Above all contended keys, and belongs to a set. */
   private static final long FIRST_SKEW_KEY = (1L << 40) + 1;
 
+  private final Dialect dialect;
   private final AtomicLong nextSkewKey = new AtomicLong(FIRST_SKEW_KEY);
   private final long[] activeKeys = LongStream.range(0, ACTIVE_KEY_COUNT).toArray();
   private final int[] elementCounts = new int[ACTIVE_KEY_COUNT];
@@ -43,6 +47,10 @@ final class AppendWorkload implements Workload {
 
   /** A statement, which performs {@code append} if there is one and otherwise reads the keys. */
   private record Step(SqlCall call, @Nullable Append append, List<Long> readKeys) {}
+
+  AppendWorkload(Dialect dialect) {
+    this.dialect = dialect;
+  }
 
   @Override
   public List<Table> getTables() {
@@ -66,6 +74,9 @@ final class AppendWorkload implements Workload {
         Collections.<Client>nCopies(
             SCANNING_CLIENT_COUNT, session -> runTransaction(session, true)));
     clients.add(this::runWriteSkew);
+    if (dialect == Dialect.LEPANTO) {
+      clients.add(this::runSlowTransaction);
+    }
     return clients;
   }
 
@@ -122,6 +133,31 @@ final class AppendWorkload implements Workload {
                   }
                   return convertResults(steps, results);
                 }));
+  }
+
+  /**
+   * At times idles between its statements, long enough to lose its locks to a waiter. Only Lepanto
+   * has the setting.
+   */
+  private void runSlowTransaction(ClientSession session) throws InterruptedException {
+    Random random = session.getRandom();
+    List<Step> steps =
+        List.of(
+            createRead(random, false), createAppend(random, false), createAppend(random, false));
+    operations.add(
+        session.runBlock(
+            "append, slow client",
+            steps.stream().<Access>map(Step::append).filter(Objects::nonNull).toList(),
+            connection -> {
+              new SqlCall("SET LOCAL lock_preemption_timeout = '1ms'").fetchLong(connection);
+              List<List<Row>> results = new ArrayList<>();
+              for (Step step : steps) {
+                results.add(step.call.fetchRows(connection));
+                Thread.sleep(random.nextInt(8) == 0 ? random.nextInt(MAX_IDLE_MILLIS) : 0);
+              }
+              return convertResults(steps, results);
+            }));
+    Thread.sleep(random.nextInt(400));
   }
 
   /** Runs two transactions, one inside the other. Each reads the new key that the other writes. */

@@ -138,6 +138,26 @@ final class FaultInjector {
         sleepBetween(0, 1500);
         launchNodes(firstId, victimId);
       }
+      case STOP -> {
+        requestStops(nodeId);
+        awaitExits(nodeId);
+        checkServing(Set.of(nodeId));
+        launchNodes(nodeId);
+      }
+      case STOP_ALL -> {
+        requestStops(allNodeIds);
+        awaitExits(allNodeIds);
+        launchNodes(allNodeIds);
+      }
+      case KILL_IN_STOP -> {
+        int killedId = addInRing(nodeId, random.nextInt(3) - 1);
+        requestStops(nodeId);
+        sleepBetween(0, 200);
+        log.accept("kill node " + killedId);
+        target.killNodes(killedId);
+        awaitExits(nodeId);
+        launchNodes(IntStream.of(nodeId, killedId).distinct().toArray());
+      }
     }
     return true;
   }
@@ -253,12 +273,40 @@ final class FaultInjector {
     return candidates[random.nextInt(candidates.length)];
   }
 
-  private void killNodes(int... nodeIds) throws IOException, InterruptedException {
+  private void checkRunning(int... nodeIds) throws IOException {
     for (int nodeId : nodeIds) {
       if (!target.isRunning(nodeId)) {
         reportFailedRecovery("node %d exited by itself".formatted(nodeId));
       }
     }
+  }
+
+  private void requestStops(int... nodeIds) throws IOException {
+    checkRunning(nodeIds);
+    log.accept("stop nodes " + Arrays.toString(nodeIds));
+    for (int nodeId : nodeIds) {
+      target.requestStop(nodeId);
+    }
+  }
+
+  private void awaitExits(int... nodeIds) throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+    for (int nodeId : nodeIds) {
+      while (target.isRunning(nodeId) && System.nanoTime() - deadlineNanos < 0) {
+        Thread.sleep(POLL_INTERVAL);
+      }
+      if (target.isRunning(nodeId)) {
+        reportFailedRecovery(
+            "node %d has not stopped after %d s".formatted(nodeId, RECOVERY_TIMEOUT.toSeconds()));
+        target.killNodes(nodeId);
+      }
+    }
+    log.accept("nodes have exited");
+    session.closeConnections();
+  }
+
+  private void killNodes(int... nodeIds) throws IOException, InterruptedException {
+    checkRunning(nodeIds);
     log.accept("kill nodes " + Arrays.toString(nodeIds));
     target.killNodes(nodeIds);
     // An idle connection to a dead process would fail the next probe.

@@ -27,7 +27,13 @@ public enum FaultKind {
   /** Pauses nodes i and i + 1, so that no closed connection announces the failure. */
   TWO_ADJACENT_PAUSED(5),
   /** Kills node i, keeps selling, kills node i + 1 and erases its disk, and restarts both. */
-  KILL_THEN_DISK_LOSS(5);
+  KILL_THEN_DISK_LOSS(5),
+  /** Stops node i gracefully and restarts it. */
+  STOP(2),
+  /** Stops every node gracefully at once. */
+  STOP_ALL(2),
+  /** Kills node i or a neighbour while node i hands its roles over. */
+  KILL_IN_STOP(2);
 
   private final int minNodeCount;
 

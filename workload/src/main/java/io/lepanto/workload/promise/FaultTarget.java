@@ -12,6 +12,9 @@ public interface FaultTarget {
   /** Kills the nodes at once, with no chance to clean up. */
   void killNodes(int... nodeIds) throws IOException, InterruptedException;
 
+  /** Asks a node to hand its roles over and exit, without waiting for it. */
+  void requestStop(int nodeId) throws IOException;
+
   /** Launches a dead node, without waiting for it. */
   void launchNode(int nodeId) throws IOException;
 

@@ -49,10 +49,10 @@ public final class PromiseCheck {
   private final List<Workload> workloads =
       new ArrayList<>(
           List.of(
-              new AppendWorkload(),
               new TransferWorkload(),
               new SalesWorkload(),
-              new BulkWorkload()));
+              new BulkWorkload(),
+              new ReceiptWorkload()));
   private volatile boolean isStopping;
 
   /**
@@ -71,6 +71,7 @@ public final class PromiseCheck {
     this.seed = seed;
     log = line -> output.accept(Attempt.formatTime(history.getMicros()) + " " + line);
     seeds = new Random(seed);
+    workloads.addFirst(new AppendWorkload(dialect));
     fragments = new FragmentWorkload(endpoints.getNodeCount());
     if (dialect == Dialect.LEPANTO) {
       // PostgreSQL has no fragments, and its DDL does not respect snapshots.
