@@ -36,3 +36,36 @@ The report got longer and purchases no faster, so the target is 4 ms again. Quer
 Sales alone keep each loop at about 70% of a core (about 370 µs a purchase, a third of it in system calls, the rest spread
 flat), and the dead node's neighbour takes over a second primary. The next step is less work on that one thread: client
 sessions on their own loops, and fewer copies of each receipt.
+
+## Shedding load at the gateway
+
+| Signal, compared on paper | Assessment |
+| --- | --- |
+| A fixed number of outstanding transactions | Waiters for one hot row would use it up, and shut out everyone else. |
+| The age of the oldest request that no later one has overtaken | Ignores lock waits, but a read overtakes writes that wait for a slow disk. |
+| Many outstanding, and most recent answers late | Built, for each fragment, as `LoadShedder`. |
+
+That alone failed. Two nodes on four cores, 6,000 pooled connections, no receipts, no retry of refusals, a quiet machine, one run
+of `bench capacity --rates 15000,25000,60000` at commit e9f7a16:
+
+| Offered per second | Committed | Refused | p99 of commits | p99 of refusals |
+| --- | --- | --- | --- | --- |
+| 15,000 | 15,138 | 18 | 66 ms | 19 ms |
+| 25,000 | 15,704 | 9,451 | 283 ms | 71 ms |
+| 60,000 | 1,790 | 33,165 | 2,380 ms | 1,785 ms |
+
+A refusal still needs a read, a Bind and a write, about half the loop's time for a purchase, so refusing twice the capacity takes
+the whole loop. Worse, each pass of the loop served thousands of ready clients and each other node only once, and a commit needs
+several passes. `ClientEventQueue` now runs 32 client events in a pass. When the loop itself is the limit, the excess then waits,
+bounded by one batch for each connection, instead of being refused at the expense of commits.
+
+With two nodes on two cores of a busy machine and 3,000 connections, one run each and not alternating, offering 10,000, 20,000 and
+40,000 a second committed 2,813 and 5,920 before (the third did not finish), and 6,032, 9,832 and 12,338 after, while the
+compiler was still catching up. So goodput no longer falls with the offered load, but the refusals are then not quick: their p99
+was 2 to 3 s from the scheduled time, which includes the wait for a connection of the pool.
+
+## A node that has just started
+
+Eight fresh nodes were offered 15,000 purchases/s by pgbench from their first second, with no ramp. 1,891 of the 10,326 purchases
+of the first second took over 200 ms, at most 306 ms; then 31, then 1, then none. So the warm-up does not yet cover full load at
+once. Planning of short statements has its own threads, so that a node that rejoins during a report does not plan behind it.

@@ -18,6 +18,7 @@ record LoginServices(
     @Nullable TlsContexts tls,
     Authenticator authenticator,
     EventLoopGroup sessionLoop,
+    ClientEventQueue events,
     Supplier<EventLoopGroup> socketLoops,
     SessionManager sessionManager,
     ConnectionLimits limits) {}

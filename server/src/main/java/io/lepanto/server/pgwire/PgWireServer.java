@@ -62,6 +62,7 @@ public final class PgWireServer implements AutoCloseable {
             tls,
             authenticator,
             runtime.getEventLoopGroup(),
+            new ClientEventQueue(runtime.getEventLoopGroup().next()),
             runtime::chooseClientGroup,
             sessionManager,
             limits);

@@ -7,7 +7,6 @@ import io.lepanto.execution.session.Response;
 import io.lepanto.execution.session.Session;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
@@ -18,25 +17,24 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Connects a channel to its {@link Session}, which runs on the node's event loop. If the channel
- * has another thread, events cross in order, and reading pauses while too many bytes are on their
- * way.
+ * Connects a channel to its {@link Session}, which runs on the node's event loop. Events reach it
+ * in order, and reading pauses while too many bytes are on their way.
  */
 final class SessionLink implements ClientConnection {
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionLink.class);
   private static final int MAX_CROSSING_BYTES = 256 << 10;
 
   private final Channel channel;
-  private final EventExecutor sessionLoop;
+  private final ClientEventQueue events;
   private final AtomicInteger crossingBytes = new AtomicInteger();
   private volatile boolean acceptsRequests = true;
 
-  /** Confined to {@link #sessionLoop}. Null if the node has refused the session. */
+  /** Confined to the event loop. Null if the node has refused the session. */
   private @Nullable Session session;
 
-  SessionLink(Channel channel, EventExecutor sessionLoop) {
+  SessionLink(Channel channel, ClientEventQueue events) {
     this.channel = channel;
-    this.sessionLoop = sessionLoop;
+    this.events = events;
   }
 
   /** Opens the session with {@code opener}, or sends its error and closes the channel. */
@@ -52,10 +50,6 @@ final class SessionLink implements ClientConnection {
   }
 
   void submitRequests(List<Request> requests, int byteCount) {
-    if (sessionLoop.inEventLoop()) {
-      passRequests(requests);
-      return;
-    }
     if (crossingBytes.addAndGet(byteCount) > MAX_CROSSING_BYTES) {
       updateReading();
     }
@@ -148,16 +142,12 @@ final class SessionLink implements ClientConnection {
   }
 
   private void runOnSessionLoop(Runnable action) {
-    if (sessionLoop.inEventLoop()) {
-      action.run();
-      return;
-    }
     try {
-      sessionLoop.execute(
+      events.submitEvent(
           () -> {
             try {
               action.run();
-            } catch (RuntimeException defect) {
+            } catch (RuntimeException | Error defect) {
               channel.pipeline().fireExceptionCaught(defect);
             }
           });

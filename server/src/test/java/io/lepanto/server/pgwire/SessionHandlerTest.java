@@ -18,7 +18,7 @@ final class SessionHandlerTest {
 
   SessionHandlerTest() {
     channel.freezeTime();
-    SessionLink link = new SessionLink(channel, channel.eventLoop());
+    SessionLink link = new SessionLink(channel, new ClientEventQueue(channel.eventLoop()));
     channel.pipeline().addLast(new SessionHandler(channel, link, limits));
   }
 
