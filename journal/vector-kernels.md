@@ -92,4 +92,5 @@ Batches are now halved down to 2 MiB, merges count bytes, and such states are fl
 
 The report's CPU time is about six times its roofline ([benchmarks](../docs/benchmarks.md)). The profile is flat: gathers have 6%, the network's threads 11%.
 The three large groupings have 60% of the time, because each row is partitioned twice, once for its node and once for the cache.
+A warm report on 1.5 million tickets still takes 0.22 to 0.26 s, so fixed costs are about 20 ms for each query, and a third of the time at 100 million.
 A node still allocates each driver's tables and staging vectors anew in each query, and three copies of each page that it exchanges.
