@@ -54,3 +54,16 @@ b6bbd10, one run each:
 Throttling did not help, because queries used only about a tenth of the core. Sales and heartbeats alone used 45%, nearly all
 of it for packets, and the host took a further 5 to 28% once the guest was busy. An idle node used 17%. That finding led to
 bidirectional commit connections and to dropping the commit notice.
+
+At commit e959127, with those changes, the mean as the signal, and TLS: sixteen such machines with the target's 78 million tickets
+on each, 940 purchases/s and 1,875 terminals, one run each. Without sales the report takes 19 s warm and 35 s after a restart.
+
+| Controller | Report | Purchase p50 | p99 | Maximum | Over 200 ms |
+| --- | --- | --- | --- | --- | --- |
+| On, the first report after the load | 76 s | 13 ms | 115 ms | 555 ms | 119 of 81,998 |
+| Off, the second report after a restart | 47 s | 25 ms | 235 ms | 818 ms | 728 of 44,829 |
+| No report, 4 s after 20 s of sales | | 17 ms | 85 ms | 231 ms | 1 of 3,786 |
+
+The controller now holds purchases near their latency without a report, but that latency is itself far over the target on these
+machines. The first row's cores were 35 to 48% idle with queries at 7 to 9%, so the report pays for delays that it did not cause.
+Not tried: a base that follows the delay measured while no query runs.
