@@ -75,7 +75,8 @@ one such thread for each eight cores. That size itself was not measured, and nei
   the generator's CPU time, and a storm of logins in the same process delayed the measured terminals by seconds. The storm now has
   its own processes, and terminals that sell rarely cache no statements.
 - PostgreSQL at first showed a p99 near 100 ms even at 3,500 purchases/s. The suspect was the creation of log files, which a server
-  that has run for a while does not do, so `bin/compare-postgresql` preallocates them.
+  that has run for a while does not do, so `bin/compare-postgresql` preallocates them. It then held 12,000/s
+  with a p99 of 6 ms.
 
 ## Connections
 
