@@ -71,14 +71,15 @@ the new placement arrived, and the gateway gave it up with an unknown outcome. T
 Three causes were found by reading, and the last was then seen in a trace:
 
 - A refused terminal dropped a connection after a second, waited up to 3 s, and logged in to a random node. It now logs in to the
-  fragment's two home nodes at once, and keeps its connections until that succeeds.
+  fragment's two home nodes in turn, and keeps its connections until that succeeds.
 - TCP doubles its retransmission delay throughout a partition, so a 4 s cut can leave a connection silent until 6.2 s. The control
   connection now gives up after 1 s and takes the others with it.
 - A primary on the minority side held its requests until a 3 s stall timer. It now steps down when most of its register is gone.
 
 Six nodes in network namespaces were cut three times for 4 s (halves, two adjacent nodes, odd from even) under the promise
 check. With the first two fixes, one terminal stalled for 3,009 ms from the third cause, and no other for more than 696 ms.
-The third fix has a simulator test, and was not run again in namespaces.
+A second run, with all three and a busier host, had stalls of up to 2,257 ms. That terminal had logged in to both home nodes at once
+and kept the one on the wrong side, so they are now tried alternately.
 
 ## What grows with the node count
 

@@ -339,8 +339,8 @@ public final class TerminalClient implements AutoCloseable {
         nodeFinder = new NodeFinder(endpoints.getNodeCount());
       }
       nodeFinder
-          .chooseNodes(refusal, System.nanoTime() - startNanos)
-          .forEach(TerminalClient.this::moveStandby);
+          .chooseNode(refusal, System.nanoTime() - startNanos)
+          .ifPresent(TerminalClient.this::moveStandby);
     }
 
     private boolean startAttempt() {

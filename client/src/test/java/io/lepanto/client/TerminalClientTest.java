@@ -163,10 +163,11 @@ class TerminalClientTest extends ProxiedServerTest {
     SQLException refusal =
         new SQLException("fragment 7 is unavailable: node 7 is down, node 0 is down", "57P03");
 
-    assertThat(finder.chooseNodes(refusal, 0)).containsExactly(7, 0);
-    assertThat(finder.chooseNodes(refusal, Duration.ofMillis(900).toNanos())).isEmpty();
-    assertThat(finder.chooseNodes(refusal, Duration.ofSeconds(1).toNanos())).hasSize(1);
-    assertThat(finder.chooseNodes(refusal, Duration.ofMillis(1_900).toNanos())).isEmpty();
+    assertThat(finder.chooseNode(refusal, 0)).hasValue(7);
+    assertThat(finder.chooseNode(refusal, Duration.ofMillis(90).toNanos())).isEmpty();
+    assertThat(finder.chooseNode(refusal, Duration.ofMillis(100).toNanos())).hasValue(0);
+    assertThat(finder.chooseNode(refusal, Duration.ofMillis(240).toNanos())).isEmpty();
+    assertThat(finder.chooseNode(refusal, Duration.ofMillis(250).toNanos())).hasValue(7);
   }
 
   @Test
