@@ -43,6 +43,12 @@ live copy, and a catalog read moves on after 57P03, since a live node may hold a
 table, and that scan checked the old version against the catalog row that the same transaction had just
 replaced. The load of DDL now has no version check, because its relations are already locked.
 
+A DDL transaction in doubt, whose deciding fragment had lost both nodes, stopped writes on every other fragment for 20 s in
+the promise check. Any COPY or DDL invalidates the cache, and the reload met the in-doubt row and was refused. A refused reload
+now falls back to the applied rows. That is as safe as a missed invalidation, and the version check still refuses the one table.
+Statements that read the catalog anew stay refused, since the transaction may have been acknowledged. Keeping the last cached
+catalog instead would have left a gateway that had none, or an outdated one, without service.
+
 ## Reading in pages
 
 One call read every row on the event loop of a primary, which took 170 ms with 1,300 views. A counter of changes would

@@ -37,4 +37,10 @@ public interface TransactionManager {
 
   /** Runs a read-only call as a transaction of its own: linearizable, and without locks. */
   CompletableFuture<ProcedureResult> readLatest(ProcedureCall call);
+
+  /**
+   * Like {@link #readLatest}, but never waits for a prepared transaction. It may therefore miss an
+   * acknowledged commit, and suits only a cache whose every use is validated.
+   */
+  CompletableFuture<ProcedureResult> readApplied(ProcedureCall call);
 }

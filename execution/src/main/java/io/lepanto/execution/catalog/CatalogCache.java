@@ -1,6 +1,8 @@
 package io.lepanto.execution.catalog;
 
 import io.lepanto.common.codec.RecordCodec;
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.io.TrafficClass;
 import io.lepanto.execution.catalog.CatalogRequest.Row;
@@ -24,6 +26,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +51,19 @@ public final class CatalogCache {
 
   private static final int MAX_PAGED_PASS_COUNT = 4;
 
-  /** A read of the catalog that began after the invalidation {@code generation}. */
-  private record Load(long generation, CompletableFuture<CatalogSnapshot> catalog) {}
+  /**
+   * A read of the catalog that began after the invalidation {@code generation}.
+   *
+   * @param current fails while any DDL transaction is in doubt
+   * @param catalog the same, or else the catalog without that transaction
+   */
+  private record Load(
+      long generation,
+      CompletableFuture<CatalogSnapshot> current,
+      CompletableFuture<CatalogSnapshot> catalog) {}
+
+  /** {@link TransactionManager#readLatest} or {@link TransactionManager#readApplied}. */
+  private interface Reader extends Function<ProcedureCall, CompletableFuture<ProcedureResult>> {}
 
   private final NodeEnvironment environment;
   private final Rpc rpc;
@@ -75,18 +89,19 @@ public final class CatalogCache {
   }
 
   /**
-   * Returns the cached catalog, loading it first if it was invalidated. The future is shared, must
-   * not be cancelled, and completes on the event loop.
+   * Returns the cached catalog, loading it first if it was invalidated. DDL that is in doubt is
+   * left out, so that it blocks only its own relations, through their version checks. The future is
+   * shared, must not be cancelled, and completes on the event loop.
    */
   public CompletableFuture<CatalogSnapshot> getCatalog() {
     Load load = lastLoad;
-    return load != null && isUsable(load) ? load.catalog() : startLoad();
+    return (load != null && isUsable(load) ? load : startLoad()).catalog();
   }
 
   /** Returns a catalog that includes every DDL transaction acknowledged before this call. */
   public CompletableFuture<CatalogSnapshot> refreshCatalog() {
     invalidateCatalog();
-    return getCatalog();
+    return startLoad().current();
   }
 
   /**
@@ -94,7 +109,7 @@ public final class CatalogCache {
    * changed, that costs one point read.
    */
   public CompletableFuture<CatalogSnapshot> confirmEntry(String key) {
-    return readLatest(new CatalogRequest.ReadVersion(key))
+    return sendRequest(transactions::readLatest, new CatalogRequest.ReadVersion(key))
         .thenApply(RecordCodec.of(CatalogRequest.Version.class)::decode)
         .thenCompose(
             version ->
@@ -149,23 +164,32 @@ public final class CatalogCache {
     return load.generation() == generation.get() && !load.catalog().isCompletedExceptionally();
   }
 
-  private synchronized CompletableFuture<CatalogSnapshot> startLoad() {
+  private synchronized Load startLoad() {
     Load load = lastLoad;
     if (load == null || !isUsable(load)) {
       long currentGeneration = generation.get();
+      CompletableFuture<CatalogSnapshot> current = readCatalog(transactions::readLatest);
       load =
-          new Load(
-              currentGeneration, readRows(1).thenApply(rows -> lastCatalog = decodeCatalog(rows)));
+          new Load(currentGeneration, current, current.exceptionallyCompose(this::readIfRefused));
       lastLoad = load;
     }
-    return load.catalog();
+    return load;
   }
 
-  private CompletableFuture<byte[]> readLatest(CatalogRequest request) {
+  private CompletableFuture<CatalogSnapshot> readIfRefused(Throwable failure) {
+    return DatabaseException.fromThrowable(failure).getSqlState() == SqlState.CANNOT_CONNECT_NOW
+        ? readCatalog(transactions::readApplied)
+        : CompletableFuture.failedFuture(failure);
+  }
+
+  private CompletableFuture<CatalogSnapshot> readCatalog(Reader reader) {
+    return readRows(reader, 1).thenApply(rows -> lastCatalog = decodeCatalog(rows));
+  }
+
+  private CompletableFuture<byte[]> sendRequest(Reader reader, CatalogRequest request) {
     byte[] bytes = CatalogProcedures.encodeRequest(request);
     return copies
-        .readAnyFragment(
-            fragmentId -> transactions.readLatest(new ProcedureCall(fragmentId, bytes)))
+        .readAnyFragment(fragmentId -> reader.apply(new ProcedureCall(fragmentId, bytes)))
         .thenApply(ProcedureResult::response);
   }
 
@@ -173,30 +197,30 @@ public final class CatalogCache {
    * Reads the catalog in pages. Several pages are one state only if they equal an earlier read,
    * since versions are never reused. If DDL keeps preventing that, one call reads everything.
    */
-  private CompletableFuture<List<Row>> readRows(int passNumber) {
+  private CompletableFuture<List<Row>> readRows(Reader reader, int passNumber) {
     int pageRowCount = passNumber > MAX_PAGED_PASS_COUNT ? Integer.MAX_VALUE : PAGE_ROW_COUNT;
     List<Row> earlierRows = lastRows;
-    return readPages(new ArrayList<>(), pageRowCount)
+    return readPages(reader, new ArrayList<>(), pageRowCount)
         .thenCompose(
             rows -> {
               lastRows = rows;
               return rows.size() < pageRowCount || rows.equals(earlierRows)
                   ? CompletableFuture.completedFuture(rows)
-                  : readRows(passNumber + 1);
+                  : readRows(reader, passNumber + 1);
             });
   }
 
   /** Appends to {@code rows} all that follow them. */
-  private CompletableFuture<List<Row>> readPages(List<Row> rows, int pageRowCount) {
+  private CompletableFuture<List<Row>> readPages(Reader reader, List<Row> rows, int pageRowCount) {
     String lastName = rows.isEmpty() ? "" : rows.getLast().name();
-    return readLatest(new CatalogRequest.ReadRows(lastName, pageRowCount))
+    return sendRequest(reader, new CatalogRequest.ReadRows(lastName, pageRowCount))
         .thenCompose(
             response -> {
               List<Row> page = decodeRows(response);
               rows.addAll(page);
               return page.size() < pageRowCount
                   ? CompletableFuture.completedFuture(rows)
-                  : readPages(rows, pageRowCount);
+                  : readPages(reader, rows, pageRowCount);
             });
   }
 
@@ -217,7 +241,6 @@ public final class CatalogCache {
           row.name(),
           unchanged == null ? RelationCodec.decodeRelation(row.definition()) : unchanged);
     }
-    CatalogSnapshot catalog = new CatalogSnapshot(relations, new AccessPolicy(entries));
-    return catalog;
+    return new CatalogSnapshot(relations, new AccessPolicy(entries));
   }
 }

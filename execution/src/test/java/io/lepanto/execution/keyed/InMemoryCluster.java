@@ -94,6 +94,11 @@ final class InMemoryCluster implements TransactionManager {
     return new OpenTransaction().runCalls("read", List.of(call)).thenApply(List::getFirst);
   }
 
+  @Override
+  public CompletableFuture<ProcedureResult> readApplied(ProcedureCall call) {
+    return readLatest(call);
+  }
+
   private final class OpenTransaction implements Transaction {
     private final TreeMap<RowAddress, List<Object>> rows = new TreeMap<>(committedRows);
 

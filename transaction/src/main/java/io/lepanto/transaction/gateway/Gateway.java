@@ -77,7 +77,17 @@ public final class Gateway implements TransactionManager {
 
   @Override
   public CompletableFuture<ProcedureResult> readLatest(ProcedureCall call) {
-    Read request = new Read(call.fragmentId(), call.request(), null, null);
+    return readWithoutSnapshot(call, false);
+  }
+
+  @Override
+  public CompletableFuture<ProcedureResult> readApplied(ProcedureCall call) {
+    return readWithoutSnapshot(call, true);
+  }
+
+  private CompletableFuture<ProcedureResult> readWithoutSnapshot(
+      ProcedureCall call, boolean ignoresPrepared) {
+    Read request = new Read(call.fragmentId(), call.request(), null, null, ignoresPrepared);
     return scheduler.callOnLoop(
         () -> node.router().sendIdempotent(Messages.READ, request).thenApply(ReadAnswer::result));
   }

@@ -283,7 +283,8 @@ final class OpenTransaction implements Transaction {
     int fragmentId = call.fragmentId();
     TransactionId writerId = participantFragmentIds.contains(fragmentId) ? id : null;
     return node.router()
-        .sendIdempotent(Messages.READ, new Read(fragmentId, call.request(), current, writerId))
+        .sendIdempotent(
+            Messages.READ, new Read(fragmentId, call.request(), current, writerId, false))
         .thenApply(
             answer -> {
               getRecorder(fragmentId).addKeyReads(answer.keyReads());

@@ -107,12 +107,14 @@ public final class Messages {
    *
    * @param snapshot null for the latest state
    * @param writerId the participant whose writes are visible too, if any
+   * @param ignoresPrepared whether a read of the latest state passes over prepared writes
    */
   public record Read(
       int fragmentId,
       byte[] procedure,
       @Nullable Snapshot snapshot,
-      @Nullable TransactionId writerId)
+      @Nullable TransactionId writerId,
+      boolean ignoresPrepared)
       implements FragmentRequest {}
 
   /** The answer to {@link Read}, with the keys that it read if it used a snapshot. */

@@ -24,8 +24,9 @@ record ReadService(
   CompletableFuture<ReadAnswer> executeRead(Read request) {
     Snapshot snapshot = request.snapshot();
     if (snapshot == null) {
+      Consumer<KeySpan> listener = request.ignoresPrepared() ? _ -> {} : this::awaitPreparedWriters;
       CompletableFuture<ProcedureResult> result =
-          repeatRun(() -> runProcedure(request, FragmentStore.LATEST, this::awaitPreparedWriters));
+          repeatRun(() -> runProcedure(request, FragmentStore.LATEST, listener));
       // An error is confirmed too, since it may describe what the run read.
       return result
           .handle((_, _) -> term.log().confirmEpoch())

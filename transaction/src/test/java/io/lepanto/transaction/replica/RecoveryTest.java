@@ -5,6 +5,7 @@ import static io.lepanto.transaction.replica.ScenarioCluster.createRead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.transaction.Transaction;
+import io.lepanto.transaction.TransactionManager;
 import io.lepanto.transaction.replica.Ledger.RowId;
 import java.time.Duration;
 import java.util.List;
@@ -80,6 +81,22 @@ class RecoveryTest {
     cluster.restartNodes(2, 3, 4);
     cluster.runFor(Duration.ofSeconds(1));
     assertThat(cluster.readWriters(1, PREPARED)).isEmpty();
+  }
+
+  @Test
+  void readOfAppliedRowsPassesOverAnInDoubtWrite() {
+    startUndecidedTransaction();
+    cluster.getNode(3).kill();
+    cluster.getNode(4).kill();
+    cluster.getNode(2).kill();
+    cluster.runFor(Duration.ofMillis(500));
+
+    TransactionManager gateway = cluster.getGateway(1);
+    cluster.awaitError("57P03", gateway.readLatest(createRead(PREPARED)));
+    assertThat(
+            ScenarioCluster.getWriters(
+                cluster.awaitResult(gateway.readApplied(createRead(PREPARED)))))
+        .isEmpty();
   }
 
   @Test

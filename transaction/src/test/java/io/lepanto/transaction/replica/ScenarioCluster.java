@@ -135,7 +135,7 @@ final class ScenarioCluster {
         cluster.writeRows(handle, new BulkWrite(id.fragmentId(), List.of(), List.of(row), true)));
   }
 
-  private static List<Integer> getWriters(ProcedureResult result) {
+  static List<Integer> getWriters(ProcedureResult result) {
     return Ledger.decodeRows(result).getFirst().writers();
   }
 }
