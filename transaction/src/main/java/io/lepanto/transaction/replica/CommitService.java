@@ -199,6 +199,8 @@ final class CommitService {
               decisions.takeDeliveredIds());
       participant.phase = Phase.COMMITTING;
       CompletableFuture<Long> applied = term.log().appendRecord(record);
+      participant.decisionRecord =
+          new Participant.AppendedRecord(term.log().getLastIndex(), applied);
       participants.releaseLocksEarly(participant, applied);
       long appendNanos = term.getScheduler().getNanos();
       participants.continueAfter(participant, applied, _ -> onCommitApplied(commitId, appendNanos));

@@ -66,6 +66,9 @@ final class Participant {
    */
   @Nullable Map<StoreRead, CompletableFuture<ReadResult.Rows>> coldReads;
 
+  /** The record by which this fragment decides its commit, and so fixes its timestamp. */
+  @Nullable AppendedRecord decisionRecord;
+
   /** Whether it only waits to send its last answer, and takes no further request. */
   boolean isFinished;
 

@@ -24,7 +24,14 @@ record ReadService(
   CompletableFuture<ReadAnswer> executeRead(Read request) {
     Snapshot snapshot = request.snapshot();
     if (snapshot == null) {
-      Consumer<KeySpan> listener = request.ignoresPrepared() ? _ -> {} : this::awaitPreparedWriters;
+      long arrivalIndex = term.log().getLastIndex();
+      Consumer<KeySpan> listener =
+          span -> {
+            if (!request.ignoresPrepared()) {
+              awaitPreparedWriters(span);
+              awaitAppendedCommits(span, arrivalIndex);
+            }
+          };
       CompletableFuture<ProcedureResult> result =
           repeatRun(() -> runProcedure(request, FragmentStore.LATEST, listener));
       // An error is confirmed too, since it may describe what the run read.
@@ -97,6 +104,26 @@ record ReadService(
         if (writer != null) {
           throw new RunSuspension(participants.awaitEnd(writer, null));
         }
+      }
+    }
+  }
+
+  /**
+   * A commit that was appended before the read arrived may have a lower timestamp than one that
+   * another fragment has already acknowledged, so the read must follow both. Later commits are not
+   * awaited, or the read of a hot row would starve.
+   */
+  private void awaitAppendedCommits(KeySpan span, long arrivalIndex) {
+    if (term.state().getLastIndex() >= arrivalIndex) {
+      return;
+    }
+    for (Participant writer : participants.getParticipants()) {
+      Participant.AppendedRecord record = writer.decisionRecord;
+      if (record != null
+          && record.index() <= arrivalIndex
+          && !record.applied().isDone()
+          && WriteSets.mayWriteKey(writer.writes, span)) {
+        throw new RunSuspension(record.applied().handle((_, _) -> true));
       }
     }
   }

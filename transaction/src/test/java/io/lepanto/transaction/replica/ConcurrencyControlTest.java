@@ -39,6 +39,37 @@ class ConcurrencyControlTest {
     assertThat(cluster.readWriters(2, REMOTE)).isEmpty();
   }
 
+  /**
+   * A snapshot may show the first commit without the second. A read that begins after the second
+   * was acknowledged must therefore include the first.
+   */
+  @Test
+  void latestReadIncludesCommitThatPrecedesAnAcknowledgedOne() {
+    cluster.getNode(0).stallDisk(Duration.ofMillis(40));
+    CompletableFuture<?> first = cluster.startCommit(2, createAppend(FIRST, 1));
+    cluster.runFor(Duration.ofMillis(5));
+    cluster.awaitResult(cluster.startCommit(2, createAppend(REMOTE, 2)));
+    assertThat(first).isNotDone();
+
+    assertThat(cluster.readWriters(2, UNRELATED)).isEmpty();
+    assertThat(first).isNotDone();
+    assertThat(cluster.readWriters(2, FIRST)).containsExactly(1);
+  }
+
+  @Test
+  void latestReadOfHotRowWaitsOnlyForEarlierCommits() {
+    cluster.getNetwork().setLatency(Duration.ofMillis(2));
+    for (int index = 0; index < 200; index++) {
+      int writer = index;
+      cluster.runLater(
+          Duration.ofMillis(index),
+          () -> cluster.getGateway(2).executeAndCommit(List.of(createAppend(FIRST, writer))));
+    }
+    cluster.runFor(Duration.ofMillis(20));
+
+    cluster.awaitWithin(Duration.ofMillis(50), cluster.getGateway(3).readLatest(createRead(FIRST)));
+  }
+
   @Test
   void youngerTransactionWaitsForOlder() {
     Transaction older = cluster.beginTransaction(1);
