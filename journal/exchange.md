@@ -56,10 +56,55 @@ The target of 85% of one flow is missed in all-to-all. Tried on the same machine
 
 The likely cause, by reasoning and not by measurement: a grant waits behind data in two queues, so only half of the credit is
 data at any time, and eight chunks over two queues leave a link idle now and then. More chunks would need a port buffer of more
-than the 45 to 130 packets that these links seem to have. A budget that follows the measured delay was not built, because on a
+than the 45 to 130 packets that these links seem to have. A budget that follows the measured delay was not built at first, because on a
 busy core the delay comes from the processor and would shrink the budget for nothing.
 
 On 16 local nodes with links of 100 Mbit/s and eight cores, the just-started JVMs could not fill the links at all (2.4 MB/s each).
 
 The processor time and the latency that the tree, the unencoded local pages and the missing prepare round save have not been
 measured by themselves.
+
+## An adaptive budget
+
+The default of 1 MiB needed tuning by hand on slow links. All runs below use `bench exchange` on 6 cores of a 32-core machine
+whose load average was 40 to 250, with BBR and port queues of 128 KiB. `exchange_credit = 1MB` is the old default. Figures are
+all-to-all MB/s for each receiver, with retransmits in brackets.
+
+The old code reproduces the problem on 16 nodes at 8 Mbit/s, where one flow gives 0.82. One run each: 0.75 (13) at 64 KiB,
+0.79 (3) at 128 KiB, 0.78 (32) at 192 KiB, 0.23 (3,396) at 1 MiB, and lost contact with a window for each sender.
+
+| Question | Choice | Reason |
+| --- | --- | --- |
+| Signal | The median, over 16 chunks, of the delay from grant to arrival | One paused sender does not move it. Retransmits are visible only to the sender. |
+| Base delay | A minimum for each sender | One for the node would count a distant sender's round trip as queueing. |
+| Step | To the size that Little's law gives for the target delay, at most twofold | Three rounds reach 1 MiB. A small exchange grows the budget only as far as the rate that it has shown. |
+| Busy processors | Shrink only if most chunks are late, and never below a minimum | The budget shrinks only while chunks arrive at under 130 MB/s. |
+| Page size | From the average budget in recent grants | Pages are encoded before their grant, and a broadcast's page has many receivers. |
+
+These were chosen by reasoning. The minimum and the target were measured, in three timed runs that alternate with the fixed budgets:
+
+| Links | Minimum, target | Adaptive | Fixed, in the same run |
+| --- | --- | --- | --- |
+| 16 nodes, 8 Mbit/s | 64 KiB, 25 ms; no warm-up | Median 0.53 (500), worst 0.42 | 1 MiB: median 0.63 (1,573), worst 0.28 |
+| | 64 KiB, 25 ms | 0.74, 0.76, 0.72 (0 to 5) | 64 KiB: 0.77, 0.76, 0.78; 128 KiB: 0.79, 0.80, 0.79 |
+| | 128 KiB, 25 ms | 0.76, 0.77, 0.75 (24 to 32) | 1 MiB: 0.37, 0.38, 0.37 (2,626 to 2,931) |
+| | **128 KiB, 8 ms** | 0.75, 0.73, 0.77 (19 to 41) | 1 MiB: 0.23, 0.54, 0.38 (2,576 to 4,002) |
+| 8 nodes, 100 Mbit/s | 128 KiB, 25 ms | 6.25, 9.46, 7.89 (1,345 to 1,891) | 1 MiB: 9.20, 9.80, 9.59; 128 KiB: 9.65, 10.48, 10.66 (1 to 13) |
+| | **128 KiB, 8 ms** | 8.42, 9.50, 10.04 (2 to 26) | 1 MiB: 9.44, 9.61, 9.12 (3,131 to 4,013) |
+| 4 nodes, loopback; median of 21 | 128 KiB, 25 ms | 387 | 1 MiB: 371 |
+| | **128 KiB, 8 ms** | 265 | 1 MiB: 256 |
+| 12 nodes, loopback; median of 15 | **128 KiB, 8 ms** | 74 | 1 MiB: 75 |
+
+- The first row showed no gain. It included the first query on new connections, the load average reached 250, and a window for
+  each sender ran in the same rotation and broke connections just before an adaptive run. We did not separate these causes. The
+  benchmark now runs that variant last.
+- A target of 25 ms, meant to stay above scheduling delays, was a wrong guess. At 100 Mbit/s the port holds only 10 ms, so the
+  budget grew into loss, and was slower than 1 MiB. The feared cost of 8 ms on busy cores did not appear, even with two nodes to a core.
+- At 8 Mbit/s a log of one node showed the budget at its minimum throughout. So the gain on slow links comes from the minimum, and
+  the control law's part is to leave it on fast ones. 128 KiB beat 64 KiB here, and on the separate machines above.
+- The first all-to-all on new connections now finishes, but at 0.56 and 0.60 (560 and 424).
+- A fresh node encodes its first send buffer in chunks of 8 KiB. That cost was not separated from compilation: the first
+  loopback query, which was always adaptive, gave 149 MB/s for one flow, and the second adaptive one 516.
+
+Not measured: the adaptive budget on separate machines, on 64 nodes, on links of 1 Gbit/s, with narrow rows, or with concurrent
+queries. Shrinking after a single late chunk was not built, because a collector pause looks the same.

@@ -116,8 +116,8 @@ abstract class DataflowCommand implements Callable<Integer> {
         names = "--credits",
         split = ",",
         paramLabel = "SIZE",
-        description = "Values of exchange_credit to try. Default: ${DEFAULT-VALUE}.")
-    List<String> credits = List.of("1MB");
+        description = "Values of exchange_credit to try; 0 is adaptive. Default: ${DEFAULT-VALUE}.")
+    List<String> credits = List.of("0", "1MB");
 
     @Override
     void loadTables(Database database, QueryMeter meter) throws SQLException {

@@ -7,7 +7,7 @@ import io.lepanto.execution.exchange.ExchangeOptions;
  *
  * @param usesRuntimeFilters whether joins push filters of their build keys into scans
  * @param sharesCredit see {@link ExchangeOptions#sharesCredit}
- * @param creditBytes see {@link ExchangeOptions#creditBytes}; 0 for the node's whole budget
+ * @param creditBytes see {@link ExchangeOptions#creditBytes}; 0 for the node's adaptive budget
  * @param relayFanOut the children of a node in the query's tree, or 0 for neither tree nor relays
  * @param spreadsLoad whether backups take over scans to even out the load after a failure
  * @param memoryLimitBytes the most that the query may use on one node, or 0 for the node's default

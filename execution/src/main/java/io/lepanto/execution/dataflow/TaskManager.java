@@ -69,6 +69,7 @@ final class TaskManager {
         new ExchangeService(
             environment.nodeId(),
             rpc,
+            environment.clock(),
             ExchangeService.DEFAULT_CREDIT_BYTES,
             ExchangeService.DEFAULT_LOSS_TIMEOUT);
   }
@@ -184,6 +185,7 @@ final class TaskManager {
         options.creditBytes() == 0
             ? ExchangeService.DEFAULT_CREDIT_BYTES
             : Math.min(options.creditBytes(), ExchangeService.DEFAULT_CREDIT_BYTES),
+        options.sharesCredit() && options.creditBytes() == 0,
         options.relayFanOut() != NodeTree.UNLIMITED_FAN_OUT,
         Math.clamp(
             memoryPool.getLimitBytes() / SEND_BUFFER_DIVISOR,

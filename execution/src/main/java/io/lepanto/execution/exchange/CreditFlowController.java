@@ -14,20 +14,30 @@ import java.util.concurrent.locks.ReentrantLock;
 final class CreditFlowController {
   private final ReentrantLock lock = new ReentrantLock();
   private final Deque<ExchangeReceiver> receivers = new ArrayDeque<>();
-  private final long budgetBytes;
+  private final long maxBudgetBytes;
+  private final AdaptiveCreditBudget adaptiveBudget;
   private long grantedBytes;
   private int grantCount;
 
-  CreditFlowController(long budgetBytes) {
-    this.budgetBytes = budgetBytes;
+  CreditFlowController(long maxBudgetBytes) {
+    this.maxBudgetBytes = maxBudgetBytes;
+    adaptiveBudget = new AdaptiveCreditBudget(maxBudgetBytes);
   }
 
   ReentrantLock getLock() {
     return lock;
   }
 
-  long getBudgetBytes() {
-    return budgetBytes;
+  long getMaxBudgetBytes() {
+    return maxBudgetBytes;
+  }
+
+  AdaptiveCreditBudget getAdaptiveBudget() {
+    return adaptiveBudget;
+  }
+
+  long getGrantedBytes() {
+    return grantedBytes;
   }
 
   void addReceiver(ExchangeReceiver receiver) {
@@ -49,7 +59,7 @@ final class CreditFlowController {
   /** Grants offers until the budget is spent, which the last chunk may exceed. */
   void grantCredit() {
     int idleReceiverCount = 0;
-    while (grantedBytes < budgetBytes
+    while (grantedBytes < maxBudgetBytes
         && grantCount < ExchangeOptions.MAX_GRANT_COUNT
         && idleReceiverCount < receivers.size()) {
       ExchangeReceiver receiver = receivers.removeFirst();

@@ -319,7 +319,7 @@ public final class Exchange {
                     routers.get(),
                     input.representations(),
                     bufferBytes,
-                    channels.getOptions().getChunkBytes()));
+                    channels::getChunkBytes));
   }
 
   private <T> CompletableFuture<T> startReduction(

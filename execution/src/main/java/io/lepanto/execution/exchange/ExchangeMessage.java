@@ -30,7 +30,8 @@ sealed interface ExchangeMessage {
 
   record Offer(ExchangeId id, int byteCount) implements ExchangeMessage {}
 
-  record Grant(ExchangeId id) implements ExchangeMessage {}
+  /** Also tells the sender the receiver's adaptive budget, from which it sizes later chunks. */
+  record Grant(ExchangeId id, long budgetBytes) implements ExchangeMessage {}
 
   /** Pages, each of which is one encoded batch. */
   record Chunk(ExchangeId id, boolean usesCredit, int rowCount, List<byte[]> pages)

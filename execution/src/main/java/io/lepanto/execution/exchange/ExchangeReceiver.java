@@ -41,10 +41,14 @@ final class ExchangeReceiver {
 
   private static final long UNKNOWN = -1;
 
+  /** A grant whose chunk has not arrived, and the node's granted bytes when it was sent. */
+  private record PendingGrant(long sentNanos, long inFlightBytes) {}
+
   /** What has come from one sender. */
   private static final class Inflow {
     final int senderId;
     final Deque<Integer> offeredSizes = new ArrayDeque<>(2);
+    final Deque<PendingGrant> pendingGrants = new ArrayDeque<>(2);
 
     /** The bytes that are granted or queued. */
     long unconsumedBytes;
@@ -73,6 +77,7 @@ final class ExchangeReceiver {
   private final ExchangeMonitor monitor;
   private final boolean sharesCredit;
   private final long creditBytes;
+  private final boolean adaptsCredit;
   private final Condition pagesAvailable;
   private final Condition localPageTaken;
   private final Inflow localInflow;
@@ -103,6 +108,7 @@ final class ExchangeReceiver {
     this.monitor = monitor;
     sharesCredit = options.sharesCredit();
     creditBytes = options.creditBytes();
+    adaptsCredit = options.adaptsCredit();
     controller = service.getController();
     pagesAvailable = controller.getLock().newCondition();
     localPageTaken = controller.getLock().newCondition();
@@ -111,7 +117,7 @@ final class ExchangeReceiver {
   }
 
   long getCreditBytes() {
-    return creditBytes;
+    return adaptsCredit ? controller.getAdaptiveBudget().getBytes() : creditBytes;
   }
 
   /** Starts to grant credit. */
@@ -157,7 +163,7 @@ final class ExchangeReceiver {
     LocalPage page = new LocalPage(localInflow, rows.getSizeInBytes() + rows.getRowCount(), rows);
     controller.getLock().lock();
     try {
-      while (failure == null && localInflow.unconsumedBytes >= controller.getBudgetBytes()) {
+      while (failure == null && localInflow.unconsumedBytes >= controller.getMaxBudgetBytes()) {
         monitor.runWait(localPageTaken::awaitUninterruptibly);
       }
       throwIfFailed();
@@ -198,7 +204,7 @@ final class ExchangeReceiver {
           receivedRowCount += chunk.rowCount();
           chunk.pages().forEach(bytes -> pages.add(new EncodedPage(inflow, bytes.length, bytes)));
           if (chunk.usesCredit()) {
-
+            sampleDelay(inflow);
             releaseCredit(1, byteCount);
           } else {
             addBufferedBytes(inflow, byteCount);
@@ -267,7 +273,7 @@ final class ExchangeReceiver {
     if (awaited != null && awaited.unconsumedBytes == 0) {
       return grantOffer(awaited);
     }
-    if (offeringInflows.isEmpty() || bufferedBytes >= 2 * controller.getBudgetBytes()) {
+    if (offeringInflows.isEmpty() || bufferedBytes >= 2 * controller.getMaxBudgetBytes()) {
       return 0;
     }
     Inflow inflow =
@@ -300,8 +306,20 @@ final class ExchangeReceiver {
     grantCount++;
     grantedBytes += byteCount;
     addBufferedBytes(inflow, byteCount);
-    service.getRpc().sendMessage(inflow.senderId, ExchangeMessage.TYPE, new Grant(id));
+    inflow.pendingGrants.add(
+        new PendingGrant(service.getClock().getNanos(), controller.getGrantedBytes() + byteCount));
+    Grant grant = new Grant(id, controller.getAdaptiveBudget().getBytes());
+    service.getRpc().sendMessage(inflow.senderId, ExchangeMessage.TYPE, grant);
     return byteCount;
+  }
+
+  /** Measures the delay of the oldest grant of {@code inflow}, whose chunk has just arrived. */
+  private void sampleDelay(Inflow inflow) {
+    PendingGrant grant = inflow.pendingGrants.remove();
+    if (adaptsCredit) {
+      long delayNanos = service.getClock().getNanos() - grant.sentNanos();
+      controller.getAdaptiveBudget().addSample(inflow.senderId, delayNanos, grant.inFlightBytes());
+    }
   }
 
   private void releaseCredit(int chunkCount, long byteCount) {

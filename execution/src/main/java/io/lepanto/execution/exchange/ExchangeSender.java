@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +55,8 @@ final class ExchangeSender {
   private final ExchangeMonitor monitor;
   private final long maxUnsolicitedBytes;
   private final long maxQueuedBytes;
-  private final long chunkBytes;
+  private final long maxChunkBytes;
+  private final LongSupplier chunkBytes;
   private final Map<Integer, Outflow> outflows = new LinkedHashMap<>();
   private final boolean limitsOffers;
 
@@ -80,6 +82,7 @@ final class ExchangeSender {
       Rpc rpc,
       ExchangeMonitor monitor,
       long maxUnsolicitedBytes,
+      LongSupplier chunkBytes,
       ExchangeOptions options) {
     long bufferBytes = options.sendBufferBytes();
     this.id = id;
@@ -88,7 +91,8 @@ final class ExchangeSender {
     this.maxUnsolicitedBytes = maxUnsolicitedBytes;
     limitsOffers = options.sharesCredit();
     maxQueuedBytes = bufferBytes / 2;
-    chunkBytes = Math.min(options.getChunkBytes(), bufferBytes / 4 / receiverIds.size());
+    this.chunkBytes = chunkBytes;
+    maxChunkBytes = bufferBytes / 4 / receiverIds.size();
     receiverIds.forEach(receiverId -> outflows.put(receiverId, new Outflow(receiverId)));
   }
 
@@ -106,7 +110,7 @@ final class ExchangeSender {
       bufferedBytes += page.length;
       peakBufferedBytes = Math.max(peakBufferedBytes, bufferedBytes);
       // Another page of this size would make the chunk too large.
-      if (outflow.openBytes + page.length > chunkBytes) {
+      if (outflow.openBytes + page.length > Math.min(chunkBytes.getAsLong(), maxChunkBytes)) {
         closeChunk(outflow);
       }
     } finally {

@@ -1,15 +1,18 @@
 package io.lepanto.execution.exchange;
 
+import io.lepanto.common.io.Clock;
+import io.lepanto.execution.exchange.ExchangeMessage.Grant;
 import io.lepanto.rpc.Rpc;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A node's exchange endpoint. It routes messages to queries, which share one credit budget. */
 public final class ExchangeService {
   /**
-   * By default about 8 ms of a 1 Gbit/s link, which bounds the queueing that an exchange can cause.
-   * Lower it where a switch port buffers less; see journal/exchange.md.
+   * The upper bound of the adaptive budget, by default about 8 ms of a 1 Gbit/s link. Lower it
+   * where the switch port of a fast link buffers less; see journal/exchange.md.
    */
   public static final long DEFAULT_CREDIT_BYTES =
       Math.clamp(Long.getLong("lepanto.exchangeCreditKilobytes", 1024), 16, 1 << 16) * 1024L;
@@ -17,22 +20,31 @@ public final class ExchangeService {
   /** Longer than it takes the transport to give up on a connection. */
   public static final Duration DEFAULT_LOSS_TIMEOUT = Duration.ofSeconds(30);
 
+  /** The number of grants over which {@link #peerBudgetBytes} is smoothed. */
+  private static final int SMOOTHING_GRANT_COUNT = 8;
+
   private final int nodeId;
   private final Rpc rpc;
+  private final Clock clock;
   private final CreditFlowController controller;
   private final Duration lossTimeout;
   private final Map<Long, QueryChannels> queries = new ConcurrentHashMap<>();
+
+  /** The moving average of the adaptive budgets that receivers report in their grants. */
+  private final AtomicLong peerBudgetBytes;
 
   /**
    * Creates the endpoint.
    *
    * @param lossTimeout how long a receiver waits for rows that should be in transit
    */
-  public ExchangeService(int nodeId, Rpc rpc, long creditBytes, Duration lossTimeout) {
+  public ExchangeService(int nodeId, Rpc rpc, Clock clock, long creditBytes, Duration lossTimeout) {
     this.nodeId = nodeId;
     this.rpc = rpc;
+    this.clock = clock;
     this.controller = new CreditFlowController(creditBytes);
     this.lossTimeout = lossTimeout;
+    peerBudgetBytes = new AtomicLong(controller.getAdaptiveBudget().getBytes());
     rpc.registerMessageHandler(ExchangeMessage.TYPE, this::handleMessage);
   }
 
@@ -56,6 +68,14 @@ public final class ExchangeService {
     return rpc;
   }
 
+  Clock getClock() {
+    return clock;
+  }
+
+  long getPeerBudgetBytes() {
+    return peerBudgetBytes.get();
+  }
+
   CreditFlowController getController() {
     return controller;
   }
@@ -65,6 +85,10 @@ public final class ExchangeService {
   }
 
   private void handleMessage(int sourceNodeId, ExchangeMessage message) {
+    if (message instanceof Grant grant) {
+      peerBudgetBytes.updateAndGet(
+          average -> average + Math.ceilDiv(grant.budgetBytes() - average, SMOOTHING_GRANT_COUNT));
+    }
     QueryChannels channels = queries.get(message.id().queryId());
     if (channels != null) {
       channels.handleMessage(sourceNodeId, message);

@@ -6,6 +6,7 @@ import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.operator.BatchConsumer;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One driver's side of an exchange: it collects rows into one page for each destination. */
@@ -26,7 +27,7 @@ final class PageWriter implements BatchConsumer {
   private final @Nullable RowBatch[] pages;
   private final long[] pageBytes;
   private final long maxPageBytes;
-  private final long chunkBytes;
+  private final LongSupplier chunkBytes;
   private final BinaryWriter encoder = new BinaryWriter();
 
   /** The size in memory that encodes to about one chunk, or less. */
@@ -42,7 +43,7 @@ final class PageWriter implements BatchConsumer {
       @Nullable RowRouter router,
       List<Representation> representations,
       long bufferBytes,
-      long chunkBytes) {
+      LongSupplier chunkBytes) {
     this.targets = targets;
     this.router = router;
     this.representations = representations;
@@ -51,7 +52,8 @@ final class PageWriter implements BatchConsumer {
     pageBytes = new long[pages.length];
     this.chunkBytes = chunkBytes;
     maxPageBytes = Math.clamp(bufferBytes / pages.length, 1, MAX_PAGE_BYTES);
-    targetPageBytes = targets.sender() == null ? maxPageBytes : Math.min(maxPageBytes, chunkBytes);
+    targetPageBytes =
+        targets.sender() == null ? maxPageBytes : Math.min(maxPageBytes, chunkBytes.getAsLong());
   }
 
   @Override
@@ -130,7 +132,8 @@ final class PageWriter implements BatchConsumer {
     encoder.truncate(0);
     page.write(encoder);
     long sizeInMemory = page.getSizeInBytes() + page.getRowCount();
-    targetPageBytes = Math.clamp(chunkBytes * sizeInMemory / encoder.getSize(), 1, maxPageBytes);
+    targetPageBytes =
+        Math.clamp(chunkBytes.getAsLong() * sizeInMemory / encoder.getSize(), 1, maxPageBytes);
     return encoder.toByteArray();
   }
 }

@@ -73,6 +73,11 @@ public final class QueryChannels {
     return monitor;
   }
 
+  /** Returns the current size of a chunk, which follows the receivers' budgets. */
+  long getChunkBytes() {
+    return ExchangeOptions.computeChunkBytes(getPeerCreditBytes());
+  }
+
   synchronized ExchangeId allocateExchangeId() {
     return new ExchangeId(queryId, nextSequenceNumber++);
   }
@@ -81,10 +86,17 @@ public final class QueryChannels {
   synchronized ExchangeSender openSender(ExchangeId id, List<Integer> receiverIds, int fanIn) {
     long unsolicitedBytes =
         options.sharesCredit()
-            ? Math.min(MAX_UNSOLICITED_BYTES, options.creditBytes() / 4 / fanIn)
+            ? Math.min(MAX_UNSOLICITED_BYTES, getPeerCreditBytes() / 4 / fanIn)
             : MAX_UNSOLICITED_BYTES;
     ExchangeSender sender =
-        new ExchangeSender(id, receiverIds, service.getRpc(), monitor, unsolicitedBytes, options);
+        new ExchangeSender(
+            id,
+            receiverIds,
+            service.getRpc(),
+            monitor,
+            unsolicitedBytes,
+            this::getChunkBytes,
+            options);
     senders.put(id, sender);
     if (failure != null) {
       sender.abort(failure);
@@ -126,6 +138,10 @@ public final class QueryChannels {
       case Partial partial -> getReduction(partial.id()).addInput(partial.value());
       case Total total -> getReduction(total.id()).distributeTotal(total.value());
     }
+  }
+
+  private long getPeerCreditBytes() {
+    return options.adaptsCredit() ? service.getPeerBudgetBytes() : options.creditBytes();
   }
 
   private synchronized ExchangeSender getSender(ExchangeId id) {

@@ -1,6 +1,7 @@
 package io.lepanto.execution.exchange;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.io.Clock;
 import io.lepanto.common.table.Partitioning;
 import io.lepanto.execution.operator.TestContext;
 import java.nio.file.Path;
@@ -38,6 +39,20 @@ final class ExchangeCluster {
     }
   }
 
+  /** Makes every chunk arrive without delay, however loaded the machine is. */
+  private static final Clock STOPPED_CLOCK =
+      new Clock() {
+        @Override
+        public long getNanos() {
+          return 0;
+        }
+
+        @Override
+        public long getEpochMicros() {
+          return 0;
+        }
+      };
+
   final InMemoryNetwork network = new InMemoryNetwork();
   final PeakMonitor peaks = new PeakMonitor();
   int nodeCount = 12;
@@ -59,11 +74,13 @@ final class ExchangeCluster {
             .map(index -> index / Partitioning.SLICE_COUNT)
             .toArray();
     ExchangeOptions options =
-        new ExchangeOptions(sharesCredit, creditBytes, relaysBroadcasts, sendBufferBytes);
+        new ExchangeOptions(
+            sharesCredit, creditBytes, sharesCredit, relaysBroadcasts, sendBufferBytes);
     List<QueryChannels> channels = new ArrayList<>();
     for (int nodeId : nodeIds) {
       channels.add(
-          new ExchangeService(nodeId, network.connectNode(nodeId), creditBytes, lossTimeout)
+          new ExchangeService(
+                  nodeId, network.connectNode(nodeId), STOPPED_CLOCK, creditBytes, lossTimeout)
               .openChannels(1, NodeTree.create(nodeIds, 0, nodeId, fanOut), options, peaks));
     }
     try (network;

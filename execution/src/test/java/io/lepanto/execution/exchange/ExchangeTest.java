@@ -58,6 +58,21 @@ class ExchangeTest {
   }
 
   @Test
+  void growsChunksWithTheBudgetOfTheReceiver() {
+    cluster.nodeCount = 2;
+    cluster.creditBytes = 1 << 20;
+    cluster.sendBufferBytes = 512 << 10;
+    long initialChunkBytes = ExchangeOptions.computeChunkBytes(AdaptiveCreditBudget.MIN_BYTES);
+
+    assertThat(repartitionAndCount(2_000_000).stream().mapToLong(Long::longValue).sum())
+        .isEqualTo(4_000_000);
+
+    List<Integer> chunkSizes = List.copyOf(cluster.network.getTraffic(0).chunkSizes);
+    assertThat(chunkSizes.getFirst()).isLessThan((int) (2 * initialChunkBytes));
+    assertThat(chunkSizes).anyMatch(byteCount -> byteCount > 4 * initialChunkBytes);
+  }
+
+  @Test
   void grantsToManySendersAtOnceIfCreditIsNotShared() {
     cluster.sharesCredit = false;
 

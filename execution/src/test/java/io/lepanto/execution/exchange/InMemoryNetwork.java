@@ -7,9 +7,11 @@ import io.lepanto.rpc.RequestType;
 import io.lepanto.rpc.Rpc;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,6 +25,7 @@ final class InMemoryNetwork implements AutoCloseable {
     final Set<Integer> peerIds = ConcurrentHashMap.newKeySet();
     final AtomicLong pageBytes = new AtomicLong();
     final AtomicLong rowCount = new AtomicLong();
+    final Queue<Integer> chunkSizes = new ConcurrentLinkedQueue<>();
 
     /** The most chunks that the node had granted and not yet received. */
     final AtomicInteger peakGrantCount = new AtomicInteger();
@@ -66,6 +69,7 @@ final class InMemoryNetwork implements AutoCloseable {
         } else if (message instanceof Chunk chunk) {
           traffic.offerCount.addAndGet(chunk.usesCredit() ? -1 : 0);
           traffic.pageBytes.addAndGet(chunk.countBytes());
+          traffic.chunkSizes.add(chunk.countBytes());
           traffic.rowCount.addAndGet(chunk.rowCount());
         }
         if (!dropRule.test(message)) {

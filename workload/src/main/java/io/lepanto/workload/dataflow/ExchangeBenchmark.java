@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +26,23 @@ public record ExchangeBenchmark(QueryMeter meter) {
 
   /** A pattern of traffic, as the key that a join repartitions on and the rows that take part. */
   private record Traffic(String name, String key, String condition, int receiverCount) {}
+
+  /** The runs of one pattern with one credit, fastest first. */
+  private static final class Series {
+    /** A value of {@code exchange_credit}, or null for a window for each sender. */
+    final @Nullable String credit;
+
+    final List<AnalyzedPlan> runs = new ArrayList<>();
+    @Nullable String failureMessage;
+
+    Series(@Nullable String credit) {
+      this.credit = credit;
+    }
+
+    AnalyzedPlan getMedianRun() {
+      return runs.get(runs.size() / 2);
+    }
+  }
 
   public void loadTables(long megabytesPerNode) throws SQLException {
     long rowCount = (long) (megabytesPerNode * BYTES_PER_MEGABYTE) / PAYLOAD_BYTES;
@@ -66,58 +82,80 @@ public record ExchangeBenchmark(QueryMeter meter) {
         "retransmits",
         "receive KiB",
         "send KiB");
+    Traffic oneFlow = new Traffic("one flow", constantKey, "fragment = 1", 1);
+    List<Series> flows = credits.stream().map(Series::new).toList();
+    measureTraffic(oneFlow, flows);
     double flowRate =
-        measureTraffic(
-            new Traffic("one flow", constantKey, "fragment = 1", 1), credits.getFirst(), 0, output);
+        flows.stream()
+            .mapToDouble(series -> computeRate(series.getMedianRun(), oneFlow))
+            .max()
+            .orElseThrow();
+    flows.forEach(series -> printSeries(oneFlow, series, flowRate, output));
     for (Traffic traffic :
         List.of(
             new Traffic("all to one", constantKey, oneShare, 1),
             new Traffic("all to all", "id", "true", nodeCount))) {
-      for (String credit : credits) {
-        measureTraffic(traffic, credit, flowRate, output);
-      }
-      measureTraffic(traffic, null, flowRate, output);
+      List<Series> allSeries = credits.stream().map(Series::new).toList();
+      measureTraffic(traffic, allSeries);
+      allSeries.forEach(series -> printSeries(traffic, series, flowRate, output));
+      // Last, because it can break connections, which would slow the next run.
+      Series unshared = new Series(null);
+      measureTraffic(traffic, List.of(unshared));
+      printSeries(traffic, unshared, flowRate, output);
     }
   }
 
-  /**
-   * Prints the median run, and returns its goodput for each receiver in MB/s.
-   *
-   * @param credit null for a window for each sender
-   */
-  private double measureTraffic(
-      Traffic traffic, @Nullable String credit, double flowRate, PrintStream output)
-      throws SQLException {
-    // The join needs the payload after the exchange, and a forced repartition cannot avoid that.
-    Variant variant =
-        new Variant(
-            """
-            SELECT count(*) FROM (SELECT %s AS key, payload FROM %s WHERE %s) AS sent
-            LEFT JOIN %s USING (key) WHERE coalesce(label, payload) <> ''
-            """
-                .formatted(traffic.key(), TABLE, traffic.condition(), KEY_TABLE),
-            "join_distribution = repartition",
-            "skew_handling = off",
-            credit == null ? "shared_exchange_credit = off" : "exchange_credit = " + credit);
-    String creditName = Objects.requireNonNullElse(credit, "each sender");
-    List<AnalyzedPlan> runs = new ArrayList<>();
+  /** Runs {@code allSeries} in turn, so that a drift of the machine affects all alike. */
+  private void measureTraffic(Traffic traffic, List<Series> allSeries) throws SQLException {
     for (int round = -meter.getWarmUpCount(); round < meter.getRepeatCount(); round++) {
-      try {
-        AnalyzedPlan run = meter.analyzeVariant(variant);
-        if (round >= 0) {
-          runs.add(run);
+      for (Series series : allSeries) {
+        if (series.failureMessage != null) {
+          continue;
         }
-      } catch (SQLException failure) {
-        if (credit != null) {
-          throw failure;
+        try {
+          AnalyzedPlan run = meter.analyzeVariant(createVariant(traffic, series.credit));
+          if (round >= 0) {
+            series.runs.add(run);
+            series.runs.sort(Comparator.comparingDouble(AnalyzedPlan::getExecutionMillis));
+          }
+        } catch (SQLException failure) {
+          if (series.credit != null) {
+            throw failure;
+          }
+          // Without the remedy, connections can time out. That is a result too.
+          series.failureMessage = String.valueOf(failure.getMessage());
         }
-        // Without the remedy, connections can time out. That is a result too.
-        output.printf("%-10s %-11s %s%n", traffic.name(), creditName, failure.getMessage());
-        return 0;
       }
     }
-    runs.sort(Comparator.comparingDouble(AnalyzedPlan::getExecutionMillis));
-    AnalyzedPlan median = runs.get(runs.size() / 2);
+  }
+
+  private static Variant createVariant(Traffic traffic, @Nullable String credit) {
+    // The join needs the payload after the exchange, and a forced repartition cannot avoid that.
+    return new Variant(
+        """
+        SELECT count(*) FROM (SELECT %s AS key, payload FROM %s WHERE %s) AS sent
+        LEFT JOIN %s USING (key) WHERE coalesce(label, payload) <> ''
+        """
+            .formatted(traffic.key(), TABLE, traffic.condition(), KEY_TABLE),
+        "join_distribution = repartition",
+        "skew_handling = off",
+        credit == null ? "shared_exchange_credit = off" : "exchange_credit = " + credit);
+  }
+
+  /** Prints the median run. {@code flowRate} is the best goodput of one flow, in MB/s. */
+  private static void printSeries(
+      Traffic traffic, Series series, double flowRate, PrintStream output) {
+    String creditName =
+        switch (series.credit) {
+          case null -> "each sender";
+          case "0" -> "adaptive";
+          default -> series.credit;
+        };
+    if (series.failureMessage != null) {
+      output.printf("%-10s %-11s %s%n", traffic.name(), creditName, series.failureMessage);
+      return;
+    }
+    AnalyzedPlan median = series.getMedianRun();
     double rate = computeRate(median, traffic);
     output.printf(
         Locale.ROOT,
@@ -125,12 +163,11 @@ public record ExchangeBenchmark(QueryMeter meter) {
         traffic.name(),
         creditName,
         rate,
-        computeRate(runs.getLast(), traffic),
-        flowRate == 0 ? 100 : 100 * rate / flowRate,
+        computeRate(series.runs.getLast(), traffic),
+        100 * rate / flowRate,
         median.sumTotals("TCP segments retransmitted"),
         median.findPeak("peak receive buffer bytes") / 1024,
         median.findPeak("peak send buffer bytes") / 1024);
-    return rate;
   }
 
   private static double computeRate(AnalyzedPlan run, Traffic traffic) {
