@@ -36,6 +36,11 @@ So the protocol is near its floor, and the maximum is set by the backlog. The no
 | The node that took over a primary also became the temporary backup of the fragment before it. | The next node does. | Not measured alone. |
 | Waiting requests polled every 5 ms, and terminals logged in again during the failover. | They wake on a new placement; logins wait 0.5 s. | Not measured alone. |
 
+## Result
+
+With everything, including the other work on the cost of a purchase, eight pauses had maxima of 135 to 280 ms and eight kills 162 to 549 ms
+([table](../docs/benchmarks.md#with-a-failure)). The limit is still missed in ten of the sixteen.
+
 ## What failed, or was not built
 
 - **No uncommon traps in the nodes** too: a kill's maximum rose from 186 to 975 ms. The slower code costs more than the deoptimizations.

@@ -57,8 +57,8 @@ by any stall of 90 ms, and every fail-back aborted open transactions again.
 
 64 nodes of 100 MiB on 8 cores loaded 2 million tickets and sold 200 purchases/s, for 130 s, one run each on a busy host.
 With the observer's own stalls alone there were 71 suspicions and 74 changes of primary. None spread beyond a few
-neighbours, and the load finished. With the neighbours' stalls too there were 33 of each. That run shared the host with a load
-average of 250 and had not begun to sell when it was stopped, so the two are not comparable. Needless failovers remain on such a machine.
+neighbours, and the load finished. With the neighbours' stalls too, and later changes to other layers, there were 37 of each, 22 of the suspicions in the
+load's first seconds. Neither run finished its report in that time. Needless failovers remain on such a machine.
 
 A detector that was paused in the middle of a tick suspected both neighbours on resuming, because it read the clock again
 after crediting its own lateness. A tick now uses one reading.
@@ -79,7 +79,7 @@ Three causes were found by reading, and the last was then seen in a trace:
 Six nodes in network namespaces were cut three times for 4 s (halves, two adjacent nodes, odd from even) under the promise
 check. With the first two fixes, one terminal stalled for 3,009 ms from the third cause, and no other for more than 696 ms.
 A second run, with all three and a busier host, had stalls of up to 2,257 ms. That terminal had logged in to both home nodes at once
-and kept the one on the wrong side, so they are now tried alternately.
+and kept the one on the wrong side, so they are now tried alternately. In a third run the longest stall at a cut was 950 ms.
 
 ## What grows with the node count
 
