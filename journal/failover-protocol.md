@@ -33,6 +33,9 @@ recovery asks everyone and follows whichever log continues its own.
 | Spin | A recovered acceptor accepted a ballot below the one that it had recovered with. The guess that "three others have promised, so a lower ballot cannot win" was wrong: their votes for it may already have been cast. | It promises its recovery ballot. |
 | Transaction simulator | A rebuild finished during a recovery's probes and moved the log past the position being fetched. | The recovery checks the position again. |
 | Simulator, 2 of the first 4,000 seeds | Damage left a backup only a tail that the crashed primary had never synced. The gap before it caused a permanent refusal. | A replica reports that it is damaged, and an unreachable damaged log counts as empty. |
+| Transaction simulator, seed 111177 | The answer to a resolution went to a connection of the asker's previous run, and a prepared transaction kept its locks for 15 s. | It is asked again after 2 s. |
+| The same with wide values, 3 of 24,000 seeds | Rebuilds kept failing on a file whose damage the source had not noticed, until its next scrub. | The receiver reports it, and the source checks its state. |
+| The same, 1 seed | A primary with damaged state gave it up for an old but intact learner, but not for such a backup. | It does for both. |
 
 The simulator had passed 1,500 seeds with the defect that Spin found. It needs two proposers, a disk loss and a message that is
 delayed across a whole recovery.

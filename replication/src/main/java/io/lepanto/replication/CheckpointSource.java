@@ -49,6 +49,14 @@ final class CheckpointSource {
     lastUseNanos = context.getNanos();
   }
 
+  /** Checks the local files now rather than at the next scrub, and stops offering the old ones. */
+  void verifyState() {
+    replaceOffer(null);
+    if (store.hasState()) {
+      store.getDriver().getStateMachine().verifyFiles();
+    }
+  }
+
   void onTick() {
     if (offer != null && context.hasElapsed(lastUseNanos, IDLE_TIMEOUT)) {
       replaceOffer(null);

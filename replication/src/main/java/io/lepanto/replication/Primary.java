@@ -281,11 +281,16 @@ final class Primary {
       context.register().proposeConfiguration(configuration.withBackupComplete(isBackupComplete));
     }
     reviewLearner();
-    boolean canLearnerRecover =
-        learner != null
-            && learner.isStateTooOld()
-            && configuration.formerNodeIds().contains(learner.getFollower().nodeId());
-    return isStateDamaged && canLearnerRecover ? Verdict.ABANDON_STATE : Verdict.CONTINUE;
+    return isStateDamaged && (canRecoverAlone(backup) || canRecoverAlone(learner))
+        ? Verdict.ABANDON_STATE
+        : Verdict.CONTINUE;
+  }
+
+  /** Returns whether the follower has an old state that former members' logs may continue. */
+  private boolean canRecoverAlone(@Nullable LogShipper shipper) {
+    return shipper != null
+        && shipper.isStateTooOld()
+        && configuration.formerNodeIds().contains(shipper.getFollower().nodeId());
   }
 
   /** Returns whether the backup must become the primary as soon as it is able to. */

@@ -9,6 +9,7 @@ import io.lepanto.common.io.IoPriority;
 import io.lepanto.common.io.RateLimiter;
 import io.lepanto.replication.ReplicaProtocol.CheckpointListing;
 import io.lepanto.replication.ReplicaProtocol.ChunkRequest;
+import io.lepanto.replication.ReplicaProtocol.DamageReport;
 import io.lepanto.replication.ReplicaProtocol.FileInfo;
 import io.lepanto.replication.ReplicaProtocol.ListingRequest;
 import io.lepanto.replication.ReplicaProtocol.Retention;
@@ -218,6 +219,12 @@ final class Rebuild {
     try {
       context.store().verifyCheckpoint(directory);
     } catch (DatabaseException damage) {
+      context
+          .rpc()
+          .sendMessage(
+              sourceNodeId,
+              ReplicaProtocol.REPORT_DAMAGE,
+              new DamageReport(context.getFragmentId()));
       disk.deletePath(directory);
       throw damage;
     }

@@ -44,6 +44,9 @@ final class ReplicaProtocol {
   static final MessageType<Retention> RETAIN_CHECKPOINT =
       new MessageType<>("replica.retainCheckpoint", Retention.class, TrafficClass.CONTROL);
 
+  static final MessageType<DamageReport> REPORT_DAMAGE =
+      new MessageType<>("replica.reportDamage", DamageReport.class, TrafficClass.CONTROL);
+
   /** The size at which a message of entries or file content ends. */
   static final int BATCH_BYTES = 256 << 10;
 
@@ -137,6 +140,9 @@ final class ReplicaProtocol {
 
   /** Says that a rebuild is still running, and will need the log after its checkpoint. */
   record Retention(int fragmentId) {}
+
+  /** Says that a copy of the receiver's checkpoint was damaged, so the original may be too. */
+  record DamageReport(int fragmentId) {}
 
   private ReplicaProtocol() {}
 }

@@ -59,6 +59,9 @@ record ReplicaRouter(
     rpc.registerMessageHandler(
         ReplicaProtocol.RETAIN_CHECKPOINT,
         (_, message) -> getSource(message.fragmentId()).retainOffer());
+    rpc.registerMessageHandler(
+        ReplicaProtocol.REPORT_DAMAGE,
+        (_, message) -> getSource(message.fragmentId()).verifyState());
     rpc.addConnectionListener(this::handleConnectionLoss);
   }
 
