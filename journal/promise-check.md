@@ -66,7 +66,7 @@ at 10 operations a second. The check ran with `--url`, so it did not judge avail
 | a145137 | 16 | Node i off for 170 s, then node i + 1's disk erased; a disk full for 130 s, with a power loss meanwhile; three power losses of all, one during the recovery from the last and one with a disk erased | 208,365 | Passed. |
 | 9fb3b70 | 16 | The faults of the second row, with one power loss of all | 200,630 | Passed. |
 
-No run of unmodified code, here or above, lost a write or gave a wrong answer.
+None of these runs of unmodified code, here or above, lost a write or gave a wrong answer.
 
 ## What failed
 
@@ -87,6 +87,59 @@ No run of unmodified code, here or above, lost a write or gave a wrong answer.
   `LocalCluster` refused to replace its disk. It now uses the same test as its wait after a kill.
 - **A wrong guess.** A 23 s stall of four healthy fragments looked like a failover bug. The whole machine had run out of
   memory, and the client had stalled too.
+
+## After the new commit path
+
+Wide values now stay in the log, nodes drain on SIGTERM, and slow clients lose their locks. The check reached none of that:
+one receipt in sixteen was wide, they were compared only at the end, and no client idled.
+
+| Addition | Does it reach the new code? |
+| --- | --- |
+| Receipts: 163 KB for each write, in bursts to one fragment, read by key and by scan throughout | One three-node run wrote 2.5 GB, and its stores held 25 kept log files when sampled. With a planted bug, a log that reuses a kept file, a run without faults fails with 195 XX001 errors and an unreadable final state. |
+| `stop`, `stop_all` and `kill_in_stop` | Clients get 57P01. |
+| A client that idles with `lock_preemption_timeout = '1ms'` | In one run, 19 of its transactions were evicted as "a lost gateway or an idle client". |
+
+The fault order is drawn after the clients' seeds, so more clients give an old seed another order.
+
+One machine, heaps of 768 MiB (512 MiB in `PromisesTest`), load averages of 30 to 270, every fault kind unless stated:
+
+| Commit | Nodes | Seed | Transactions | Result |
+| --- | --- | --- | --- | --- |
+| e5c47a7, with the receipts and stops | 3 | 11 | 236,221 | Passed. |
+| e5c47a7, with all three additions | 5 | 12 | 385,346 | Passed. |
+| ee06af6 | 5, TLS | 13 | 285,486 | Passed. |
+| ee06af6 | `PromisesTest` | | | **Aborted:** a build replaced its classes. Nothing was checked. |
+| c929499 | 3 | 14, `damaged_disk` twelve times | 258,576 | Passed. |
+| 544d04a | `PromisesTest`, 5 | 1 | | **Failed:** availability, below. |
+| c929499 | `PromisesTest`, 5 | 1 | 108,048 | **Failed:** real-time order, below. Its other three tests passed. |
+| 9a0c5a0 | 5 | 15 | 337,661 | Passed, with both defects still present. |
+| 9a0c5a0 | 3, TLS | 16 | 280,046 | Passed, likewise. |
+| 1ce1cdf, with both fixes | 5 | 17 | 576,302 | Passed. |
+| 1ce1cdf | 3, TLS | 18 | 249,578 | Passed. |
+| 1ce1cdf | `PromisesTest` | 1 to 4 | | Passed. |
+| 0cd329e | 5 | 19, nine of the sixteen kinds | 293,322 | Passed. |
+| 0cd329e | 3, TLS | 20 | 393,310 | Passed. |
+
+Sixteen one-core machines with TLS and an eight-core client. Availability and refusals were not judged.
+
+| Commit | Faults | Transactions | Result |
+| --- | --- | --- | --- |
+| c929499 | Power loss of one node, of two adjacent nodes, and three times of all (once with a disk erased, once during the recovery from that); node i off, then node i + 1's disk erased; three partitions (one node, one way, two halves); a stalled disk; a pause | 306,404 | Passed. |
+| 9a0c5a0; nodes ran c929499, the same server code, until they restarted | Four partitions (one node, one link, two one-way); 20% packet loss; SIGTERM, then power loss; a silent power loss, then the next node's disk erased; power loss of two adjacent nodes, and of all with a disk erased | 367,146 | Passed. |
+| 1ce1cdf | Three partitions (one node, one way, two halves); node i off, then node i + 1 off and erased; power loss of all with a disk erased | 278,566 | Passed. |
+
+- **A keyed read out of real-time order.** Commit C had its timestamp and was still syncing. Commit A, with a higher timestamp on
+  another fragment, was acknowledged, and a snapshot between the two saw C but not A. A keyed `SELECT` that began after A's
+  acknowledgement then missed C, because it read the applied rows and waited only for prepared writes. The history was
+  serializable and lost nothing, but no serial order agreed with the clock. Such a read now waits for commit records that write its
+  keys and were appended before it arrived. Later ones are not awaited, or the read of a hot row would starve. The anomaly appeared
+  once in these runs, so a passing run says little. The evidence for the fix is a scripted case in `ConcurrencyControlTest`, which
+  fails without it. The fix's cost for keyed reads was not measured.
+- **DDL in doubt stopped all statements.** With two adjacent nodes dead, a reload of the catalog met an undecided row and was refused.
+  Fixed in 46b27e6.
+- **Queries on saturated one-core nodes.** After a power loss of all, a join of 42,000 purchases with their tickets exceeded the client's
+  10 s timeout for more than a minute, while purchases committed. The cause was not isolated; cold JIT compilers and admission control
+  are the candidates. Only 3, 31 and 4 sales audits committed in the three runs, so these say little about snapshots.
 
 ## What falls short
 

@@ -46,3 +46,24 @@ for this test; the second was not measured without it. Much wider rows have not 
 `DrawNightTest` required a rejected debit in its short run, and failed once without one. Purchase ids contain the wall-clock
 time and choose the account, and only 0.5% of debits reach a nearly empty account. `TerminalTest` now produces such rejections
 from fixed ids and checks the balances, and `DrawNightTest` keeps its other assertions and its run unchanged.
+
+## Review of the tests that changed after bb6f052
+
+A model that wrote none of these changes read the diff of the modified and deleted tests up to 0cd329e, except pure additions, and
+the lines that new tests lost after their first commit. It found no seed, timeout or workload that was relaxed to make a failing fault test pass.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `TransactionCluster`, under `RandomFaultTest` and the scripted tests | The first scrub came after 250 ms instead of 5 minutes. | **Weaker:** damage was repaired early instead of staying latent. The 128 seeds pass without the scrub too. The default is restored, and the seeds run both ways. |
+| `ExchangeTest` | The lost page of `shareRows` became a lost chunk of a gather and of a repartition. | **One case lost, and restored.** The rest is stricter: credit is checked on every node, and broadcasts by value. |
+| The promise check, 966b382 | Two more clients force write skew and a moving snapshot. | Stricter. No assertion, seed or duration changed. More clients change the order of a seed's faults, but not their kinds. |
+| `RetentionTest` | Its size limit changed before its first commit, so the history lacks the earlier value. Later it began to wait for the row count before it reads the size. | Strict enough, judged by a planted bug: without the purge of bulk deletions, 77.4 MB remain against a limit of 72.6 MB, and it fails. The wait adds an exact assertion. |
+| `SimulatedCluster`, `ValueList` | The production scrubber replaces the test's own, at the same 700 ms. | As strict. It also repairs logs, but the injector already forced that with a restart. |
+| `QueryFailoverTest`, `Strategy`, `TpchTest` | More fan-outs and strategies; the same 13 digits. | Stricter. |
+| `KeyedExecutorTest` | Keyed reads no longer record scans. | Follows the design. The transaction simulator and the interactive appends check their validation. |
+| `AdmissionControllerTest` | Deleted with its class, which watched the event loop. | Replaced by the test of the new controller, which keeps the floor and the recovery. |
+| `TerminalClientTest` | A refused terminal tries the two home nodes in turn, not together. | Follows the design; exact as before. |
+| `console-test.js` | The amber share of the ring must exceed 1%, not 3%. | Follows the drawing, which now colours only the added share. A healthy ring must still have none. |
+| `WindowTest`, `ParserTest`, `BackupRestoreTest` | A refusal became a feature. | Each asserts the new behaviour. |
+| `OptimizerTest` | One expected plan lost a `NOT (id IS NULL)` filter. | Still compares the whole plan. |
+| All others | New cases, new parameters, moved helpers, formatting. | As strict. |
