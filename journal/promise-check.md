@@ -119,6 +119,8 @@ One machine, heaps of 768 MiB (512 MiB in `PromisesTest`), load averages of 30 t
 | 1ce1cdf | `PromisesTest` | 1 to 4 | | Passed. |
 | 0cd329e | 5 | 19, nine of the sixteen kinds | 293,322 | Passed. |
 | 0cd329e | 3, TLS | 20 | 393,310 | Passed. |
+| 5b975e3 | 3 | 24, the three disk faults and `kill_in_recovery` | 215,499 | Passed. |
+| 5b975e3 | 5 | 25, three kinds that damage or erase a disk, and `two_adjacent` | 108,846 | Passed. |
 
 Sixteen one-core machines with TLS and an eight-core client. Availability and refusals were not judged.
 
