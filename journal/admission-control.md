@@ -39,6 +39,11 @@ unloading, to shorten remark pauses of 40 to 90 ms on one-core machines, had tur
 **A floor of 10 MB/s and the bare minimum as the base.** On one-core virtual machines the median commit takes twice the minimum
 with no query running. The limits stayed at their floors, and a report had not finished after three minutes.
 
+**Neither change protects sales from a bulk load.** With both, at 200 million tickets, the report keeps the p99 at 33 to 42 ms, but a
+load of about 9 million tickets a second still takes it to 200 to 406 ms ([figures](../docs/benchmarks.md#draw-night-at-full-rate)). Its chunks
+pass through the same log and event loop as purchases, and their rate is not under the controller. The own gain of the mean,
+of the common pause and of the thread priorities was not isolated.
+
 ## One-core machines
 
 Eight one-core virtual machines with 4 GiB, links capped at 1 Gbit/s and disks at 200 MB/s; 40 million tickets on each, 470
