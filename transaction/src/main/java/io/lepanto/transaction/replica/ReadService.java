@@ -1,5 +1,7 @@
 package io.lepanto.transaction.replica;
 
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
 import io.lepanto.storage.FragmentStore;
 import io.lepanto.storage.WriteSet;
 import io.lepanto.transaction.ProcedureHandler;
@@ -10,6 +12,7 @@ import io.lepanto.transaction.protocol.KeySpan;
 import io.lepanto.transaction.protocol.Messages.Read;
 import io.lepanto.transaction.protocol.Messages.ReadAnswer;
 import io.lepanto.transaction.replica.FragmentState.Prepared;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** Runs read-only procedures at a primary. They take no locks, so they delay no writer. */
 record ReadService(
     Term term, ParticipantTable participants, SnapshotReader snapshots, ProcedureHandler handler) {
+  /** Ends a read whose cold blocks keep evicting each other from the cache. */
+  private static final Duration REPEAT_TIMEOUT = Duration.ofMinutes(1);
 
   CompletableFuture<ReadAnswer> executeRead(Read request) {
     Snapshot snapshot = request.snapshot();
@@ -128,11 +133,22 @@ record ReadService(
     }
   }
 
-  private static <T> CompletableFuture<T> repeatRun(Supplier<T> run) {
+  private <T> CompletableFuture<T> repeatRun(Supplier<T> run) {
+    return repeatRun(run, term.getScheduler().getNanos());
+  }
+
+  private <T> CompletableFuture<T> repeatRun(Supplier<T> run, long startNanos) {
     try {
       return CompletableFuture.completedFuture(run.get());
     } catch (RunSuspension suspension) {
-      return suspension.getResumption().thenCompose(_ -> repeatRun(run));
+      if (term.getScheduler().hasElapsed(startNanos, REPEAT_TIMEOUT)) {
+        return CompletableFuture.failedFuture(
+            new DatabaseException(
+                SqlState.QUERY_CANCELED,
+                "a read by key kept waiting for blocks or writers: fragmentId=%d, timeoutSeconds=%d"
+                    .formatted(term.getFragmentId(), REPEAT_TIMEOUT.toSeconds())));
+      }
+      return suspension.getResumption().thenCompose(_ -> repeatRun(run, startNanos));
     } catch (RuntimeException failure) {
       return CompletableFuture.failedFuture(failure);
     }
