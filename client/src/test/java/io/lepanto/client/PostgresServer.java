@@ -2,6 +2,7 @@ package io.lepanto.client;
 
 import java.io.File;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +17,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +27,14 @@ public final class PostgresServer {
   private static final Path DEBIAN_ROOT = Path.of("/usr/lib/postgresql");
   private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
   private static final String UNPRIVILEGED_USER = "nobody";
+
+  /**
+   * Below the ephemeral ports, which an outgoing connection could take before the server binds, and
+   * above those of local clusters.
+   */
+  private static final int FIRST_PORT = 30_000;
+
+  private static final int PORT_COUNT = 2_700;
 
   private final Path directory;
   private final int port;
@@ -43,12 +53,17 @@ public final class PostgresServer {
               .getUserPrincipalLookupService()
               .lookupPrincipalByName(UNPRIVILEGED_USER));
     }
+    runProgram(
+        directory, "initdb", "-Ddata", "-Upostgres", "-Atrust", "-EUTF8", "--no-locale", "-N");
     PostgresServer server = new PostgresServer(directory, findFreePort());
-    server.runProgram("initdb", "-Ddata", "-Upostgres", "-Atrust", "-EUTF8", "--no-locale", "-N");
     String options =
         "-p %d -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c fsync=off -c jit=off"
             .formatted(server.port);
-    server.runProgram("pg_ctl", "start", "-Ddata", "-llog", "-o", options);
+    try {
+      runProgram(directory, "pg_ctl", "start", "-Ddata", "-llog", "-o", options);
+    } catch (IOException error) {
+      throw new IOException("server log: " + Files.readString(directory.resolve("log")), error);
+    }
     return server;
   }
 
@@ -90,7 +105,7 @@ public final class PostgresServer {
 
   /** Stops the server and deletes its files. */
   public void stopServer() throws IOException, InterruptedException {
-    runProgram("pg_ctl", "stop", "-Ddata", "-mimmediate");
+    runProgram(directory, "pg_ctl", "stop", "-Ddata", "-mimmediate");
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path path : paths.toList().reversed()) {
         Files.delete(path);
@@ -99,7 +114,7 @@ public final class PostgresServer {
   }
 
   /** PostgreSQL refuses to run as root, so root runs it as another user. */
-  private void runProgram(String name, String... arguments)
+  private static void runProgram(Path directory, String name, String... arguments)
       throws IOException, InterruptedException {
     List<String> command = new ArrayList<>();
     if (IS_ROOT) {
@@ -129,8 +144,15 @@ public final class PostgresServer {
   }
 
   private static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
+    int offset = ThreadLocalRandom.current().nextInt(PORT_COUNT);
+    for (int index = 0; index < PORT_COUNT; index++) {
+      int port = FIRST_PORT + (offset + index) % PORT_COUNT;
+      try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        return port;
+      } catch (BindException _) {
+        // In use; the next port is tried.
+      }
     }
+    throw new IOException("no free port: firstPort=%d, count=%d".formatted(FIRST_PORT, PORT_COUNT));
   }
 }
