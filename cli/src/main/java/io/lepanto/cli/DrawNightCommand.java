@@ -1,5 +1,6 @@
 package io.lepanto.cli;
 
+import io.lepanto.cli.cluster.ClusterAccess;
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.client.RetryPolicy;
 import io.lepanto.workload.DrawNight;
@@ -89,7 +90,7 @@ final class DrawNightCommand implements Callable<Integer> {
   @Option(
       names = "--fault",
       paramLabel = "KIND",
-      description = "Hit a local node during the report: none (default), kill or pause.")
+      description = "During the report: none (default), kill, pause, or external for your own.")
   NodeFault.Kind faultKind = NodeFault.Kind.NONE;
 
   @Option(
@@ -173,7 +174,11 @@ final class DrawNightCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
     target.checkOptions();
-    if (faultKind != NodeFault.Kind.NONE && !target.isLocalCluster()) {
+    if (faultKind == NodeFault.Kind.EXTERNAL) {
+      if (target.servers.clusterDirectory == null) {
+        throw new IllegalArgumentException("--fault external needs --dir");
+      }
+    } else if (faultKind != NodeFault.Kind.NONE && !target.isLocalCluster()) {
       throw new IllegalArgumentException("--fault needs a local cluster: --nodes or --dir");
     }
     RunPlan plan = createPlan();
@@ -261,7 +266,10 @@ final class DrawNightCommand implements Callable<Integer> {
         runDirectory);
   }
 
-  private @Nullable Fault createFault(@Nullable LocalCluster cluster) {
+  private @Nullable Fault createFault(@Nullable LocalCluster cluster) throws IOException {
+    if (faultKind == NodeFault.Kind.EXTERNAL && target.servers.clusterDirectory != null) {
+      return new ExternalFault(ClusterAccess.openDirectory(target.servers.clusterDirectory));
+    }
     if (faultKind == NodeFault.Kind.NONE || cluster == null) {
       return null;
     }

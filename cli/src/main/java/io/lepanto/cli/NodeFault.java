@@ -8,13 +8,14 @@ import java.util.Locale;
 
 /** Kills or pauses one node of a local cluster, and later restarts or resumes it. */
 record NodeFault(LocalCluster cluster, Kind kind, int nodeId) implements Fault {
-  private static final Duration REJOIN_TIMEOUT = Duration.ofMinutes(10);
+  static final Duration REJOIN_TIMEOUT = Duration.ofMinutes(10);
 
   /** The values of {@code --fault}. */
   enum Kind {
     NONE,
     KILL,
-    PAUSE
+    PAUSE,
+    EXTERNAL
   }
 
   @Override

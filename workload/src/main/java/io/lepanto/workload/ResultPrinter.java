@@ -34,6 +34,10 @@ public record ResultPrinter(PrintWriter output) {
             (name, seconds) -> output.printf(Locale.ROOT, "    %-29s %9.3f s%n", name, seconds));
     printLine(figures, "  %-31s %9.3f s", "RESULT TIME", "result_seconds");
     printLine(figures, "The report again, in seconds: %s", "repeat_report_seconds");
+    printLine(
+        figures,
+        "  purchases meanwhile: p99 %.1f ms, max %.1f",
+        "repeat_purchase_p99_ms repeat_purchase_max_ms");
     if (result.offeredRate() > 0) {
       printLine(
           figures,

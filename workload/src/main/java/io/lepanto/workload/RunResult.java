@@ -25,6 +25,7 @@ public record RunResult(
     List<Ledger> ledgers,
     List<CheckResult> checks) {
   private static final double MIN_ANSWERED_SHARE = 0.98;
+  private static final int MAX_STANDARD_DEVIATIONS = 6;
   private static final long RATE_SAMPLE_PURCHASES = 20_000;
   private static final long MIN_RATE_INTERVAL_SECONDS = 2;
   private static final long MAX_RATE_INTERVAL_SECONDS = 10;
@@ -66,6 +67,7 @@ public record RunResult(
     boolean isRateHeld =
         rate.answeredCount() >= MIN_ANSWERED_SHARE * rate.scheduledCount()
             && (offeredRate == 0 || rate.answeredCount() > 0)
+            && rate.scheduledCount() >= computeMinScheduledCount(rateEndMicros)
             && countFailedPurchases() == 0;
     Map<String, Object> figures = new LinkedHashMap<>(settings);
     figures.put("verified", isVerified());
@@ -77,7 +79,17 @@ public record RunResult(
     figures.put("result_seconds", computeSeconds(night.sealedMicros(), night.reportedMicros()));
     figures.put("query_seconds", night.querySeconds());
     if (!night.repeatSeconds().isEmpty()) {
+      double totalSeconds = night.repeatSeconds().stream().mapToDouble(Double::doubleValue).sum();
+      SalesFigures sales =
+          SalesFigures.measureInterval(
+              ledgers,
+              night.reportedMicros(),
+              night.reportedMicros() + (long) (totalSeconds * 1e6));
       figures.put("repeat_report_seconds", night.repeatSeconds());
+      if (offeredRate > 0) {
+        figures.put("repeat_purchase_p99_ms", sales.getLatencyMillis(99));
+        figures.put("repeat_purchase_max_ms", sales.getLatencyMillis(100));
+      }
     }
     figures.put("report_resumes", night.resumeCount());
     figures.put("offered_rate", offeredRate);
@@ -119,6 +131,12 @@ public record RunResult(
 
   List<String> getErrors() {
     return ledgers.stream().flatMap(ledger -> ledger.errors().stream()).distinct().toList();
+  }
+
+  /** Fewer arrivals mean that a process stopped selling early, rather than chance. */
+  private double computeMinScheduledCount(long rateEndMicros) {
+    double expectedCount = offeredRate * computeSeconds(night.closeMicros(), rateEndMicros);
+    return MIN_ANSWERED_SHARE * expectedCount - MAX_STANDARD_DEVIATIONS * Math.sqrt(expectedCount);
   }
 
   private long countFailedPurchases() {

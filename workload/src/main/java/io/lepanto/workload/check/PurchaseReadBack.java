@@ -25,7 +25,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  */
 final class PurchaseReadBack {
   private static final int RANGE_BYTES = 24 << 20;
-  private static final int MAX_SESSION_COUNT = 8;
+  private static final int MAX_SESSION_COUNT = 32;
+  private static final int NODES_PER_SESSION = 8;
+  private static final int MIN_SESSION_COUNT = 8;
   private static final int ROW_OVERHEAD_BYTES = 200;
   private static final int MEAN_TICKETS_PER_PURCHASE = 3;
 
@@ -43,7 +45,11 @@ final class PurchaseReadBack {
 
   CheckResult checkSales(Database database, List<Sale> sales)
       throws SQLException, InterruptedException {
-    int sessionCount = Math.min(MAX_SESSION_COUNT, Runtime.getRuntime().availableProcessors());
+    int sessionCount =
+        Math.clamp(
+            database.getNodeCount() / NODES_PER_SESSION,
+            Math.min(MIN_SESSION_COUNT, Runtime.getRuntime().availableProcessors()),
+            MAX_SESSION_COUNT);
     ParallelSessions.processItems(database, sessionCount, splitIntoRanges(sales), this::checkRange);
     return check.getResult();
   }

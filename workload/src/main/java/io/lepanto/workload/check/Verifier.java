@@ -14,6 +14,7 @@ import io.lepanto.workload.sql.WorkloadSql;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -41,14 +42,12 @@ public record Verifier(Database database, Dataset dataset, int receiptBytes) {
     List<Purchase> committed = readBack.getCommittedPurchases();
     List<Purchase> closingDrawPurchases =
         committed.stream().filter(purchase -> purchase.drawId() == Draws.CLOSING_DRAW).toList();
-    Map<String, List<List<String>>> expected =
-        GeneratorOracle.computeAnswers(dataset, closingDrawPurchases);
-    results.add(compareAnswers("sealed_totals", List.of(SEALED_TOTALS), expected, answers));
-    results.add(
-        compareAnswers("report", WorkloadSql.getReportQueries().keySet(), expected, answers));
+    Map<String, Answer> currentAnswers = new HashMap<>();
     try (Session session = database.openSession(0)) {
-      results.add(checkCurrentAnswer("totals_unchanged", session, SEALED_TOTALS, expected));
-      results.add(checkCurrentAnswer("prizes", session, PRIZE_TOTALS, expected));
+      for (String name : List.of(SEALED_TOTALS, PRIZE_TOTALS)) {
+        currentAnswers.put(
+            name, session.runQuery(name, Map.of("draw", Draws.CLOSING_DRAW)).formatAnswer());
+      }
       SideEffectChecks sideEffects = new SideEffectChecks(session, dataset, sales, committed);
       results.add(sideEffects.checkBalances());
       results.add(sideEffects.checkRaffleEntries());
@@ -56,6 +55,17 @@ public record Verifier(Database database, Dataset dataset, int receiptBytes) {
           sideEffects.checkClaims(
               ledgers.stream().flatMap(ledger -> ledger.claims().stream()).toList()));
     }
+
+    // At full size the oracle takes minutes, for which the cluster need not be kept.
+    System.err.println("Computing the expected answers, without the cluster");
+    Map<String, List<List<String>>> expected =
+        GeneratorOracle.computeAnswers(dataset, closingDrawPurchases);
+    results.add(compareAnswers("sealed_totals", List.of(SEALED_TOTALS), expected, answers));
+    results.add(
+        compareAnswers("report", WorkloadSql.getReportQueries().keySet(), expected, answers));
+    results.add(
+        compareAnswers("totals_unchanged", List.of(SEALED_TOTALS), expected, currentAnswers));
+    results.add(compareAnswers("prizes", List.of(PRIZE_TOTALS), expected, currentAnswers));
     if (dataset.getParameters().ticketCount() <= DuckDbOracle.MAX_TICKET_COUNT) {
       Check check = new Check("oracle_equals_duckdb");
       DuckDbOracle.computeAnswers(dataset.getParameters(), closingDrawPurchases, expected.keySet())
@@ -65,13 +75,6 @@ public record Verifier(Database database, Dataset dataset, int receiptBytes) {
       results.add(check.getResult());
     }
     return results;
-  }
-
-  private static CheckResult checkCurrentAnswer(
-      String checkName, Session session, String queryName, Map<String, List<List<String>>> expected)
-      throws SQLException, InterruptedException {
-    Answer answer = session.runQuery(queryName, Map.of("draw", Draws.CLOSING_DRAW)).formatAnswer();
-    return compareAnswers(checkName, List.of(queryName), expected, Map.of(queryName, answer));
   }
 
   private static CheckResult compareAnswers(
