@@ -5,8 +5,12 @@ import io.lepanto.common.io.TrafficClass;
 import io.lepanto.rpc.MessageType;
 import io.lepanto.rpc.Rpc;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,7 +36,9 @@ import org.slf4j.LoggerFactory;
  * abort them and save no client any time.
  *
  * <p>Partners hear from a node at every second tick, nearby nodes less often, and distant nodes at
- * a fixed total rate. Distant nodes learn of a silence from the silent node's neighbours.
+ * a bounded total rate. Distant nodes learn of a silence from the silent node's neighbours. Their
+ * own verdict tolerates a missing heartbeat, because one late packet among all pairs of nodes must
+ * not abort every query. A tick visits only a few of them, which also paces the first contacts.
  */
 public final class FailureDetector {
   /** The period of verdicts, and of {@link Host#onTick}. */
@@ -40,12 +46,26 @@ public final class FailureDetector {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FailureDetector.class);
   private static final long TICK_NANOS = TICK_INTERVAL.toNanos();
-  private static final long PARTNER_INTERVAL_NANOS = 2 * TICK_NANOS;
-  private static final long NEARBY_INTERVAL_NANOS = 10 * TICK_NANOS;
+  private static final long MIN_PARTNER_INTERVAL_NANOS = 2 * TICK_NANOS;
+  private static final long MAX_PARTNER_INTERVAL_NANOS = 20 * TICK_NANOS;
+
+  /** A long configured timeout needs fewer heartbeats, which matters if nodes share a core. */
+  private static final int HEARTBEATS_PER_LONG_TIMEOUT = 10;
+
+  private static final int NEARBY_INTERVAL_FACTOR = 5;
   private static final Duration WATCHDOG_INTERVAL = TICK_INTERVAL.multipliedBy(2);
   private static final long MAX_EVENT_LOOP_DELAY_NANOS = Duration.ofMillis(500).toNanos();
   private static final long MIN_DISK_ALLOWANCE_NANOS = Duration.ofMillis(30).toNanos();
   private static final long MAX_RECONTACT_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long RECONTACT_DELAY_NANOS_PER_NODE = TICK_NANOS / 2;
+
+  /** Shorter than the time after which hosts forget an idle peer's link-layer address. */
+  private static final long MAX_DISTANT_INTERVAL_NANOS = Duration.ofSeconds(20).toNanos();
+
+  /** Above twice this node count, the total rate of heartbeats to distant nodes falls. */
+  private static final int DISTANT_RATE_NODE_COUNT = 32;
+
+  private static final int DISTANT_VISITS_PER_TICK = 4;
   private static final int NEARBY_DISTANCE = 4;
   private static final int LIVENESS_TIMEOUT_FACTOR = 7;
   private static final int RAISED_LIVENESS_TIMEOUT_FACTOR = 3;
@@ -83,7 +103,7 @@ public final class FailureDetector {
   /**
    * A sign of life.
    *
-   * @param intervalNanos the time until the next one
+   * @param intervalNanos the time after which the next one is late
    * @param departureNanos how long ago the sender decided to stop, or {@link #STAYING}
    */
   record Heartbeat(
@@ -112,7 +132,7 @@ public final class FailureDetector {
     volatile @Nullable Heartbeat sentHeartbeat;
     long heardNanos;
     long sentNanos;
-    long announcedIntervalNanos;
+    long sendIntervalNanos;
     boolean isLive;
     boolean hasBeenLive;
     boolean isHealthy;
@@ -135,7 +155,16 @@ public final class FailureDetector {
   private final Host host;
   private final SuspicionTimeout timeout;
   private final long stabilityNanos;
+  private final long partnerIntervalNanos;
   private final List<Peer> peers;
+  private final List<Peer> nearbyPeers;
+
+  /** The distant peers that have been live and are not, which every tick visits. */
+  private final Set<Peer> lostPeers = new LinkedHashSet<>();
+
+  /** In the order of their next visits, which starts after this node's position in the ring. */
+  private final Deque<Peer> distantPeers = new ArrayDeque<>();
+
   private volatile long lastTickNanos;
   private volatile long maxEventLoopDelayNanos = MAX_EVENT_LOOP_DELAY_NANOS;
   private boolean hasOnlyLongTransactions;
@@ -160,7 +189,19 @@ public final class FailureDetector {
     this.host = host;
     timeout = new SuspicionTimeout(minimumTimeout);
     stabilityNanos = stabilityPeriod.toNanos();
+    partnerIntervalNanos =
+        Math.clamp(
+            minimumTimeout.toNanos() / HEARTBEATS_PER_LONG_TIMEOUT,
+            MIN_PARTNER_INTERVAL_NANOS,
+            MAX_PARTNER_INTERVAL_NANOS);
     peers = IntStream.range(0, environment.nodeCount()).mapToObj(Peer::new).toList();
+    nearbyPeers =
+        peers.stream()
+            .filter(peer -> peer.nodeId != self.nodeId() && getDistance(peer) <= NEARBY_DISTANCE)
+            .toList();
+    for (int offset = NEARBY_DISTANCE + 1; offset < peers.size() - NEARBY_DISTANCE; offset++) {
+      distantPeers.add(peers.get((self.nodeId() + offset) % peers.size()));
+    }
   }
 
   public void start() {
@@ -251,27 +292,35 @@ public final class FailureDetector {
                 : timeout.getNanos() - timeout.getMinimumNanos());
     environment.admission().adjustLimits();
     ownDiskStallNanos = Math.max(host.getDiskStallNanos(), ownDiskStallNanos * 9 / 10);
-    for (Peer peer : peers) {
-      if (peer.nodeId != self.nodeId()) {
-        // While this node was stalled it could hear nobody, which is no evidence against them.
-        if (latenessNanos > TICK_NANOS) {
-          peer.heardNanos = Math.min(nowNanos, peer.heardNanos + latenessNanos);
-        }
-        updateVerdicts(peer, nowNanos);
-        long intervalNanos = Math.min(peer.announcedIntervalNanos, getIntervalNanos(peer));
-        if (!peer.isLive && peer.hasBeenLive) {
-          // The peer answers at once, so a distant one is back long before its next heartbeat.
-          intervalNanos =
-              Math.min(
-                  intervalNanos,
-                  Math.min(MAX_RECONTACT_DELAY_NANOS, (nowNanos - peer.healthChangeNanos) / 2));
-        }
-        if (nowNanos - peer.sentNanos > intervalNanos - TICK_NANOS / 2 || intervalNanos == 0) {
-          sendHeartbeat(peer);
-        }
-      }
+    // While this node was stalled it could hear nobody, which is no evidence against them.
+    if (latenessNanos > TICK_NANOS) {
+      peers.forEach(peer -> peer.heardNanos = Math.min(nowNanos, peer.heardNanos + latenessNanos));
+    }
+    nearbyPeers.forEach(peer -> visitPeer(peer, nowNanos));
+    List.copyOf(lostPeers).forEach(peer -> visitPeer(peer, nowNanos));
+    for (int count = Math.min(DISTANT_VISITS_PER_TICK, distantPeers.size()); count > 0; count--) {
+      distantPeers.addLast(distantPeers.removeFirst());
+      visitPeer(distantPeers.getLast(), nowNanos);
     }
     host.onTick();
+  }
+
+  /** Judges {@code peer}, and sends it a heartbeat if one is due. */
+  private void visitPeer(Peer peer, long nowNanos) {
+    updateVerdicts(peer, nowNanos);
+    long intervalNanos = Math.min(peer.sendIntervalNanos, getIntervalNanos(peer));
+    if (!peer.isLive) {
+      // The peer answers at once, so a distant one is back long before its next heartbeat.
+      long delayNanos =
+          Math.max(MAX_RECONTACT_DELAY_NANOS, RECONTACT_DELAY_NANOS_PER_NODE * peers.size());
+      if (peer.hasBeenLive) {
+        delayNanos = Math.min(delayNanos, (nowNanos - peer.healthChangeNanos) / 2);
+      }
+      intervalNanos = Math.min(intervalNanos, delayNanos);
+    }
+    if (nowNanos - peer.sentNanos > intervalNanos - TICK_NANOS / 2 || intervalNanos == 0) {
+      sendHeartbeat(peer);
+    }
   }
 
   private void runWatchdog() {
@@ -286,9 +335,9 @@ public final class FailureDetector {
     if (delayNanos < WATCHDOG_INTERVAL.toNanos() || delayNanos > maxEventLoopDelayNanos) {
       return;
     }
-    for (Peer peer : peers) {
+    for (Peer peer : nearbyPeers) {
       Heartbeat heartbeat = peer.sentHeartbeat;
-      if (heartbeat != null && getDistance(peer) <= NEARBY_DISTANCE) {
+      if (heartbeat != null) {
         rpc.sendMessage(peer.nodeId, HEARTBEAT, heartbeat);
       }
     }
@@ -301,26 +350,26 @@ public final class FailureDetector {
 
   private long getIntervalNanos(Peer peer) {
     if (getDistance(peer) > NEARBY_DISTANCE) {
-      return 2 * TICK_NANOS * peers.size();
+      int ticksPerNode = Math.max(2, peers.size() / DISTANT_RATE_NODE_COUNT);
+      return Math.min(MAX_DISTANT_INTERVAL_NANOS, TICK_NANOS * ticksPerNode * peers.size());
     }
     return getDistance(peer) == 1 || host.isPartner(peer.nodeId)
-        ? PARTNER_INTERVAL_NANOS
-        : NEARBY_INTERVAL_NANOS;
+        ? partnerIntervalNanos
+        : NEARBY_INTERVAL_FACTOR * partnerIntervalNanos;
   }
 
   private void sendHeartbeat(Peer peer) {
     peer.sentNanos = getNanos();
     long intervalNanos = getIntervalNanos(peer);
+    boolean isDistant = getDistance(peer) > NEARBY_DISTANCE;
     // Equal intervals would keep the heartbeats to all distant nodes in one burst.
-    peer.announcedIntervalNanos =
-        getDistance(peer) > NEARBY_DISTANCE
-            ? environment.random().nextLong(intervalNanos / 2, intervalNanos)
-            : intervalNanos;
+    peer.sendIntervalNanos =
+        isDistant ? environment.random().nextLong(intervalNanos / 2, intervalNanos) : intervalNanos;
     boolean hearsPeer = getLatenessNanos(peer, lastTickNanos) <= timeout.getNanos();
     Heartbeat heartbeat =
         new Heartbeat(
             self,
-            peer.announcedIntervalNanos,
+            isDistant ? 2 * intervalNanos : intervalNanos,
             host.getDiskStallNanos(),
             hearsPeer,
             hasOnlyLongTransactions,
@@ -402,6 +451,11 @@ public final class FailureDetector {
     if (isLive != peer.isLive) {
       peer.isLive = isLive;
       peer.hasBeenLive = true;
+      if (isLive) {
+        lostPeers.remove(peer);
+      } else if (getDistance(peer) > NEARBY_DISTANCE) {
+        lostPeers.add(peer);
+      }
       if (!isLive && heartbeat != null && getDistance(peer) == 1) {
         reportSilence(peer);
       }

@@ -1,6 +1,5 @@
 package io.lepanto.rpc.netty;
 
-import io.lepanto.common.io.TrafficClass;
 import io.lepanto.rpc.netty.Handshake.Origin;
 import io.lepanto.rpc.netty.Handshake.Side;
 import io.lepanto.rpc.security.LoginGate;
@@ -83,7 +82,7 @@ final class InboundConnection extends ConnectionHandler {
     markAuthenticated();
     LoginGate.markAuthenticated(channel);
     startReceiving(channel, peer);
-    if (peer.trafficClass() == TrafficClass.COMMIT) {
+    if (ConnectionOpener.isShared(peer.trafficClass())) {
       OutboundConnection sender = network.getOutboundConnection(peer.nodeId(), peer.trafficClass());
       adopter = sender.offerAcceptedChannel(channel) ? sender : null;
     }

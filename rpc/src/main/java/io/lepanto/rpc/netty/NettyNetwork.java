@@ -18,14 +18,16 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Network} of a real node: one long-lived TCP connection for each direction, peer and
- * traffic class, opened by the sender on first use. Commit traffic flows back on the same
- * connection where it can, so that TCP acknowledgements travel with the answers. Connections are
- * authenticated by {@link Handshake} and carry {@link Frames}, inside mutual TLS if the node has
- * certificates. Closing the runtime closes them.
+ * traffic class, opened by the sender on first use. Commit and query traffic flows back on the same
+ * connection where it can, so that TCP acknowledgements travel with the answers, and the {@link
+ * ConnectionOpener} opens those ahead of their use. Connections are authenticated by {@link
+ * Handshake} and carry {@link Frames}, inside mutual TLS if the node has certificates. Closing the
+ * runtime closes them.
  */
 public final class NettyNetwork implements Network {
   private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 1024;
@@ -35,6 +37,7 @@ public final class NettyNetwork implements Network {
   private final int nodeId;
   private final @Nullable TlsContexts tls;
   private final Handshake handshake;
+  private final ConnectionOpener opener = new ConnectionOpener(this);
   private final RateLimiter sendLimiter;
   private final RateLimiter receiveLimiter;
   private final AtomicReferenceArray<@Nullable OutboundConnection> outboundConnections;
@@ -80,7 +83,10 @@ public final class NettyNetwork implements Network {
             .group(runtime.getTransportGroup(0))
             .channel(NettyRuntime.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
-            .handler(new LoginGate(MAX_UNAUTHENTICATED_CONNECTIONS, Handshake.TIMEOUT))
+            .handler(
+                new LoginGate(
+                    MAX_UNAUTHENTICATED_CONNECTIONS + CLASS_COUNT * addresses.size(),
+                    Handshake.TIMEOUT))
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override
@@ -135,6 +141,14 @@ public final class NettyNetwork implements Network {
     }
   }
 
+  /** Returns the number of connections on which other nodes send to this one. */
+  int countReceivingConnections() {
+    return (int)
+        IntStream.range(0, inboundChannels.length())
+            .filter(slot -> inboundChannels.get(slot) != null)
+            .count();
+  }
+
   public RateLimiter getSendLimiter() {
     return sendLimiter;
   }
@@ -161,6 +175,10 @@ public final class NettyNetwork implements Network {
 
   @Nullable TlsContexts getTls() {
     return tls;
+  }
+
+  ConnectionOpener getOpener() {
+    return opener;
   }
 
   Handshake getHandshake() {

@@ -48,6 +48,7 @@ final class OutboundConnection {
   private static final int CONTROL_DATA_TIMEOUT_MILLIS = 1_000;
 
   private static final int CONTROL_CONNECT_TIMEOUT_MILLIS = 500;
+  private static final int TIMEOUT_MILLIS_PER_NODE = 20;
   private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final NettyNetwork network;
@@ -81,6 +82,17 @@ final class OutboundConnection {
     queuedBytes.addAndGet(message.length);
     messages.add(message);
     scheduleFlush();
+  }
+
+  /** Connects without waiting for a message, unless there is a connection. */
+  void openChannel() {
+    Runnable connectIfClosed =
+        () -> {
+          if (channel == null) {
+            connect();
+          }
+        };
+    network.getRuntime().submitTask(group, connectIfClosed);
   }
 
   void closeChannel() {
@@ -210,7 +222,7 @@ final class OutboundConnection {
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(
                 ChannelOption.CONNECT_TIMEOUT_MILLIS,
-                isControl ? CONTROL_CONNECT_TIMEOUT_MILLIS : CONNECT_TIMEOUT_MILLIS)
+                scaleTimeout(isControl ? CONTROL_CONNECT_TIMEOUT_MILLIS : CONNECT_TIMEOUT_MILLIS))
             .resolver(BackgroundResolver.GROUP)
             .handler(
                 new ChannelInitializer<Channel>() {
@@ -242,10 +254,18 @@ final class OutboundConnection {
       options.put(
           EpollChannelOption.TCP_USER_TIMEOUT,
           trafficClass == TrafficClass.CONTROL
-              ? CONTROL_DATA_TIMEOUT_MILLIS
+              ? scaleTimeout(CONTROL_DATA_TIMEOUT_MILLIS)
               : UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS);
     }
     return options;
+  }
+
+  /** The more pairs of nodes, the likelier that one is slow, and closing it aborts every query. */
+  private int scaleTimeout(int timeoutMillis) {
+    return Math.clamp(
+        (long) TIMEOUT_MILLIS_PER_NODE * network.getNodeCount(),
+        timeoutMillis,
+        UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS);
   }
 
   private void handleClose() {
@@ -306,11 +326,14 @@ final class OutboundConnection {
         context.write(Unpooled.wrappedBuffer(handshake.computeProof(Side.DIALER, hello, nonce)));
         isReady = true;
         scheduleFlush();
+        if (trafficClass == TrafficClass.CONTROL) {
+          network.getOpener().addPeer(peerNodeId);
+        }
       }
     }
 
     private void receiveFirstFrame(Channel dialed, ByteBuf input) {
-      if (trafficClass == TrafficClass.COMMIT && acceptedCount == initialAcceptedCount) {
+      if (ConnectionOpener.isShared(trafficClass) && acceptedCount == initialAcceptedCount) {
         startReceiving(dialed, new Handshake.Origin(peerNodeId, trafficClass));
         receiveFrame(input);
       } else {

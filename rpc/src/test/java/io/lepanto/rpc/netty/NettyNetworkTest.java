@@ -101,18 +101,20 @@ class NettyNetworkTest {
     }
   }
 
-  @Test
-  void answersOnAcceptedConnectionAndAgainAfterDialerRestarts() throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = {"COMMIT", "QUERY"})
+  void answersOnAcceptedConnectionAndAgainAfterDialerRestarts(TrafficClass trafficClass)
+      throws Exception {
     TestNode acceptor = new TestNode(1);
     // The acceptor cannot reach this address, so only an accepted connection carries its messages.
     acceptor.network.changeAddresses(List.of(addresses.get(1), addresses.get(1)));
     for (byte round = 0; round < 3; round++) {
       TestNode dialer = new TestNode(0);
-      dialer.network.sendMessage(1, TrafficClass.COMMIT, new byte[] {round});
+      dialer.network.sendMessage(1, trafficClass, new byte[] {round});
       assertThat(acceptor.deliveries.take().message()).containsExactly(round);
       acceptor.lostPeerIds.clear();
       for (int index = 0; index < 100; index++) {
-        acceptor.network.sendMessage(0, TrafficClass.COMMIT, new byte[index * 1_000]);
+        acceptor.network.sendMessage(0, trafficClass, new byte[index * 1_000]);
       }
       for (int index = 0; index < 100; index++) {
         assertThat(dialer.deliveries.take().message()).hasSize(index * 1_000);
@@ -120,6 +122,18 @@ class NettyNetworkTest {
       dialer.runtime.close();
       assertThat(acceptor.lostPeerIds.take()).isZero();
     }
+  }
+
+  @Test
+  void opensSharedConnectionsAfterControlContact() throws Exception {
+    TestNode acceptor = new TestNode(0);
+    TestNode dialer = new TestNode(1);
+    dialer.network.sendMessage(0, TrafficClass.CONTROL, new byte[] {1});
+    while (acceptor.network.countReceivingConnections() < 3) {
+      Thread.sleep(10);
+    }
+    assertThat(acceptor.deliveries.take().message()).containsExactly(1);
+    assertThat(acceptor.deliveries).isEmpty();
   }
 
   @Test
