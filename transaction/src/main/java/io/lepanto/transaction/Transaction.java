@@ -50,6 +50,13 @@ public interface Transaction {
    */
   CompletableFuture<TransactionHandle> enlistFragments(Collection<Integer> fragmentIds);
 
+  /**
+   * Like {@link #enlistFragments}, for a last statement that reads and writes only participants. A
+   * new snapshot then covers only those, so its cost does not grow with the cluster. Afterwards any
+   * operation but {@link #commit} and {@link #rollback} fails with 0A000.
+   */
+  CompletableFuture<TransactionHandle> enlistLastFragment(int fragmentId);
+
   /** Returns what other nodes need to scan for the next statement. Takes the snapshot if needed. */
   CompletableFuture<TransactionHandle> getHandle();
 

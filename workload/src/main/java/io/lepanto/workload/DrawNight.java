@@ -95,7 +95,7 @@ public final class DrawNight {
     }
     if (hasPhase(Phase.LOAD)) {
       long startMicros = Timestamps.getCurrentMicros();
-      try (ProgressBar bar = Progress.startBar("Loading", loader.countTickets(plan.part()))) {
+      try (ProgressBar bar = Progress.startBar("Loading", loader.estimateTickets(plan.part()))) {
         loader.loadHistory(plan.part(), bar::stepBy);
       }
       settings.put(

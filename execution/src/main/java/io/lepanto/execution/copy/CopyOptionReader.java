@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Validates the option list of a COPY and converts it to {@link CopyOptions}. */
 final class CopyOptionReader {
@@ -20,7 +21,8 @@ final class CopyOptionReader {
       Set.of("quote", "escape", "force_quote", "force_not_null", "force_null");
 
   /** FREEZE only saves PostgreSQL a later vacuum, so it has nothing to do here. */
-  private static final Set<String> COMMON_OPTIONS = Set.of("format", "encoding", "freeze");
+  private static final Set<String> COMMON_OPTIONS =
+      Set.of("format", "encoding", "freeze", "fragment");
 
   /** The characters that could follow a backslash with another meaning in the text format. */
   private static final String RESERVED_TEXT_DELIMITERS = "\\.abcdefghijklmnopqrstuvwxyz0123456789";
@@ -60,7 +62,8 @@ final class CopyOptionReader {
             new CopyOptions.ColumnFlags(
                 readColumnFlags("force_quote", false),
                 readColumnFlags("force_not_null", true),
-                readColumnFlags("force_null", true)));
+                readColumnFlags("force_null", true)),
+            readFragment());
     checkUnambiguous(options);
     return options;
   }
@@ -91,6 +94,18 @@ final class CopyOptionReader {
       throw DatabaseException.createUnsupported("COPY option \"%s\"".formatted(name))
           .withPosition(option.position());
     }
+  }
+
+  private @Nullable Integer readFragment() {
+    if (!optionsByName.containsKey("fragment")) {
+      return null;
+    }
+    checkDirection("fragment", true);
+    String text = readText("fragment", "");
+    if (!text.matches("[0-9]{1,9}")) {
+      throw createInvalidValue("COPY fragment \"%s\" is not a fragment number".formatted(text));
+    }
+    return Integer.valueOf(text);
   }
 
   private Header readHeader() {

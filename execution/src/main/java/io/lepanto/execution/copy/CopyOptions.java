@@ -1,7 +1,11 @@
 package io.lepanto.execution.copy;
 
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
 import io.lepanto.sql.ast.Statement;
 import java.util.List;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /** The validated options of one COPY, with PostgreSQL's defaults. */
 public record CopyOptions(
@@ -11,7 +15,8 @@ public record CopyOptions(
     Header header,
     byte quote,
     byte escape,
-    ColumnFlags columnFlags) {
+    ColumnFlags columnFlags,
+    @Nullable Integer fragmentId) {
   enum Format {
     TEXT,
     CSV,
@@ -31,6 +36,16 @@ public record CopyOptions(
   /** Reads the options of {@code copy}, whose data has the fields {@code columnNames}. */
   public static CopyOptions parseOptions(Statement.Copy copy, List<String> columnNames) {
     return new CopyOptionReader(copy, columnNames).readOptions();
+  }
+
+  /** Returns the option FRAGMENT, or fails with 22023 unless it is below {@code fragmentCount}. */
+  public OptionalInt findFragment(int fragmentCount) {
+    if (fragmentId != null && fragmentId >= fragmentCount) {
+      throw new DatabaseException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "COPY fragment %d does not exist: fragmentCount=%d".formatted(fragmentId, fragmentCount));
+    }
+    return fragmentId == null ? OptionalInt.empty() : OptionalInt.of(fragmentId);
   }
 
   public boolean isBinary() {

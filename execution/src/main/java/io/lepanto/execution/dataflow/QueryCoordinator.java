@@ -92,7 +92,10 @@ public final class QueryCoordinator {
       Map<String, RowSource> inputs,
       Consumer<RowBatch> results) {
     TableUsage usage = TableUsage.analyzePlan(request.plan());
-    TransactionHandle handle = acquireHandle(usage, transaction);
+    TransactionHandle handle =
+        request.target() == null
+            ? acquireHandle(usage, transaction)
+            : enlistTarget(request.target(), transaction);
     long startMicros = environment.clock().getEpochMicros();
     AtomicBoolean hasDeliveredRows = new AtomicBoolean();
     BooleanSupplier isRepeatable =
@@ -164,6 +167,14 @@ public final class QueryCoordinator {
   /** Returns the bytes that this node's ended tasks have written to temporary files. */
   public long getSpilledBytes() {
     return taskManager.getSpilledBytes();
+  }
+
+  private static TransactionHandle enlistTarget(
+      QueryRequest.TargetFragment target, Transaction transaction) {
+    return await(
+        target.endsTransaction()
+            ? transaction.enlistLastFragment(target.fragmentId())
+            : transaction.enlistFragments(List.of(target.fragmentId())));
   }
 
   private @Nullable TransactionHandle acquireHandle(TableUsage usage, Transaction transaction) {

@@ -1,6 +1,7 @@
 package io.lepanto.execution.dataflow;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
 import io.lepanto.common.table.Partitioning;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.vector.RowBatch;
@@ -158,6 +159,9 @@ final class WriteExecutor {
           return source;
         };
     if (distributionKey.isEmpty()) {
+      if (task.getRequest().target() != null) {
+        throw DatabaseException.createUnsupported("COPY with FRAGMENT into a replicated table");
+      }
       task.getAssignment().unavailableFragmentIds().forEach(task::checkAvailable);
       redistributor.broadcast(narrowed, receiver);
     } else {
@@ -203,6 +207,13 @@ final class WriteExecutor {
   }
 
   private synchronized BulkWriter getWriter(Target target, int fragmentId) {
+    QueryRequest.TargetFragment expected = task.getRequest().target();
+    if (expected != null && expected.fragmentId() != fragmentId) {
+      throw new DatabaseException(
+          SqlState.CHECK_VIOLATION,
+          "a row of relation \"%s\" belongs to fragment %d, but COPY has FRAGMENT %d"
+              .formatted(target.table().name(), fragmentId, expected.fragmentId()));
+    }
     task.checkAvailable(fragmentId);
     return target
         .writers()

@@ -20,6 +20,7 @@ import io.lepanto.execution.copy.CopyReader;
 import io.lepanto.execution.copy.CopySource;
 import io.lepanto.execution.dataflow.QueryOrigin;
 import io.lepanto.execution.dataflow.QueryRequest;
+import io.lepanto.execution.dataflow.QueryRequest.TargetFragment;
 import io.lepanto.execution.dataflow.QueryResult;
 import io.lepanto.execution.function.SignalFunctions;
 import io.lepanto.execution.function.StatementContext;
@@ -48,6 +49,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One statement that runs on a worker thread in blocking style. Each entry method emits the
@@ -71,13 +73,17 @@ final class WorkerStatement {
       Settings settings,
       StatementContext context,
       Portal portal,
-      int processId) {}
+      int processId,
+      boolean isInBlock) {}
 
   private final Inputs inputs;
   private final SessionServices services;
   private final StatementCompiler compiler;
   private final Transaction transaction;
   private final Consumer<Response> sink;
+
+  /** Set by a COPY that has the option FRAGMENT. */
+  private @Nullable TargetFragment targetFragment;
 
   WorkerStatement(Inputs inputs, Consumer<Response> sink) {
     this.inputs = inputs;
@@ -97,7 +103,8 @@ final class WorkerStatement {
         session.describeSettings(),
         state.createContext(portal),
         portal,
-        state.cancelKey.processId());
+        state.cancelKey.processId(),
+        session.getState() != SessionTransaction.State.IMPLICIT);
   }
 
   String runQuery(CompiledQuery query) {
@@ -150,6 +157,10 @@ final class WorkerStatement {
       Function<CopyFormat, CopySource> sourceFactory) {
     AnalyzedCopy analyzed = analyzeCopy(copy, catalog);
     CopyFormat format = createFormat(copy, analyzed);
+    format
+        .options()
+        .findFragment(inputs.context().fragmentCount())
+        .ifPresent(id -> targetFragment = new TargetFragment(id, !inputs.isInBlock()));
     RowSource reader =
         new CopyReader(
             requireNonNull(copy.table()).name(),
@@ -281,7 +292,8 @@ final class WorkerStatement {
               createContext(settings),
               query.relations(),
               inputs.settings().createQueryOptions(collectsStatistics),
-              returnsRows);
+              returnsRows,
+              targetFragment);
       QueryOrigin origin =
           new QueryOrigin(inputs.processId(), inputs.portal().prepared().statement().getText());
       return services.coordinator().executeQuery(request, origin, transaction, allSources, results);

@@ -163,6 +163,11 @@ final class InMemoryCluster implements TransactionManager {
     }
 
     @Override
+    public CompletableFuture<TransactionHandle> enlistLastFragment(int fragmentId) {
+      return enlistFragments(List.of(fragmentId));
+    }
+
+    @Override
     public CompletableFuture<TransactionHandle> getHandle() {
       throw new UnsupportedOperationException();
     }

@@ -56,9 +56,9 @@ public final class StorageEngine {
     }
   }
 
-  /** Returns the buffered bytes at which a bulk writer should build a staged segment. */
+  /** Returns the most bytes that a bulk writer should buffer for one staged segment. */
   public long getStagedSegmentBytes() {
-    return configuration.memtableBytes() / 4;
+    return configuration.memtableBytes();
   }
 
   /** Returns the heap bytes that cached blocks take. */

@@ -10,6 +10,9 @@ import java.util.stream.IntStream;
 
 /** Buffers rows by slice as they arrive, while they are still in the processor's cache. */
 final class SliceBuffer {
+  /** Integers shrink by about this factor when they are encoded, and strings do not. */
+  private static final int STRING_WEIGHT = 4;
+
   private final RowBatch[] slices = new RowBatch[Partitioning.SLICE_COUNT];
   private final int[] distributionColumns;
   private final RowBatch distributionValues;
@@ -24,7 +27,7 @@ final class SliceBuffer {
         RowBatch.create(distributionColumns.stream().map(representations::get).toList());
   }
 
-  /** Returns the bytes added since the last {@link #takeRows}. */
+  /** Returns the bytes added since the last {@link #takeRows}, with strings weighted. */
   long getSizeInBytes() {
     return sizeInBytes;
   }
@@ -69,7 +72,8 @@ final class SliceBuffer {
     for (int column = 0; column < source.getColumnCount(); column++) {
       if (source.getColumn(column) instanceof BytesVector strings) {
         for (int index = 0; index < count; index++) {
-          sizeInBytes += strings.isNull(order[index]) ? 0 : strings.getLengths()[order[index]];
+          long length = strings.isNull(order[index]) ? 0 : strings.getLengths()[order[index]];
+          sizeInBytes += STRING_WEIGHT * length;
         }
       }
     }

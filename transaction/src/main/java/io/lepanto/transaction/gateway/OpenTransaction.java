@@ -56,6 +56,10 @@ final class OpenTransaction implements Transaction {
   private @Nullable CompletableFuture<Snapshot> snapshotFuture;
   private @Nullable Snapshot snapshot;
   private boolean isExported;
+  private boolean hasLastStatement;
+
+  /** Ends the pin of a snapshot that covers only the participants; null for any other. */
+  private @Nullable Runnable partialPinRelease;
 
   /** Whether other nodes may have scanned or written for this transaction. */
   private boolean hasHandle;
@@ -130,18 +134,36 @@ final class OpenTransaction implements Transaction {
   @Override
   public CompletableFuture<TransactionHandle> enlistFragments(Collection<Integer> fragmentIds) {
     List<Integer> copiedIds = List.copyOf(fragmentIds);
-    return runWithSnapshot(
-        current -> {
-          hasHandle = true;
-          List<CompletableFuture<Executed>> answers = new ArrayList<>();
-          for (int fragmentId : copiedIds) {
-            if (!participantFragmentIds.contains(fragmentId)) {
-              answers.add(sendExecute(fragmentId, null));
-            }
+    return runWithSnapshot(current -> addParticipants(copiedIds, current));
+  }
+
+  @Override
+  public CompletableFuture<TransactionHandle> enlistLastFragment(int fragmentId) {
+    return runOperation(
+        () -> {
+          hasLastStatement = true;
+          if (snapshotFuture == null) {
+            SequencedSet<Integer> fragmentIds = new LinkedHashSet<>(participantFragmentIds);
+            fragmentIds.add(fragmentId);
+            snapshotFuture =
+                snapshots.takePartialSnapshot(fragmentIds).thenApply(this::adoptPartialSnapshot);
           }
-          return Futures.collectAll(answers)
-              .thenApply(_ -> new TransactionHandle(id, current, participantNodeIds));
+          return snapshotFuture.thenCompose(
+              current -> addParticipants(List.of(fragmentId), current));
         });
+  }
+
+  private CompletableFuture<TransactionHandle> addParticipants(
+      List<Integer> fragmentIds, Snapshot current) {
+    hasHandle = true;
+    List<CompletableFuture<Executed>> answers = new ArrayList<>();
+    for (int fragmentId : fragmentIds) {
+      if (!participantFragmentIds.contains(fragmentId)) {
+        answers.add(sendExecute(fragmentId, null));
+      }
+    }
+    return Futures.collectAll(answers)
+        .thenApply(_ -> new TransactionHandle(id, current, participantNodeIds));
   }
 
   @Override
@@ -213,6 +235,10 @@ final class OpenTransaction implements Transaction {
           pendingOperations.add(result);
           try {
             checkOpen();
+            if (hasLastStatement) {
+              throw DatabaseException.createUnsupported(
+                  "a statement after COPY with FRAGMENT in the same implicit transaction");
+            }
             scheduler.addCallbacks(
                 operation.get(),
                 value -> {
@@ -246,6 +272,13 @@ final class OpenTransaction implements Transaction {
     return adopted;
   }
 
+  private Snapshot adoptPartialSnapshot(Snapshot adopted) {
+    checkOpen();
+    snapshot = adopted;
+    partialPinRelease = snapshots.retainPartialSnapshot(adopted, participantNodeIds.values());
+    return adopted;
+  }
+
   /** A timestamp from the future is not from this cluster, and would drag its clocks along. */
   private Snapshot adoptImported(Snapshot imported, Snapshot current, String identifier) {
     if (imported.timestamp() > Math.max(current.timestamp(), node.clock().generateTimestamp())) {
@@ -256,7 +289,9 @@ final class OpenTransaction implements Transaction {
   }
 
   private void releaseSnapshot() {
-    if (snapshot != null) {
+    if (partialPinRelease != null) {
+      partialPinRelease.run();
+    } else if (snapshot != null) {
       snapshots.releaseSnapshot(snapshot);
       if (isExported) {
         snapshots.broadcastPin(snapshot.timestamp());

@@ -13,10 +13,13 @@ import io.lepanto.transaction.protocol.Messages.TimestampReport;
 import io.lepanto.transaction.protocol.NodeContext;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +61,72 @@ final class SnapshotService {
       startNextRound();
     }
     return round;
+  }
+
+  /**
+   * Takes a snapshot that is current only for {@code fragmentIds}. A transaction that is prepared
+   * there may have been acknowledged, so its decider is asked too.
+   */
+  CompletableFuture<Snapshot> takePartialSnapshot(Collection<Integer> fragmentIds) {
+    Map<Integer, Optional<TimestampReport>> reports = new TreeMap<>();
+    return collectReports(fragmentIds, reports)
+        .thenCompose(
+            _ ->
+                collectReports(
+                    reports.values().stream()
+                        .flatMap(Optional::stream)
+                        .flatMap(report -> report.preparedWrites().stream())
+                        .map(PreparedWrite::deciderFragmentId)
+                        .distinct()
+                        .toList(),
+                    reports))
+        .thenApply(
+            _ -> {
+              Optional<TimestampReport> unasked = Optional.of(new TimestampReport(0, List.of()));
+              List<Optional<TimestampReport>> allReports = new ArrayList<>();
+              for (int fragmentId = 0; fragmentId < node.environment().nodeCount(); fragmentId++) {
+                allReports.add(reports.getOrDefault(fragmentId, unasked));
+              }
+              return combineReports(allReports);
+            });
+  }
+
+  /** Keeps {@code snapshot} readable on the live view {@code nodeIds} until the result is run. */
+  Runnable retainPartialSnapshot(Snapshot snapshot, Collection<Integer> nodeIds) {
+    node.clock().observeTimestamp(snapshot.timestamp());
+    AtomicBoolean isReleased = new AtomicBoolean();
+    schedulePartialPin(new Pin(snapshot.timestamp()), nodeIds, isReleased);
+    return () -> isReleased.set(true);
+  }
+
+  private void schedulePartialPin(Pin pin, Collection<Integer> nodeIds, AtomicBoolean isReleased) {
+    node.scheduler()
+        .schedule(
+            PIN_INTERVAL,
+            () -> {
+              if (!isReleased.get()) {
+                nodeIds.forEach(nodeId -> node.rpc().sendMessage(nodeId, Messages.PIN, pin));
+                schedulePartialPin(pin, nodeIds, isReleased);
+              }
+            });
+  }
+
+  /** Adds to {@code reports} those of {@code fragmentIds} that it lacks. */
+  private CompletableFuture<?> collectReports(
+      Collection<Integer> fragmentIds, Map<Integer, Optional<TimestampReport>> reports) {
+    List<CompletableFuture<Integer>> requests = new ArrayList<>();
+    for (int fragmentId : fragmentIds) {
+      if (!reports.containsKey(fragmentId)) {
+        requests.add(
+            requestReport(fragmentId)
+                .thenApply(
+                    report -> {
+                      reports.put(fragmentId, report);
+                      return fragmentId;
+                    }));
+      }
+    }
+    return Futures.collectAll(requests);
   }
 
   /** Keeps {@code snapshot} readable until a matching {@link #releaseSnapshot}. */

@@ -11,10 +11,12 @@ import io.lepanto.transaction.TransactionId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class BulkWriteService {
   private static final int MAX_CHUNKS_IN_FLIGHT = 4;
   private static final int ROWS_PER_STEP = 32;
+  private static final int MAX_SHARE_DIVISOR = 32;
   private static final Duration BACK_PRESSURE_DELAY = Duration.ofMillis(5);
 
   /** A segment on its way into the log. */
@@ -49,6 +52,8 @@ final class BulkWriteService {
   private final SnapshotReader snapshots;
   private final LockingRunner runner;
   private final Queue<Upload> uploads = new ArrayDeque<>();
+  private final Set<Participant> writers = new LinkedHashSet<>();
+  private volatile int writerCount;
   private int inFlightChunkCount;
   private boolean isRetryScheduled;
 
@@ -59,10 +64,26 @@ final class BulkWriteService {
     runner = new LockingRunner(term, participants);
   }
 
+  /**
+   * Returns the bytes that one statement may buffer, on any thread. The fragment's transactions
+   * share twice {@code maxBytes}, so a few get large segments and many get bounded memory.
+   */
+  long computeBufferShare(long maxBytes) {
+    return Math.clamp(
+        2 * maxBytes / Math.max(1, writerCount), maxBytes / MAX_SHARE_DIVISOR, maxBytes);
+  }
+
+  private void countWriters() {
+    writers.removeIf(writer -> writer.isEnded() || writer.phase != Participant.Phase.ACTIVE);
+    writerCount = writers.size();
+  }
+
   /** Locks a table against schema changes until the transaction ends, and yields its schema. */
   CompletableFuture<TableSchema> openTable(TransactionHandle handle, long tableId) {
     Participant participant = participants.getOpenParticipant(handle.id());
     participant.snapshotTimestamp = handle.snapshot().timestamp();
+    writers.add(participant);
+    countWriters();
     CompletableFuture<TableSchema> result = participant.beginOperation();
     runner.runWork(
         participant,
@@ -111,6 +132,7 @@ final class BulkWriteService {
   CompletableFuture<Long> stageSegment(TransactionId id, List<StagedChunk> chunks) {
     Upload upload = new Upload(participants.getOpenParticipant(id), chunks);
     uploads.add(upload);
+    countWriters();
     appendChunks();
     return upload.result;
   }

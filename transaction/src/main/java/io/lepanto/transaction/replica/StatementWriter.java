@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,10 @@ final class StatementWriter implements BulkWriter {
   private static final int MAX_LOCKED_ROW_COUNT = 512;
   private static final long MAX_LOCKED_BYTES = 256 << 10;
 
+  /** The full buffers that may be encoded and staged at once. More rows wait for them. */
+  private static final int MAX_FULL_BUFFER_COUNT = 2;
+
+  private final Semaphore fullBufferPermits = new Semaphore(MAX_FULL_BUFFER_COUNT);
   private final Scheduler scheduler;
   private final BulkWriteService service;
   private final TransactionHandle handle;
@@ -32,7 +38,7 @@ final class StatementWriter implements BulkWriter {
   private final long segmentBytes;
   private final List<RowBatch> bufferedInserts = new ArrayList<>();
   private final List<RowBatch> bufferedDeletes = new ArrayList<>();
-  private final List<Long> stagedIds = new ArrayList<>();
+  private final List<Long> stagedIds = new CopyOnWriteArrayList<>();
   private long rowCount;
   private long byteCount;
 
@@ -54,12 +60,12 @@ final class StatementWriter implements BulkWriter {
 
   @Override
   public void insertRows(RowBatch rows) {
-    stageSegments(addBatch(rows, false));
+    stageFullBuffer(addBatch(rows, false));
   }
 
   @Override
   public void deleteKeys(RowBatch keys) {
-    stageSegments(addBatch(keys, true));
+    stageFullBuffer(addBatch(keys, true));
   }
 
   @Override
@@ -99,21 +105,29 @@ final class StatementWriter implements BulkWriter {
       }
     }
     addToBuilder(current, batch, isDeletion);
-    boolean isFull = current.getBufferedBytes() >= segmentBytes;
+    boolean isFull = current.getBufferedBytes() >= service.computeBufferShare(segmentBytes);
+    if (isFull) {
+      // The holders of the permits end at an interrupt or an abort, and need no monitor.
+      fullBufferPermits.acquireUninterruptibly();
+    }
     builder = isFull ? new StagedSegmentBuilder(schema) : current;
     return isFull ? current : null;
   }
 
-  private void stageSegments(@Nullable StagedSegmentBuilder fullBuilder) {
-    if (fullBuilder == null) {
-      return;
+  private void stageFullBuffer(@Nullable StagedSegmentBuilder fullBuilder) {
+    if (fullBuilder != null) {
+      try {
+        stageSegments(fullBuilder);
+      } finally {
+        fullBufferPermits.release();
+      }
     }
+  }
+
+  private void stageSegments(StagedSegmentBuilder fullBuilder) {
     for (byte[] segment : fullBuilder.buildSegments()) {
       List<StagedChunk> chunks = StagedChunk.splitSegment(segment);
-      long stagedId = awaitOnLoop(() -> service.stageSegment(handle.id(), chunks));
-      synchronized (this) {
-        stagedIds.add(stagedId);
-      }
+      stagedIds.add(awaitOnLoop(() -> service.stageSegment(handle.id(), chunks)));
     }
   }
 

@@ -6,6 +6,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * All generated data, as a function of its parameters. The history is a sequence of blocks in key
@@ -20,7 +21,8 @@ public final class Dataset {
   private static final int[] TICKET_COUNT_PERCENTAGES = {32, 22, 15, 10, 8, 4, 3, 2, 2, 2};
 
   private static final byte[] TICKET_COUNT_BY_PERCENTILE = expandTicketCounts();
-  private static final int PLANTED_TICKET_STEP = 11;
+  private static final int[] STAKE_CENTS_BY_VIGINTILE =
+      IntStream.range(0, 20).map(index -> index < 16 ? 200 : index < 19 ? 400 : 1000).toArray();
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -74,11 +76,24 @@ public final class Dataset {
 
   /** Passes each block of {@code range} to {@code consumer}, in one reused batch. */
   public void generateBlocks(BlockRange range, Consumer<PurchaseBatch> consumer) {
-    PurchaseBatch batch = new PurchaseBatch(BLOCK_TICKETS, BLOCK_TICKETS);
+    HistoryBatcher batcher = new HistoryBatcher(this, true, consumer);
+    for (int blockIndex = range.start(); blockIndex < range.end(); blockIndex++) {
+      listPurchases(new BlockRange(blockIndex, blockIndex + 1), batcher);
+      batcher.flushBatch();
+    }
+  }
+
+  /** Passes the id and ticket count of each purchase in {@code range} to {@code visitor}. */
+  public void listPurchases(BlockRange range, PurchaseList.Visitor visitor) {
     SeededRandom random = new SeededRandom(parameters.seed());
     for (int blockIndex = range.start(); blockIndex < range.end(); blockIndex++) {
-      fillBlock(batch, blockIndex, random.seekTo(Stream.HISTORY, blockIndex));
-      consumer.accept(batch);
+      random.seekTo(Stream.HISTORY, blockIndex);
+      long end = countTicketsBefore(blockIndex + 1);
+      for (long position = countTicketsBefore(blockIndex); position < end; ) {
+        int ticketCount = (int) Math.min(sampleTicketCount(random), end - position);
+        visitor.visitPurchase(position + 1, ticketCount);
+        position += ticketCount;
+      }
     }
   }
 
@@ -96,7 +111,7 @@ public final class Dataset {
         terminalId,
         usesAccount ? players.sampleAccountPlayerId(random) : players.samplePlayerId(random),
         TimeUnit.MILLISECONDS.toMicros(PurchaseIds.getEpochMillis(purchaseId)));
-    addTickets(batch, ticketCount, random);
+    addTickets(batch, ticketCount, true, random);
     return batch;
   }
 
@@ -113,41 +128,14 @@ public final class Dataset {
     }
   }
 
-  private void fillBlock(PurchaseBatch batch, int blockIndex, SeededRandom random) {
-    int drawId = blockIndex / blocksPerDraw + 1;
-    BlockRange drawBlocks = getDrawBlocks(drawId);
-    long drawStart = countTicketsBefore(drawBlocks.start());
-    double secondsPerTicket = (double) Draws.DRAW_INTERVAL_SECONDS / countTickets(drawBlocks);
-    long openingSeconds = Draws.getClosingSeconds(drawId - 1);
-    long position = countTicketsBefore(blockIndex);
-    long end = countTicketsBefore(blockIndex + 1);
-    batch.resetBatch(drawId);
-    while (position < end) {
-      int terminalId = retailers.sampleTerminalId(random);
-      long soldAtSeconds = openingSeconds + (long) ((position - drawStart) * secondsPerTicket);
-      batch.addPurchase(
-          position + 1,
-          retailers.getRetailerId(terminalId),
-          terminalId,
-          players.samplePlayerId(random),
-          TimeUnit.SECONDS.toMicros(soldAtSeconds));
-      int ticketCount = (int) Math.min(sampleTicketCount(random), end - position);
-      addTickets(batch, ticketCount, random);
-      position += ticketCount;
-    }
-    if (drawId == Draws.CLOSING_DRAW && blockIndex == drawBlocks.start()) {
-      long[] plantedNumbers = draws.getPlantedNumbers();
-      for (int index = 0; index < plantedNumbers.length; index++) {
-        batch.replaceNumbers(index * PLANTED_TICKET_STEP, plantedNumbers[index]);
-      }
-    }
-  }
-
-  private void addTickets(PurchaseBatch batch, int ticketCount, SeededRandom random) {
+  /** Adds tickets to the last purchase. Their stakes do not depend on {@code needsNumbers}. */
+  void addTickets(PurchaseBatch batch, int ticketCount, boolean needsNumbers, SeededRandom random) {
     for (int line = 0; line < ticketCount; line++) {
-      int percentile = random.nextInt(100);
-      int stakeCents = percentile < 80 ? 200 : percentile < 95 ? 400 : 1000;
-      batch.addTicket(draws.sampleNumbers(random), stakeCents);
+      batch.addTicket(0, STAKE_CENTS_BY_VIGINTILE[random.nextInt(20)]);
+    }
+    for (int line = 0; needsNumbers && line < ticketCount; line++) {
+      batch.replaceNumbers(
+          batch.getTicketCount() - ticketCount + line, draws.sampleNumbers(random));
     }
   }
 

@@ -3,6 +3,7 @@ package io.lepanto.workload.data;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * The tables that have generated rows, as they are before draw 39 is settled: that draw is closed
@@ -43,12 +44,23 @@ public enum GeneratedTable {
       case RETAILERS -> writeRetailers(dataset.getRetailers(), writer);
       case ACCOUNTS -> writeAccounts(dataset.getPlayers(), writer);
       case FRAUD_WATCH -> writeWatchList(dataset.getPlayers(), writer);
-      case PURCHASES -> dataset.generateBlocks(blocks, batch -> writePurchases(batch, writer));
-      case TICKETS -> {
-        byte[] receipt = new byte[dataset.getParameters().historyReceiptBytes()];
-        dataset.generateBlocks(blocks, batch -> writeTickets(dataset, batch, receipt, writer));
-      }
+      case PURCHASES, TICKETS -> dataset.generateBlocks(blocks, createBatchWriter(dataset, writer));
     }
+  }
+
+  /** Writes a history table's rows of {@code purchases}, in key order. */
+  public void writeRows(Dataset dataset, PurchaseList purchases, RowWriter writer) {
+    HistoryBatcher batcher =
+        new HistoryBatcher(dataset, this == TICKETS, createBatchWriter(dataset, writer));
+    purchases.forEachPurchase(batcher);
+    batcher.flushBatch();
+  }
+
+  private Consumer<PurchaseBatch> createBatchWriter(Dataset dataset, RowWriter writer) {
+    byte[] receipt = new byte[dataset.getParameters().historyReceiptBytes()];
+    return this == TICKETS
+        ? batch -> writeTickets(dataset, batch, receipt, writer)
+        : batch -> writePurchases(batch, writer);
   }
 
   public static void writePurchases(PurchaseBatch batch, RowWriter writer) {

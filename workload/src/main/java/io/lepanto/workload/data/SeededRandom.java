@@ -22,7 +22,8 @@ public final class SeededRandom {
     HISTORY,
     LIVE_PURCHASES,
     RECEIPTS,
-    ARRIVALS
+    ARRIVALS,
+    HISTORY_PURCHASES
   }
 
   public SeededRandom(long seed) {

@@ -27,11 +27,15 @@ public record LoadOptions(
     DatasetParameters.checkRange("bulk-load-tickets", bulkTicketCount, 0, Long.MAX_VALUE);
   }
 
-  /** Returns the connection count, by default no more than four for each core of this machine. */
-  public int chooseConnectionCount(int nodeCount) {
-    int coreLimit = 4 * Runtime.getRuntime().availableProcessors();
+  /**
+   * Returns the connections for each of the {@code servedCount} fragments that this process loads.
+   * Two let a node parse one transaction while the other commits.
+   */
+  int chooseStreamCount(int nodeCount, int fragmentCount, int servedCount) {
     return connectionCount > 0
-        ? connectionCount
-        : Math.min(coreLimit, Math.max(MIN_DEFAULT_CONNECTIONS, 2 * nodeCount));
+        ? Math.ceilDiv(connectionCount, servedCount)
+        : Math.ceilDiv(
+            Math.max(MIN_DEFAULT_CONNECTIONS, 2 * Math.max(nodeCount, fragmentCount)),
+            fragmentCount);
   }
 }

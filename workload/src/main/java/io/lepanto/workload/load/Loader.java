@@ -6,18 +6,21 @@ import io.lepanto.workload.data.Dataset;
 import io.lepanto.workload.data.Draws;
 import io.lepanto.workload.data.GeneratedTable;
 import io.lepanto.workload.data.Part;
+import io.lepanto.workload.data.RowWriter;
 import io.lepanto.workload.sql.Database;
 import io.lepanto.workload.sql.Database.Session;
 import io.lepanto.workload.sql.Dialect;
-import io.lepanto.workload.sql.ParallelSessions;
+import io.lepanto.workload.sql.QueryResult;
 import io.lepanto.workload.sql.Settlement;
 import io.lepanto.workload.sql.SqlTemplate;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
@@ -50,7 +53,11 @@ public record Loader(Database database, Dataset dataset, LoadOptions options) {
       statements.addAll(database.getDialect().getSchemaStatements());
       executeStatements(session, statements);
       for (GeneratedTable table : GeneratedTable.REFERENCE_TABLES) {
-        loadRows(session, table, table.getTableName(), dataset.getAllBlocks(), "LIMIT 1");
+        loadRows(
+            session,
+            new Database.Destination(table.getTableName(), null),
+            writer -> table.writeRows(dataset, dataset.getAllBlocks(), writer),
+            "LIMIT 1");
       }
     }
   }
@@ -67,29 +74,25 @@ public record Loader(Database database, Dataset dataset, LoadOptions options) {
     }
   }
 
-  /** Returns the number of history tickets that {@code part} loads. */
-  public long countTickets(Part part) {
-    return selectRanges(part).stream().mapToLong(dataset::countTickets).sum();
+  /** Returns about the number of history tickets that {@code part} loads. */
+  public long estimateTickets(Part part) {
+    return dataset.getParameters().ticketCount() / part.count();
   }
 
-  /** Loads this part's share of the history in key order, and reports the tickets of each COPY. */
+  /**
+   * Loads this part's share of the history in key order, and reports the tickets of each COPY. It
+   * skips what an earlier, interrupted call with the same options has loaded.
+   */
   public void loadHistory(Part part, LongConsumer progress)
       throws SQLException, InterruptedException {
-    ParallelSessions.processItems(
-        database,
-        options.chooseConnectionCount(database.getNodeCount()),
-        selectRanges(part),
-        (session, blocks) -> {
-          for (GeneratedTable table : GeneratedTable.HISTORY_TABLES) {
-            loadHistoryRows(session, table, table.getTableName(), blocks);
-          }
-          progress.accept(dataset.countTickets(blocks));
-        });
+    Map<GeneratedTable, String> tableNames = new EnumMap<>(GeneratedTable.class);
+    GeneratedTable.HISTORY_TABLES.forEach(table -> tableNames.put(table, table.getTableName()));
+    loadBlocks(dataset.getAllBlocks(), part, tableNames, progress);
   }
 
   /**
    * Loads the first {@link LoadOptions#bulkTicketCount} history tickets, rounded up to whole
-   * transactions, into a new table that is defined like {@code tickets}. Returns their count.
+   * blocks, into a new table that is defined like {@code tickets}. Returns their count.
    */
   public long loadScratchTable() throws SQLException, InterruptedException {
     String prefix = "CREATE TABLE %s (".formatted(GeneratedTable.TICKETS.getTableName());
@@ -101,18 +104,14 @@ public record Loader(Database database, Dataset dataset, LoadOptions options) {
               .map(statement -> statement.replace(prefix, "CREATE TABLE " + SCRATCH_TABLE + " ("))
               .toList());
     }
-    List<BlockRange> ranges =
-        selectRanges(Part.WHOLE).stream()
-            .takeWhile(
-                blocks -> dataset.countTicketsBefore(blocks.start()) < options.bulkTicketCount())
-            .toList();
-    ParallelSessions.processItems(
-        database,
-        options.chooseConnectionCount(database.getNodeCount()),
-        ranges,
-        (session, blocks) ->
-            loadHistoryRows(session, GeneratedTable.TICKETS, SCRATCH_TABLE, blocks));
-    return ranges.stream().mapToLong(dataset::countTickets).sum();
+    int blockCount = 0;
+    while (blockCount < dataset.getAllBlocks().end()
+        && dataset.countTicketsBefore(blockCount) < options.bulkTicketCount()) {
+      blockCount++;
+    }
+    BlockRange blocks = new BlockRange(0, blockCount);
+    loadBlocks(blocks, Part.WHOLE, Map.of(GeneratedTable.TICKETS, SCRATCH_TABLE), _ -> {});
+    return dataset.countTickets(blocks);
   }
 
   /** Settles draw 39 and builds a peer's indexes. All parts of the history must be loaded. */
@@ -123,46 +122,90 @@ public record Loader(Database database, Dataset dataset, LoadOptions options) {
     }
   }
 
-  private List<BlockRange> selectRanges(Part part) {
+  /** Parts divide the fragments among themselves, or the ranges if there are too few of those. */
+  private void loadBlocks(
+      BlockRange blocks, Part part, Map<GeneratedTable, String> tableNames, LongConsumer progress)
+      throws SQLException, InterruptedException {
+    int fragmentCount = countFragments();
+    boolean dividesFragments = fragmentCount >= part.count();
+    List<BlockRange> ranges = splitBlocks(blocks, fragmentCount);
+    List<Integer> fragmentIds =
+        selectPositions(fragmentCount, dividesFragments ? part : Part.WHOLE).boxed().toList();
+    int streamCount =
+        options.chooseStreamCount(database.getNodeCount(), fragmentCount, fragmentIds.size());
+    new HistoryRouter(dataset, fragmentCount, fragmentIds, streamCount)
+        .routeRanges(
+            selectPositions(ranges.size(), dividesFragments ? Part.WHOLE : part)
+                .mapToObj(ranges::get)
+                .toList(),
+            (fragmentId, streamIndex, purchases) -> {
+              Integer target = fragmentCount > 1 ? fragmentId : null;
+              // A new session returns to the fragment's node after a failover has moved the last.
+              try (Session session = database.openSession(target == null ? streamIndex : target)) {
+                for (Map.Entry<GeneratedTable, String> table : tableNames.entrySet()) {
+                  loadRows(
+                      session,
+                      new Database.Destination(table.getValue(), target),
+                      writer -> table.getKey().writeRows(dataset, purchases, writer),
+                      "WHERE purchase_id = " + purchases.getFirstId());
+                }
+              }
+              progress.accept(purchases.getTicketCount());
+            });
+  }
+
+  private static IntStream selectPositions(int count, Part part) {
+    return IntStream.range(0, count).filter(part::ownsPosition);
+  }
+
+  /** Returns 1 for a system to whose fragments the loader cannot route. */
+  private int countFragments() throws SQLException, InterruptedException {
+    if (database.getDialect() != Dialect.LEPANTO) {
+      return 1;
+    }
+    SqlTemplate call = SqlTemplate.parseStatement("CALL lepanto_describe_node()");
+    try (Session session = database.openSession(0)) {
+      QueryResult node = session.runTask(connection -> call.executeQuery(connection, Map.of()));
+      return Integer.parseInt(node.rows().getFirst().getLast().toString());
+    }
+  }
+
+  /** Returns ranges that have one transaction's tickets for each fragment. */
+  private List<BlockRange> splitBlocks(BlockRange blocks, int fragmentCount) {
     int ticketBytes = TICKET_BYTES_WITHOUT_RECEIPT + dataset.getParameters().historyReceiptBytes();
     long ticketLimit = Math.min(options.transactionTickets(), MAX_TRANSACTION_BYTES / ticketBytes);
     long blockTickets = Math.max(1, dataset.countTicketsBefore(1));
-    List<BlockRange> ranges =
-        dataset.getAllBlocks().splitRange((int) Math.max(1, ticketLimit / blockTickets));
-    return IntStream.range(0, ranges.size())
-        .filter(part::ownsPosition)
-        .mapToObj(ranges::get)
-        .toList();
+    return blocks.splitRange(
+        Math.clamp(ticketLimit * fragmentCount / blockTickets, 1, dataset.getAllBlocks().end()));
   }
 
-  private void loadHistoryRows(
-      Session session, GeneratedTable table, String tableName, BlockRange blocks)
-      throws SQLException, InterruptedException {
-    long firstId = dataset.countTicketsBefore(blocks.start()) + 1;
-    loadRows(session, table, tableName, blocks, "WHERE purchase_id = " + firstId);
-  }
-
-  /** Runs one COPY. {@code outcomeClause} selects a row that exists only once it has committed. */
+  /**
+   * Runs one COPY unless it has committed before. {@code outcomeClause} selects a row that exists
+   * only then.
+   */
   private void loadRows(
       Session session,
-      GeneratedTable table,
-      String tableName,
-      BlockRange blocks,
+      Database.Destination destination,
+      Consumer<RowWriter> rows,
       String outcomeClause)
       throws SQLException, InterruptedException {
+    SqlTemplate outcome =
+        SqlTemplate.parseStatement(
+            "SELECT 1 FROM %s %s".formatted(destination.tableName(), outcomeClause));
     session.runTransaction(
         new IdempotentTransaction() {
           @Override
           public boolean applyChanges(Connection connection) throws SQLException {
-            database.appendRows(
-                connection, tableName, writer -> table.writeRows(dataset, blocks, writer));
+            // A peer has no index during the load.
+            if (database.getDialect() != Dialect.LEPANTO || !isCommitted(connection)) {
+              database.appendRows(connection, destination, rows);
+            }
             return true;
           }
 
           @Override
           public boolean isCommitted(Connection connection) throws SQLException {
-            String query = "SELECT 1 FROM %s %s".formatted(tableName, outcomeClause);
-            return SqlTemplate.parseStatement(query).hasRows(connection, Map.of());
+            return outcome.hasRows(connection, Map.of());
           }
         });
   }

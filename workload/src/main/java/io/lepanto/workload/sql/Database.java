@@ -9,6 +9,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A system that runs the workload. Thread-safe, but each session belongs to one thread. */
 public sealed interface Database extends AutoCloseable permits ServerDatabase, DuckDbDatabase {
@@ -23,8 +24,16 @@ public sealed interface Database extends AutoCloseable permits ServerDatabase, D
   ReportSession openReportSession(int nodeIndex) throws SQLException, InterruptedException;
 
   /** Appends the rows that {@code rows} writes to a table, as one transaction. */
-  void appendRows(Connection connection, String tableName, Consumer<RowWriter> rows)
+  void appendRows(Connection connection, Destination destination, Consumer<RowWriter> rows)
       throws SQLException;
+
+  default void appendRows(Connection connection, String tableName, Consumer<RowWriter> rows)
+      throws SQLException {
+    appendRows(connection, new Destination(tableName, null), rows);
+  }
+
+  /** A table, and on Lepanto the fragment of all rows if that is known. */
+  record Destination(String tableName, @Nullable Integer fragmentId) {}
 
   @Override
   void close() throws SQLException;

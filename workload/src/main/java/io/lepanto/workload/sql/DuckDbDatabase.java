@@ -43,10 +43,10 @@ public final class DuckDbDatabase implements Database {
   }
 
   @Override
-  public void appendRows(Connection connection, String tableName, Consumer<RowWriter> rows)
+  public void appendRows(Connection connection, Destination destination, Consumer<RowWriter> rows)
       throws SQLException {
     try (DuckDBAppender appender =
-        connection.unwrap(DuckDBConnection.class).createAppender(tableName)) {
+        connection.unwrap(DuckDBConnection.class).createAppender(destination.tableName())) {
       rows.accept(new AppenderWriter(appender));
       appender.flush(); // Closing alone would swallow an error.
     } catch (UncheckedSqlException error) {

@@ -80,13 +80,17 @@ public final class ServerDatabase implements Database {
   }
 
   @Override
-  public void appendRows(Connection connection, String tableName, Consumer<RowWriter> rows)
+  public void appendRows(Connection connection, Destination destination, Consumer<RowWriter> rows)
       throws SQLException {
+    String fragment =
+        destination.fragmentId() == null ? "" : ", FRAGMENT " + destination.fragmentId();
     CopyIn copy =
         connection
             .unwrap(PGConnection.class)
             .getCopyAPI()
-            .copyIn("COPY " + tableName + " FROM STDIN WITH (FORMAT binary)");
+            .copyIn(
+                "COPY %s FROM STDIN WITH (FORMAT binary%s)"
+                    .formatted(destination.tableName(), fragment));
     BinaryCopyWriter writer = new BinaryCopyWriter(copy);
     try {
       rows.accept(writer);
