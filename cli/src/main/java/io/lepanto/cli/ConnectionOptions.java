@@ -10,12 +10,16 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that name a running cluster. */
 final class ConnectionOptions {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Pattern LOOPBACK_URL =
+      Pattern.compile("jdbc:postgresql://(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?/.*");
+  private static final Pattern TLS_PARAMETER = Pattern.compile("[?&](sslmode=|ssl=true)");
 
   @Option(
       names = "--dir",
@@ -63,11 +67,24 @@ final class ConnectionOptions {
           endpoints
               .withProperty("sslmode", "verify-full")
               .withProperty("sslrootcert", authorityFile);
+    } else {
+      endpoints.getNodeUrls().forEach(ConnectionOptions::checkTlsChoice);
     }
     return addLogin(
         endpoints,
         Objects.requireNonNullElse(
             userName, System.getenv().getOrDefault("PGUSER", defaultUserName)));
+  }
+
+  /** By default pgjdbc verifies no server, and falls back to plaintext. */
+  private static void checkTlsChoice(String nodeUrl) {
+    if (!LOOPBACK_URL.matcher(nodeUrl).matches() && !TLS_PARAMETER.matcher(nodeUrl).find()) {
+      // The query string may hold a password.
+      throw new IllegalArgumentException(
+          ("url=%s is not on loopback: give --ca-file to verify the server, or choose a mode in the"
+                  + " URL, such as ?sslmode=require to encrypt without verifying")
+              .formatted(nodeUrl.replaceFirst("\\?.*", "")));
+    }
   }
 
   private ClusterEndpoints addLogin(ClusterEndpoints servers, String user) throws IOException {

@@ -7,10 +7,19 @@ import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
+import java.util.Arrays;
 import java.util.HexFormat;
 
 /** The formats of bytea. Text input is hex or escaped, and text output is hex. */
 final class ByteaCodec extends BytesCodec {
+  /** The value of each hexadecimal digit, and -1 for every other byte. */
+  private static final int[] DIGIT_VALUES = new int[256];
+
+  static {
+    Arrays.setAll(
+        DIGIT_VALUES, code -> HexFormat.isHexDigit(code) ? HexFormat.fromHexDigit(code) : -1);
+  }
+
   ByteaCodec(DataType type) {
     super(type);
   }
@@ -27,14 +36,17 @@ final class ByteaCodec extends BytesCodec {
 
   @Override
   public Object parseText(byte[] source, int offset, int length) {
-    byte[] decoded = new byte[length];
-    return ByteString.copyOf(decoded, 0, decode(source, offset, length, decoded, 0));
+    byte[] decoded = new byte[getMaxDecodedLength(source, offset, length)];
+    int decodedLength = decode(source, offset, length, decoded, 0);
+    return decodedLength == decoded.length
+        ? ByteString.wrap(decoded)
+        : ByteString.copyOf(decoded, 0, decodedLength);
   }
 
   @Override
   public void parseText(byte[] source, int offset, int length, ColumnVector target, int index) {
     BytesVector vector = (BytesVector) target;
-    int start = vector.allocateValue(index, isHex(source, offset, length) ? length / 2 : length);
+    int start = vector.allocateValue(index, getMaxDecodedLength(source, offset, length));
     vector.getLengths()[index] = decode(source, offset, length, vector.getData(), start) - start;
   }
 
@@ -47,6 +59,10 @@ final class ByteaCodec extends BytesCodec {
   void writeText(byte[] source, int offset, int length, BinaryWriter output) {
     Formats.writeAscii("\\x", output);
     writeHex(source, offset, length, output);
+  }
+
+  private static int getMaxDecodedLength(byte[] source, int offset, int length) {
+    return isHex(source, offset, length) ? length / 2 - 1 : length;
   }
 
   private static boolean isHex(byte[] source, int offset, int length) {
@@ -80,6 +96,23 @@ final class ByteaCodec extends BytesCodec {
   }
 
   private static int decodeHex(byte[] source, int offset, int end, byte[] target, int position) {
+    int pairCount = (end - offset) / 2;
+    int invalidBits = (end - offset) % 2 == 0 ? 0 : -1;
+    for (int pair = 0; pair < pairCount; pair++) {
+      int value =
+          DIGIT_VALUES[source[offset + 2 * pair] & 0xFF] << 4
+              | DIGIT_VALUES[source[offset + 2 * pair + 1] & 0xFF];
+      invalidBits |= value;
+      target[position + pair] = (byte) value;
+    }
+    return invalidBits >= 0
+        ? position + pairCount
+        : decodeSpacedHex(source, offset, end, target, position);
+  }
+
+  /** Accepts white space between pairs of digits, and reports any other character. */
+  private static int decodeSpacedHex(
+      byte[] source, int offset, int end, byte[] target, int position) {
     int index = Formats.skipSpaces(source, offset, end);
     while (index < end) {
       int highDigit = decodeHexDigit(source[index]);

@@ -16,8 +16,8 @@ public interface ClientConnection {
   /** Returns the client's IP address as text. Any thread may call it. */
   String getClientAddress();
 
-  /** Stops or resumes reading. Requests that were already read still arrive. */
-  void setReadEnabled(boolean isEnabled);
+  /** Reports a change in the size of the session's queued requests, so that reading can pause. */
+  void changeQueuedBytes(long change);
 
   /** Closes the connection, after sending what its socket accepts without waiting. */
   void close();

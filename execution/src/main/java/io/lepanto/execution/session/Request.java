@@ -13,6 +13,11 @@ public sealed interface Request extends Step {
     return 0;
   }
 
+  /** Adds the approximate size of the request's objects to that of its payload. */
+  default long estimateHeapBytes() {
+    return 64L + getPayloadBytes();
+  }
+
   /** A simple query: any number of statements, followed by an implied {@link Sync}. */
   record Query(String sql) implements Request {
     @Override

@@ -71,9 +71,11 @@ public final class Session {
 
   /** Queues {@code request}, and serves it at once unless the session is waiting. */
   public void submitRequest(Request request) {
+    if (isClosed) {
+      return;
+    }
     if (isBetweenTransactions
         && !isWaiting
-        && !isClosed
         && state.requests.isEmpty()
         && connection.isWritable()) {
       addToKeyedTransaction(request);
@@ -88,6 +90,20 @@ public final class Session {
     } else {
       runSteps();
     }
+  }
+
+  /**
+   * Tells the session whether the next requests have waited too long in an overload. If so, and the
+   * session has no work in progress, their first keyed statement fails with 57P03 at Bind.
+   */
+  public void setOverloaded(boolean isOverloaded) {
+    state.refusesNextTransaction =
+        isOverloaded
+            && !isWaiting
+            && !isSkippingToSync
+            && keyedTransaction == null
+            && keyedPipeline.isEmpty();
+    isBetweenTransactions &= !state.refusesNextTransaction;
   }
 
   /** Tells the session that {@link ClientConnection#isWritable} has become true. */
@@ -106,6 +122,7 @@ public final class Session {
       isClosed = true;
       state.stopWork();
       state.closeTimers();
+      state.requests.discardRequests();
       statementTimer.close();
       onClose.run();
     }

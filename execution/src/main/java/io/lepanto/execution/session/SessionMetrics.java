@@ -12,6 +12,7 @@ public final class SessionMetrics {
     DATAFLOW_STATEMENTS("Statements that ran as a parallel dataflow"),
     PLANS_COMPILED("Statements analyzed and optimized because no cached plan was current"),
     TRANSACTION_RETRIES("Transactions that a session repeated after a serialization failure"),
+    OVERLOAD_REFUSALS("Transactions refused because the node's event loop was overloaded"),
     ERRORS("Errors sent to clients");
 
     private final String description;

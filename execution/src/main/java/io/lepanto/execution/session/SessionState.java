@@ -1,7 +1,9 @@
 package io.lepanto.execution.session;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.ErrorReport;
+import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.type.DateTimes;
 import io.lepanto.execution.function.StatementContext;
@@ -34,6 +36,9 @@ final class SessionState {
   final Portals portals = new Portals();
   final ResponseQueue responses;
   final ReplayLog replayLog;
+
+  /** See {@link Session#setOverloaded}. */
+  boolean refusesNextTransaction;
 
   private final SessionTimer clientTimer;
   private final SessionTimer preemptionTimer;
@@ -70,6 +75,24 @@ final class SessionState {
 
   Settings getSettings() {
     return transaction.getSettings();
+  }
+
+  /** Fails if {@code query} would begin a keyed transaction that an overloaded node refuses. */
+  void checkAdmission(@Nullable CompiledQuery query) {
+    if (refusesNextTransaction && query != null && query.keyed() != null && !transaction.isOpen()) {
+      refusesNextTransaction = false;
+      services.metrics().countEvent(SessionMetrics.Event.OVERLOAD_REFUSALS);
+      // Clients recognize the start of the message, and back off instead of reconnecting.
+      String message =
+          "node "
+              + services.environment().nodeId()
+              + " is overloaded, and the transaction was not applied";
+      throw new DatabaseException(
+          new ErrorReport(
+              SqlState.CANNOT_CONNECT_NOW,
+              message,
+              Map.of(ErrorField.HINT, "Retry after a delay.")));
+    }
   }
 
   /** Returns what the session's role may see of {@code error}. */

@@ -44,6 +44,7 @@ final class StatementBinder {
     return compileStatement(
         statement,
         query -> {
+          state.checkAdmission(query);
           StatementShape shape = describeShape(statement, query);
           if (!shape.parameterTypes().isEmpty()) {
             throw new DatabaseException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
@@ -88,6 +89,7 @@ final class StatementBinder {
     return compileStatement(
         prepared.statement(),
         query -> {
+          state.checkAdmission(query);
           List<@Nullable Object> parameters =
               prepared.bindParameters(bind, query, state.getSettings().getTimeZone());
           state.portals.addPortal(

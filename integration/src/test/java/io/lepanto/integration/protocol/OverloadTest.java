@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.integration.Clusters;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,10 +13,13 @@ import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A held lock stands in for a fragment that does not keep up. */
 final class OverloadTest {
   /** More than a gateway of a two-node cluster may always have outstanding at one fragment. */
   private static final int WAITER_COUNT = 260;
@@ -23,8 +28,70 @@ final class OverloadTest {
   private static final Message INCREMENT =
       Message.createQuery("UPDATE counter SET amount = amount + 1 WHERE id = 0");
 
+  /** Fewer than a fragment may have outstanding, so that only the gateway's queue refuses. */
+  private static final int SATURATING_CLIENT_COUNT = 250;
+
+  private static final int REFUSAL_COUNT = 200;
+
   @TempDir Path directory;
 
+  /** Hashing a parameter makes each transaction cost its gateway a millisecond or more. */
+  @Test
+  @Timeout(180)
+  void refusesWhenEventLoopIsSaturatedAndAppliesOnlyAcknowledgedTransactions() throws Exception {
+    try (LocalCluster cluster = Clusters.startStableCluster(directory, 2, 384);
+        WireClient observer = WireClient.connect(cluster, 0);
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      observer.runQuery("CREATE TABLE entries (id bigint PRIMARY KEY, digest text)");
+      AtomicLong lastId = new AtomicLong();
+      AtomicInteger refusalCount = new AtomicInteger();
+      List<WireClient> clients = new ArrayList<>();
+      while (clients.size() < SATURATING_CLIENT_COUNT) {
+        clients.add(WireClient.connect(cluster, 1));
+      }
+      List<Future<Long>> idSums = new ArrayList<>();
+      for (WireClient client : clients) {
+        idSums.add(executor.submit(() -> insertUntilRefused(client, lastId, refusalCount)));
+      }
+      long expectedSum = 0;
+      for (Future<Long> idSum : idSums) {
+        expectedSum += idSum.get();
+      }
+
+      assertThat(observer.runQuery("SELECT sum(id) FROM entries"))
+          .contains("D[" + expectedSum + "]");
+    }
+  }
+
+  /** Returns the sum of the acknowledged ids, and closes {@code client}. */
+  private static long insertUntilRefused(
+      WireClient client, AtomicLong lastId, AtomicInteger refusalCount) throws IOException {
+    long idSum = 0;
+    try (client) {
+      sendLines(client, "Parse s INSERT INTO entries VALUES ($1, md5(repeat($2, 100000)))", "Sync");
+      assertThat(client.readUntilReady()).containsExactly("1", "Z I");
+      while (refusalCount.get() < REFUSAL_COUNT) {
+        long id = lastId.incrementAndGet();
+        sendLines(client, "Bind - s %d %010d".formatted(id, id), "Execute -", "Sync");
+        List<String> replies = client.readUntilReady();
+        if (replies.contains("C INSERT 0 1")) {
+          idSum += id;
+        } else {
+          assertThat(replies).containsExactly("E ERROR 57P03", "Z I");
+          refusalCount.incrementAndGet();
+        }
+      }
+    }
+    return idSum;
+  }
+
+  private static void sendLines(WireClient client, String... lines) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    new Conversation("", List.of(lines)).encodeMessages().forEach(bytes::writeBytes);
+    client.sendBytes(bytes.toByteArray());
+  }
+
+  /** A held lock stands in for a fragment that does not keep up. */
   @Test
   void refusesExcessAtOnceAndAppliesOnlyAdmittedTransactions() throws Exception {
     List<WireClient> clients = new ArrayList<>();

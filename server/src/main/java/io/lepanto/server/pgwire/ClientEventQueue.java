@@ -1,41 +1,78 @@
 package io.lepanto.server.pgwire;
 
+import io.netty.channel.Channel;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Runs the events of all clients on the node's event loop, in order, and only a few between two
  * polls of its sockets. A commit needs several messages from other nodes, each of which would
- * otherwise wait behind every client that is ready (journal/overload.md).
+ * otherwise wait behind every client that is ready.
+ *
+ * <p>In an overload, a turn begins with the events that are late, whose new transactions are
+ * refused. It then admits as many events as ever, however late, so that refusals cannot take the
+ * whole loop. See journal/overload.md.
  */
 final class ClientEventQueue {
   static final int EVENTS_PER_TURN = 32;
+  static final int LATE_EVENTS_PER_TURN = 4 * EVENTS_PER_TURN;
+
+  /** Work for one session. It must not throw. */
+  @FunctionalInterface
+  interface Event {
+    void runEvent(boolean isLate);
+  }
+
+  private record Entry(Event event, long arrivalNanos) {}
 
   private final EventExecutor loop;
+  private final OverloadDetector detector = new OverloadDetector();
 
   /** Bounded by {@link SessionLink}, which stops reading from a client with too many bytes here. */
-  private final Queue<Runnable> events = new ArrayDeque<>();
+  private final Queue<Entry> entries = new ArrayDeque<>();
 
+  private final List<Channel> unflushedChannels = new ArrayList<>();
   private int turnEventCount;
 
   ClientEventQueue(EventExecutor loop) {
     this.loop = loop;
   }
 
-  /** Runs {@code event}, which must not throw, at once if possible. Any thread may call it. */
-  void submitEvent(Runnable event) {
+  /** Runs {@code event} at once if possible. Any thread may call it. */
+  void submitEvent(Event event) {
     if (!loop.inEventLoop()) {
       loop.execute(() -> submitEvent(event));
     } else if (turnEventCount == EVENTS_PER_TURN) {
-      events.add(event);
+      entries.add(new Entry(event, loop.ticker().nanoTime()));
     } else {
       if (++turnEventCount == EVENTS_PER_TURN) {
         scheduleTurn();
       }
-      event.run();
+      event.runEvent(false);
     }
+  }
+
+  /**
+   * Flushes {@code channel} after the loop's current work. Commits complete in groups, and the
+   * writes of a group then wake a socket thread, or a client's thread, only once.
+   */
+  void scheduleFlush(Channel channel) {
+    if (unflushedChannels.isEmpty()) {
+      loop.execute(this::flushChannels);
+    }
+    unflushedChannels.add(channel);
+  }
+
+  private void flushChannels() {
+    // A flush can make a channel writable, whose session then adds it again.
+    for (int index = 0; index < unflushedChannels.size(); index++) {
+      unflushedChannels.get(index).flush();
+    }
+    unflushedChannels.clear();
   }
 
   /** Unlike a submitted task, a scheduled one cannot run again before the sockets are polled. */
@@ -44,13 +81,23 @@ final class ClientEventQueue {
   }
 
   private void runTurn() {
-    for (int count = 0; count < EVENTS_PER_TURN && !events.isEmpty(); count++) {
-      events.remove().run();
+    long nanos = loop.ticker().nanoTime();
+    for (int count = 0; count < LATE_EVENTS_PER_TURN && isOldestLate(nanos); count++) {
+      entries.remove().event().runEvent(true);
     }
-    if (events.isEmpty()) {
+    for (int count = 0; count < EVENTS_PER_TURN && !entries.isEmpty(); count++) {
+      entries.remove().event().runEvent(false);
+    }
+    if (entries.isEmpty()) {
       turnEventCount = 0;
+      detector.recordEmptyQueue();
     } else {
       scheduleTurn();
     }
+  }
+
+  private boolean isOldestLate(long nanos) {
+    Entry oldest = entries.peek();
+    return oldest != null && detector.recordDelay(nanos - oldest.arrivalNanos(), nanos);
   }
 }

@@ -43,7 +43,6 @@ final class SessionHandler extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
     List<Request> requests = new ArrayList<>();
-    int startIndex = input.readerIndex();
     DatabaseException violation = null;
     try {
       while (channel.isActive() && hasRequest(input)) {
@@ -56,7 +55,7 @@ final class SessionHandler extends ByteToMessageDecoder {
     }
     if (!requests.isEmpty()) {
       messageCount += requests.size();
-      link.submitRequests(requests, input.readerIndex() - startIndex);
+      link.submitRequests(requests);
     }
     if (!input.isReadable()) {
       return;

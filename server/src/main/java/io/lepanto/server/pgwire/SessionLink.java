@@ -10,7 +10,7 @@ import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,23 +18,28 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Connects a channel to its {@link Session}, which runs on the node's event loop. Events reach it
- * in order, and reading pauses while too many bytes are on their way.
+ * in order, and reading pauses while too many of its requests, or of the whole node's, are queued.
  */
 final class SessionLink implements ClientConnection {
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionLink.class);
-  private static final int MAX_CROSSING_BYTES = 256 << 10;
+  private static final int MAX_QUEUED_BYTES = 1 << 20;
 
   private final Channel channel;
   private final ClientEventQueue events;
-  private final AtomicInteger crossingBytes = new AtomicInteger();
-  private volatile boolean acceptsRequests = true;
+  private final ConnectionLimits limits;
+
+  /** The size of the requests in the event queue and in the session's queue. */
+  private final AtomicLong queuedBytes = new AtomicLong();
+
+  private volatile boolean isReadingPaused;
 
   /** Confined to the event loop. Null if the node has refused the session. */
   private @Nullable Session session;
 
-  SessionLink(Channel channel, ClientEventQueue events) {
+  SessionLink(Channel channel, ClientEventQueue events, ConnectionLimits limits) {
     this.channel = channel;
     this.events = events;
+    this.limits = limits;
   }
 
   /** Opens the session with {@code opener}, or sends its error and closes the channel. */
@@ -49,15 +54,15 @@ final class SessionLink implements ClientConnection {
         });
   }
 
-  void submitRequests(List<Request> requests, int byteCount) {
-    if (crossingBytes.addAndGet(byteCount) > MAX_CROSSING_BYTES) {
-      updateReading();
-    }
-    runOnSessionLoop(
-        () -> {
-          passRequests(requests);
-          if (crossingBytes.getAndAdd(-byteCount) > MAX_CROSSING_BYTES) {
-            updateReading();
+  void submitRequests(List<Request> requests) {
+    long byteCount = estimateHeapBytes(requests);
+    changeQueuedBytes(byteCount);
+    submitEvent(
+        isLate -> {
+          try {
+            passRequests(requests, isLate);
+          } finally {
+            changeQueuedBytes(-byteCount);
           }
         });
   }
@@ -77,7 +82,7 @@ final class SessionLink implements ClientConnection {
         () -> {
           closeSession();
           if (error == null) {
-            channel.close();
+            close();
           } else {
             MessageWriter.sendFatalError(channel, error);
           }
@@ -101,7 +106,8 @@ final class SessionLink implements ClientConnection {
     for (Response response : responses) {
       writer.writeResponse(response);
     }
-    channel.writeAndFlush(buffer, channel.voidPromise());
+    channel.write(buffer, channel.voidPromise());
+    events.scheduleFlush(channel);
   }
 
   @Override
@@ -117,36 +123,64 @@ final class SessionLink implements ClientConnection {
   }
 
   @Override
-  public void setReadEnabled(boolean isEnabled) {
-    acceptsRequests = isEnabled;
-    updateReading();
+  public void changeQueuedBytes(long change) {
+    queuedBytes.addAndGet(change);
+    limits.changeQueuedBytes(change);
+    if (isReadingPaused != mustPauseReading()) {
+      updateReading();
+    }
   }
 
   @Override
   public void close() {
-    channel.close();
+    channel.flush().close();
   }
 
-  private void passRequests(List<Request> requests) {
+  private static long estimateHeapBytes(List<Request> requests) {
+    long byteCount = 0;
+    for (Request request : requests) {
+      byteCount += request.estimateHeapBytes();
+    }
+    return byteCount;
+  }
+
+  private void passRequests(List<Request> requests, boolean isLate) {
+    if (session != null) {
+      session.setOverloaded(isLate);
+    }
     for (int index = 0; index < requests.size() && session != null; index++) {
       session.submitRequest(requests.get(index));
     }
   }
 
+  /** A connection without queued requests always reads, so no other one has to resume it. */
+  private boolean mustPauseReading() {
+    long byteCount = queuedBytes.get();
+    return byteCount > MAX_QUEUED_BYTES || (byteCount > 0 && limits.isQueueFull());
+  }
+
   private void updateReading() {
-    if (channel.eventLoop().inEventLoop()) {
-      channel.config().setAutoRead(acceptsRequests && crossingBytes.get() <= MAX_CROSSING_BYTES);
-    } else {
+    if (!channel.eventLoop().inEventLoop()) {
       channel.eventLoop().execute(this::updateReading);
+      return;
     }
+    // The event loop may have changed the count, and compared it with the previous flag.
+    while (isReadingPaused != mustPauseReading()) {
+      isReadingPaused = !isReadingPaused;
+    }
+    channel.config().setAutoRead(!isReadingPaused);
   }
 
   private void runOnSessionLoop(Runnable action) {
+    submitEvent(_ -> action.run());
+  }
+
+  private void submitEvent(ClientEventQueue.Event event) {
     try {
       events.submitEvent(
-          () -> {
+          isLate -> {
             try {
-              action.run();
+              event.runEvent(isLate);
             } catch (RuntimeException | Error defect) {
               channel.pipeline().fireExceptionCaught(defect);
             }

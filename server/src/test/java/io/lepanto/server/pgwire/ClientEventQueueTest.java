@@ -16,7 +16,7 @@ final class ClientEventQueueTest {
     List<Integer> expected = IntStream.range(0, 100).boxed().toList();
     List<Integer> actual = new ArrayList<>();
 
-    expected.forEach(index -> queue.submitEvent(() -> actual.add(index)));
+    expected.forEach(index -> queue.submitEvent(_ -> actual.add(index)));
     assertThat(actual).hasSize(ClientEventQueue.EVENTS_PER_TURN);
     expected.forEach(_ -> channel.runPendingTasks());
 

@@ -18,7 +18,7 @@ final class SessionHandlerTest {
 
   SessionHandlerTest() {
     channel.freezeTime();
-    SessionLink link = new SessionLink(channel, new ClientEventQueue(channel.eventLoop()));
+    SessionLink link = new SessionLink(channel, new ClientEventQueue(channel.eventLoop()), limits);
     channel.pipeline().addLast(new SessionHandler(channel, link, limits));
   }
 

@@ -45,7 +45,9 @@ final class LocalTerminals implements TerminalGroup {
   private volatile boolean isStopping;
 
   LocalTerminals(ServerDatabase database, Dataset dataset, SalesOptions options, Part part) {
-    endpoints = limitStatementCache(database.getEndpoints(), options);
+    endpoints =
+        limitStatementCache(database.getEndpoints(), options)
+            .withProperty("sslfactory", SharedTlsFactory.class.getName());
     KeyDerivationCache.installCache();
     this.part = part;
     retryPolicy = options.retryPolicy();
