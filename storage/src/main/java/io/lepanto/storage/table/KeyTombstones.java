@@ -4,18 +4,26 @@ import io.lepanto.common.type.ByteString;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.LongVector;
 import io.lepanto.storage.segment.SegmentReader;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** The tombstones of a {@link Memtable}. One thread adds them. */
+/**
+ * The tombstones of a {@link Memtable}. One thread adds them. Updates and point reads use a hash
+ * table, and the keys are sorted only when a scan or a flush needs their order.
+ */
 public final class KeyTombstones implements Tombstones {
   private final long generation;
-  private final NavigableMap<ByteString, Tombstone> tombstones = new ConcurrentSkipListMap<>();
+  private final Map<ByteString, Tombstone> tombstones = new ConcurrentHashMap<>();
   private final AtomicInteger count = new AtomicInteger();
 
-  private record Tombstone(long timestamp, int number) {}
+  /** The oldest tombstones in key order. Guarded by this, and replaced but never changed. */
+  private List<Tombstone> sorted = List.of();
+
+  private record Tombstone(ByteString key, long timestamp, int number) {}
 
   KeyTombstones(long generation) {
     this.generation = generation;
@@ -23,7 +31,7 @@ public final class KeyTombstones implements Tombstones {
 
   /** Adds a tombstone unless the key has one: older runs can only hold what the first deleted. */
   void addKey(ByteString key, long timestamp) {
-    if (tombstones.putIfAbsent(key, new Tombstone(timestamp, count.get())) == null) {
+    if (tombstones.putIfAbsent(key, new Tombstone(key, timestamp, count.get())) == null) {
       count.incrementAndGet();
     }
   }
@@ -48,12 +56,11 @@ public final class KeyTombstones implements Tombstones {
   public void visitBatches(SegmentReader reader, int from, int to, BatchVisitor visitor) {
     BytesVector keys = new BytesVector();
     LongVector timestamps = new LongVector();
-    for (Map.Entry<ByteString, Tombstone> entry : tombstones.entrySet()) {
-      Tombstone tombstone = entry.getValue();
+    for (Tombstone tombstone : sortTombstones(to)) {
       if (tombstone.number() < from || tombstone.number() >= to) {
         continue;
       }
-      byte[] key = entry.getKey().getBytes();
+      byte[] key = tombstone.key().getBytes();
       if (keys.getSize() > 0 && keys.getData()[0] != key[0]) {
         visitor.visitBatch(keys, timestamps);
         keys.clear();
@@ -65,5 +72,23 @@ public final class KeyTombstones implements Tombstones {
     if (keys.getSize() > 0) {
       visitor.visitBatch(keys, timestamps);
     }
+  }
+
+  /** Returns at least the first {@code minCount} tombstones, in key order. */
+  private synchronized List<Tombstone> sortTombstones(int minCount) {
+    int sortedCount = sorted.size();
+    int endNumber = Math.min(minCount, count.get());
+    if (sortedCount < endNumber) {
+      List<Tombstone> extended = new ArrayList<>(sorted);
+      for (Tombstone tombstone : tombstones.values()) {
+        if (tombstone.number() >= sortedCount && tombstone.number() < endNumber) {
+          extended.add(tombstone);
+        }
+      }
+      // The merge sort takes the sorted prefix as one run.
+      extended.sort(Comparator.comparing(Tombstone::key));
+      sorted = extended;
+    }
+    return sorted;
   }
 }

@@ -340,7 +340,7 @@ final class OpenTransaction implements Transaction {
             getSnapshotTimestamp(),
             procedure,
             ReadSet.EMPTY,
-            new Step.Continue());
+            new Step.Continue(snapshot != null && snapshot.skippedFragmentIds().isEmpty()));
     return node.router()
         .sendOnce(Messages.EXECUTE, request, PrimaryRouter.REQUEST_TIMEOUT)
         .thenApply(

@@ -69,8 +69,12 @@ public final class Messages {
 
   /** What a participant does after a procedure that has not failed. */
   public sealed interface Step {
-    /** Stays open for more requests. */
-    record Continue() implements Step {}
+    /**
+     * Stays open for more requests.
+     *
+     * @param hasCompleteSnapshot whether the transaction has a snapshot that skipped no fragment
+     */
+    record Continue(boolean hasCompleteSnapshot) implements Step {}
 
     /** Ends without committing, because another fragment's procedure has failed. */
     record Discard() implements Step {}

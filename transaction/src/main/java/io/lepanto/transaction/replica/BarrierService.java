@@ -71,7 +71,8 @@ final class BarrierService {
             });
   }
 
-  private CompletableFuture<?> advanceClock(long timestamp) {
+  /** Completes once every later record of the fragment lies above {@code timestamp}. */
+  CompletableFuture<?> advanceClock(long timestamp) {
     term.node().clock().observeTimestamp(timestamp);
     if (state.getClock() >= timestamp) {
       return CompletableFuture.allOf();

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A primary's side of the commit protocol. Every answer follows a log record or a confirmation of
- * the epoch, so a deposed primary reports nothing that it has read.
+ * the epoch, or shows only its transaction's snapshot, so a deposed primary reports nothing stale.
  */
 final class CommitService {
   private final Term term;
@@ -142,13 +142,22 @@ final class CommitService {
 
     private void takeStep() {
       switch (request.step()) {
-        case Step.Continue _ when result == null -> sendAnswer(NO_TIMESTAMP);
+        case Step.Continue step when result == null || hasReadSnapshot(step) ->
+            sendAnswer(NO_TIMESTAMP);
         case Step.Continue _ -> afterConfirmation(() -> sendAnswer(NO_TIMESTAMP));
         case Step.Discard _ -> finishWithoutRecord();
         case Step.Validate _ -> validate(() -> sendAnswer(NO_TIMESTAMP));
         case Step.Prepare step -> validate(() -> prepare(step));
         case Step.Commit step -> validate(() -> commit(step));
       }
+    }
+
+    /**
+     * A run fails at any row that has changed since the snapshot, and waits for prepared writes. So
+     * on a copy that has applied the log up to the snapshot, it returns that snapshot's rows.
+     */
+    private boolean hasReadSnapshot(Step.Continue step) {
+      return step.hasCompleteSnapshot() && term.state().getClock() >= request.snapshotTimestamp();
     }
 
     private void validate(Runnable next) {

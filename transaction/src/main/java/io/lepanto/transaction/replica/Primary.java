@@ -23,14 +23,15 @@ record Primary(
     ParticipantTable participants = new ParticipantTable(term);
     CommitService commits = new CommitService(term, participants, handler);
     Supervisor supervisor = new Supervisor(term, participants, commits);
+    BarrierService barriers = new BarrierService(term, commits);
     commits.recoverTransactions();
     supervisor.ensureRunning();
     return new Primary(
         term,
         participants,
         commits,
-        new BarrierService(term, commits),
-        new ReadService(term, participants, snapshots, handler),
+        barriers,
+        new ReadService(term, participants, barriers, snapshots, handler),
         new BulkWriteService(term, participants, snapshots),
         supervisor,
         new OpenWork(term, participants));

@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs read-only procedures at a primary. They take no locks, so they delay no writer. */
 record ReadService(
-    Term term, ParticipantTable participants, SnapshotReader snapshots, ProcedureHandler handler) {
+    Term term,
+    ParticipantTable participants,
+    BarrierService barriers,
+    SnapshotReader snapshots,
+    ProcedureHandler handler) {
   /** Ends a read whose cold blocks keep evicting each other from the cache. */
   private static final Duration REPEAT_TIMEOUT = Duration.ofMinutes(1);
 
@@ -46,11 +50,12 @@ record ReadService(
           .thenCompose(_ -> result)
           .thenApply(value -> new ReadAnswer(value, List.of()));
     }
-    if (term.state().getClock() >= snapshot.timestamp()
-        && snapshot.skippedFragmentIds().isEmpty()) {
+    if (snapshot.skippedFragmentIds().isEmpty()) {
       // Later records lie above the snapshot, so only a prepared write can still change its rows.
-      CompletableFuture<ReadAnswer> answer = repeatRun(() -> readWithoutBarrier(request, snapshot));
-      return answer.exceptionallyCompose(_ -> readAfterBarrier(request, snapshot));
+      return barriers
+          .advanceClock(snapshot.timestamp())
+          .thenCompose(_ -> repeatRun(() -> readWithoutBarrier(request, snapshot)))
+          .exceptionallyCompose(_ -> readAfterBarrier(request, snapshot));
     }
     return readAfterBarrier(request, snapshot);
   }
