@@ -48,6 +48,15 @@ public final class ClusterEndpoints {
     return new ClusterEndpoints(nodeUrls, Map.of("prepareThreshold", "1"));
   }
 
+  /** Returns a copy whose nodes send progress messages, which a {@link ConnectionSlot} observes. */
+  ClusterEndpoints withProgressMessages() {
+    String options = properties.getOrDefault("options", "") + " -c lepanto.progress_messages=on";
+    return withProperty("options", options.strip())
+        .withProperty(
+            "socketFactory",
+            properties.getOrDefault("socketFactory", MonitoredSocketFactory.class.getName()));
+  }
+
   /** Returns a copy with one more pgjdbc property. A parameter in the URL takes precedence. */
   public ClusterEndpoints withProperty(String name, String value) {
     Map<String, String> newProperties = new HashMap<>(properties);

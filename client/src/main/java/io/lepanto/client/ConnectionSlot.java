@@ -23,6 +23,7 @@ final class ConnectionSlot {
   private volatile int nodeIndex;
   private volatile @Nullable Connection connection;
   private volatile boolean isClosed;
+  private volatile long lastActivityNanos;
 
   ConnectionSlot(ClusterEndpoints endpoints, int nodeIndex, Duration attemptTimeout) {
     this.endpoints = endpoints;
@@ -48,6 +49,15 @@ final class ConnectionSlot {
 
   boolean tryAcquire() {
     return isAcquired.compareAndSet(false, true);
+  }
+
+  void recordActivity() {
+    lastActivityNanos = System.nanoTime();
+  }
+
+  /** Returns when the last attempt started or, if that is later, when bytes last arrived. */
+  long getLastActivityNanos() {
+    return lastActivityNanos;
   }
 
   void releaseSlot() {
@@ -125,7 +135,8 @@ final class ConnectionSlot {
   private Connection openConnection(int targetIndex) throws SQLException {
     Duration connectTimeout =
         attemptTimeout.compareTo(MAX_CONNECT_TIMEOUT) < 0 ? attemptTimeout : MAX_CONNECT_TIMEOUT;
-    return endpoints.openConnection(targetIndex, connectTimeout, attemptTimeout);
+    return ScopedValue.where(MonitoredSocketFactory.READ_LISTENER, this::recordActivity)
+        .call(() -> endpoints.openConnection(targetIndex, connectTimeout, attemptTimeout));
   }
 
   private void adoptConnection(Connection newConnection) {

@@ -15,13 +15,23 @@ public enum ErrorClass {
   /** Not applied, and a retry would fail in the same way. */
   REJECTION;
 
-  private static final Pattern OVERLOAD = Pattern.compile("fragment \\d+ is overloaded");
+  private static final Pattern OVERLOAD = Pattern.compile("(fragment|node) \\d+ is overloaded");
+  private static final Pattern NODE_OVERLOAD = Pattern.compile("node \\d+ is overloaded");
 
-  /** Returns whether {@code error} refuses load, which another node would refuse as well. */
+  /** Returns whether {@code error} refuses load, so that a prompt retry would add to the cause. */
   static boolean isOverload(@Nullable SQLException error) {
+    return isRefusal(error, OVERLOAD);
+  }
+
+  /** Returns whether {@code error} refuses load that another gateway might accept. */
+  static boolean isNodeOverload(@Nullable SQLException error) {
+    return isRefusal(error, NODE_OVERLOAD);
+  }
+
+  private static boolean isRefusal(@Nullable SQLException error, Pattern messagePattern) {
     return error != null
         && classifyError(error) == UNAVAILABLE
-        && OVERLOAD.matcher(String.valueOf(error.getMessage())).find();
+        && messagePattern.matcher(String.valueOf(error.getMessage())).find();
   }
 
   public static ErrorClass classifyError(SQLException error) {

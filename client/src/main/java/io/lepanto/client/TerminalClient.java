@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs idempotent transactions to a definite outcome while nodes fail.
  *
- * <p>An attempt that fails with a retryable error is repeated. One that stays unanswered for the
+ * <p>An attempt that fails with a retryable error is repeated. One whose node is silent for the
  * hedge delay is repeated on the standby connection, and the first answer counts. If an attempt is
  * rejected while another one is unanswered or has an unknown outcome, the other may have committed,
  * so the client reads the outcome before it reports the rejection.
@@ -51,13 +51,14 @@ public final class TerminalClient implements AutoCloseable {
   private long smoothedLatencyNanos;
 
   private TerminalClient(ClusterEndpoints endpoints, int nodeIndex, RetryPolicy policy) {
-    this.endpoints = endpoints;
-    this.policy = policy;
-    slots.add(new ConnectionSlot(endpoints, nodeIndex, policy.attemptTimeout()));
     int nodeCount = endpoints.getNodeCount();
-    if (policy.hasStandby() && nodeCount > 1) {
+    boolean hasStandby = policy.hasStandby() && nodeCount > 1;
+    this.endpoints = hasStandby ? endpoints.withProgressMessages() : endpoints;
+    this.policy = policy;
+    slots.add(new ConnectionSlot(this.endpoints, nodeIndex, policy.attemptTimeout()));
+    if (hasStandby) {
       int standbyIndex = ConnectionSlot.chooseOtherNode(nodeCount, nodeIndex, nodeIndex);
-      slots.add(new ConnectionSlot(endpoints, standbyIndex, policy.attemptTimeout()));
+      slots.add(new ConnectionSlot(this.endpoints, standbyIndex, policy.attemptTimeout()));
     }
   }
 
@@ -262,13 +263,15 @@ public final class TerminalClient implements AutoCloseable {
     }
   }
 
+  private record EndedAttempt(ConnectionSlot slot, Response response) {}
+
   /** The attempts of one task, each on a virtual thread so that a silent one can be abandoned. */
   private final class HedgedCall {
     private final ConnectionTask<Boolean> task;
     private final long deadlineNanos;
-    private final BlockingQueue<Response> responses = new LinkedBlockingQueue<>();
+    private final BlockingQueue<EndedAttempt> endedAttempts = new LinkedBlockingQueue<>();
+    private final List<ConnectionSlot> pendingSlots = new ArrayList<>(2);
     private int attemptCount;
-    private int pendingCount;
     private int firstSlotIndex;
     private boolean hasUnknownOutcome;
     private @Nullable SQLException lastError;
@@ -284,7 +287,7 @@ public final class TerminalClient implements AutoCloseable {
 
     /** Whether an attempt other than the answered one may have committed. */
     boolean isInDoubt() {
-      return hasUnknownOutcome || pendingCount > 0;
+      return hasUnknownOutcome || !pendingSlots.isEmpty();
     }
 
     /** Returns the first result or rejection, or null at the deadline or once closed. */
@@ -296,19 +299,21 @@ public final class TerminalClient implements AutoCloseable {
         if (nowNanos - deadlineNanos >= 0) {
           break;
         }
+        nextAttemptNanos = deferUntilSilence(nextAttemptNanos);
         if (nowNanos - nextAttemptNanos >= 0) {
           boolean isStarted = startAttempt();
           nextAttemptNanos = nowNanos + (isStarted ? getHedgeDelayNanos() : BUSY_POLL_NANOS);
         }
         long waitNanos = deadlineNanos - nowNanos;
-        if (pendingCount < slots.size()) {
+        if (pendingSlots.size() < slots.size()) {
           waitNanos = Math.min(waitNanos, nextAttemptNanos - nowNanos);
         }
-        Response response = responses.poll(waitNanos, TimeUnit.NANOSECONDS);
-        if (response == null) {
+        EndedAttempt attempt = endedAttempts.poll(waitNanos, TimeUnit.NANOSECONDS);
+        if (attempt == null) {
           continue;
         }
-        pendingCount--;
+        pendingSlots.remove(attempt.slot());
+        Response response = attempt.response();
         lastError = response.error();
         if (response.isAnswer()) {
           smoothedLatencyNanos += (System.nanoTime() - startNanos - smoothedLatencyNanos) / 4;
@@ -316,6 +321,9 @@ public final class TerminalClient implements AutoCloseable {
         }
         hasUnknownOutcome |= response.errorClass() == ErrorClass.OUTCOME_UNKNOWN;
         if (ErrorClass.isOverload(lastError)) {
+          if (ErrorClass.isNodeOverload(lastError)) {
+            firstSlotIndex++;
+          }
           nextAttemptNanos = System.nanoTime() + chooseOverloadBackoffNanos();
           continue;
         }
@@ -328,6 +336,20 @@ public final class TerminalClient implements AutoCloseable {
         nextAttemptNanos = System.nanoTime() + chooseBackoffNanos();
       }
       return null;
+    }
+
+    /**
+     * Returns {@code attemptNanos}, or the later time at which every pending attempt has been
+     * silent for the hedge delay. A node that still sends is waiting for a failover or a backlog,
+     * which another attempt would only prolong.
+     */
+    private long deferUntilSilence(long attemptNanos) {
+      long delayNanos = 0;
+      for (ConnectionSlot slot : pendingSlots) {
+        delayNanos =
+            Math.max(delayNanos, slot.getLastActivityNanos() + getHedgeDelayNanos() - attemptNanos);
+      }
+      return attemptNanos + delayNanos;
     }
 
     /** Both nodes may be cut off from a fragment that other nodes can reach. */
@@ -349,8 +371,10 @@ public final class TerminalClient implements AutoCloseable {
         return false;
       }
       attemptCount++;
-      pendingCount++;
-      Thread.startVirtualThread(() -> responses.add(runAttempt(slot, task)));
+      pendingSlots.add(slot);
+      slot.recordActivity();
+      Thread.startVirtualThread(
+          () -> endedAttempts.add(new EndedAttempt(slot, runAttempt(slot, task))));
       return true;
     }
 

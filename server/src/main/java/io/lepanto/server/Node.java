@@ -1,5 +1,6 @@
 package io.lepanto.server;
 
+import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.io.LocalDisk;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.execution.backup.BackupService;
@@ -218,6 +219,10 @@ public final class Node implements AutoCloseable {
     if (tls != null) {
       tls.reloadFiles();
     }
+  }
+
+  EventLoop getEventLoop() {
+    return environment.eventLoop();
   }
 
   void awaitClose() {

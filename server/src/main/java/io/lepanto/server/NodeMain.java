@@ -24,7 +24,7 @@ public final class NodeMain {
    * The JVM option {@code -Dlepanto.warmUpMillis=0} trades first-request latency for a quick start.
    */
   private static final Duration WARM_UP_DURATION =
-      Duration.ofMillis(Long.getLong("lepanto.warmUpMillis", 2_000));
+      Duration.ofMillis(Long.getLong("lepanto.warmUpMillis", 4_000));
 
   /** A smaller heap has no room for the scratch cluster, and suggests many nodes on one machine. */
   private static final long MIN_WARM_UP_HEAP_BYTES = 500 << 20;

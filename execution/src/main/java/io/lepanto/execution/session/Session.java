@@ -106,6 +106,11 @@ public final class Session {
     isBetweenTransactions &= !state.refusesNextTransaction;
   }
 
+  /** Returns whether the client has asked for a sign of life while it waits for a response. */
+  public boolean expectsProgressMessages() {
+    return reportedSettings.isOn(Setting.LEPANTO_PROGRESS_MESSAGES);
+  }
+
   /** Tells the session that {@link ClientConnection#isWritable} has become true. */
   public void onWritable() {
     CompletableFuture<Void> future = writability;

@@ -37,6 +37,11 @@ enum Setting {
       "automatic", acceptChoice("automatic", "broadcast", "broadcast_probe", "repartition")),
   LC_COLLATE("C", null),
   LC_CTYPE("C", null),
+  /**
+   * Off by default, since only a client that hedges has a use for the messages. It spares such a
+   * client the hedges that would slow a failover (journal/failover-latency.md).
+   */
+  LEPANTO_PROGRESS_MESSAGES("off", acceptBoolean()),
   LOAD_SPREADING("on", acceptBoolean()),
   LOCK_PREEMPTION_TIMEOUT("30s", SettingValues.DURATION::normalizeValue),
   LOCK_TIMEOUT("0", acceptOnly("0")),
@@ -98,9 +103,9 @@ enum Setting {
     return setting;
   }
 
-  /** Returns the name in lower case. */
+  /** Returns the name in lower case. PostgreSQL accepts one with a dot, and ignores it. */
   String getKey() {
-    return name().toLowerCase(Locale.ROOT);
+    return name().toLowerCase(Locale.ROOT).replace("lepanto_", "lepanto.");
   }
 
   /** Returns the name as PostgreSQL spells it, on which drivers depend. */

@@ -19,6 +19,7 @@ record LoginServices(
     Authenticator authenticator,
     EventLoopGroup sessionLoop,
     ClientEventQueue events,
+    ProgressSender progress,
     Supplier<EventLoopGroup> socketLoops,
     SessionManager sessionManager,
     ConnectionLimits limits) {}

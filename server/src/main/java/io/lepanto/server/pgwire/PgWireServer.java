@@ -63,6 +63,7 @@ public final class PgWireServer implements AutoCloseable {
             authenticator,
             runtime.getEventLoopGroup(),
             new ClientEventQueue(runtime.getEventLoopGroup().next()),
+            new ProgressSender(runtime.getEventLoopGroup().next()),
             runtime::chooseClientGroup,
             sessionManager,
             limits);

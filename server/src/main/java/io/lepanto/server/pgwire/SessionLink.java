@@ -20,12 +20,17 @@ import org.slf4j.LoggerFactory;
  * Connects a channel to its {@link Session}, which runs on the node's event loop. Events reach it
  * in order, and reading pauses while too many of its requests, or of the whole node's, are queued.
  */
-final class SessionLink implements ClientConnection {
+final class SessionLink implements ClientConnection, ProgressSender.Recipient {
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionLink.class);
   private static final int MAX_QUEUED_BYTES = 1 << 20;
 
+  /** The protocol allows this message at any time, and drivers only record its value. */
+  private static final List<Response> PROGRESS_MESSAGE =
+      List.of(new Response.ParameterStatus("lepanto.progress_messages", "on"));
+
   private final Channel channel;
   private final ClientEventQueue events;
+  private final ProgressSender progress;
   private final ConnectionLimits limits;
 
   /** The size of the requests in the event queue and in the session's queue. */
@@ -36,7 +41,9 @@ final class SessionLink implements ClientConnection {
   /** Confined to the event loop. Null if the node has refused the session. */
   private @Nullable Session session;
 
-  SessionLink(Channel channel, ClientEventQueue events, ConnectionLimits limits) {
+  SessionLink(
+      Channel channel, ClientEventQueue events, ProgressSender progress, ConnectionLimits limits) {
+    this.progress = progress;
     this.channel = channel;
     this.events = events;
     this.limits = limits;
@@ -105,9 +112,19 @@ final class SessionLink implements ClientConnection {
     MessageWriter writer = new MessageWriter(buffer);
     for (Response response : responses) {
       writer.writeResponse(response);
+      if (response instanceof Response.Ready) {
+        progress.endWait(this);
+      }
     }
     channel.write(buffer, channel.voidPromise());
     events.scheduleFlush(channel);
+  }
+
+  @Override
+  public void sendProgress() {
+    if (session != null && channel.isWritable()) {
+      sendResponses(PROGRESS_MESSAGE);
+    }
   }
 
   @Override
@@ -147,6 +164,9 @@ final class SessionLink implements ClientConnection {
   private void passRequests(List<Request> requests, boolean isLate) {
     if (session != null) {
       session.setOverloaded(isLate);
+      if (requests.getLast() instanceof Request.Sync && session.expectsProgressMessages()) {
+        progress.startWait(this);
+      }
     }
     for (int index = 0; index < requests.size() && session != null; index++) {
       session.submitRequest(requests.get(index));

@@ -239,7 +239,9 @@ final class StartupHandler extends ByteToMessageDecoder {
           writer.writeAuthentication(AUTHENTICATION_SASL_FINAL, login.serverFinal());
           writer.writeAuthentication(AUTHENTICATION_OK, "");
         });
-    SessionLink link = new SessionLink(context.channel(), services.events(), services.limits());
+    SessionLink link =
+        new SessionLink(
+            context.channel(), services.events(), services.progress(), services.limits());
     link.openSession(
         connection -> services.sessionManager().openSession(login.role(), parameters, connection));
     SessionHandler handler = new SessionHandler(context.channel(), link, services.limits());

@@ -18,7 +18,12 @@ final class SessionHandlerTest {
 
   SessionHandlerTest() {
     channel.freezeTime();
-    SessionLink link = new SessionLink(channel, new ClientEventQueue(channel.eventLoop()), limits);
+    SessionLink link =
+        new SessionLink(
+            channel,
+            new ClientEventQueue(channel.eventLoop()),
+            new ProgressSender(channel.eventLoop()),
+            limits);
     channel.pipeline().addLast(new SessionHandler(channel, link, limits));
   }
 

@@ -11,7 +11,11 @@ final class SessionLinkTest {
   private final ConnectionLimits limits = new ConnectionLimits(NODE_BYTES, 60);
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final SessionLink link =
-      new SessionLink(channel, new ClientEventQueue(channel.eventLoop()), limits);
+      new SessionLink(
+          channel,
+          new ClientEventQueue(channel.eventLoop()),
+          new ProgressSender(channel.eventLoop()),
+          limits);
 
   @Test
   void pausesReadingWhileItsOwnQueueIsFull() {

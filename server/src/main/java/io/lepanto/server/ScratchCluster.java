@@ -1,0 +1,144 @@
+package io.lepanto.server;
+
+import io.lepanto.common.io.Disk;
+import io.lepanto.common.io.EventLoop;
+import io.lepanto.common.io.LocalDisk;
+import io.lepanto.common.io.RateLimiter;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The cluster of the {@link WarmUp}: three nodes inside this JVM, on loopback ports and with a
+ * secret of their own. Closing it removes its files.
+ */
+final class ScratchCluster implements AutoCloseable {
+  static final int NODE_COUNT = 3;
+
+  private static final String DIRECTORY_NAME = "warm-up";
+  private static final int PORTS_PER_NODE = 3;
+  private static final int MAX_CONNECTIONS = 100;
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** Long enough for a failover, and for the repetition of the requests that it interrupts. */
+  private static final Duration PAUSE_DURATION = Duration.ofMillis(250);
+
+  private final Path directory;
+  private final Disk disk;
+  private final String password = UUID.randomUUID().toString();
+  private final List<NodeConfiguration> configurations = new ArrayList<>();
+  private final List<Node> nodes = new ArrayList<>();
+
+  ScratchCluster(Path parentDirectory) {
+    directory = parentDirectory.resolve(DIRECTORY_NAME);
+    disk = new LocalDisk(parentDirectory, RateLimiter.UNLIMITED);
+  }
+
+  String getPassword() {
+    return password;
+  }
+
+  int getClientPort(int nodeId) {
+    return configurations.get(nodeId).clientPort();
+  }
+
+  /** Returns once every node serves. */
+  void startNodes(int memoryMegabytes) throws IOException {
+    disk.deletePath(DIRECTORY_NAME);
+    disk.createDirectories(DIRECTORY_NAME);
+    Path secretFile = Files.writeString(directory.resolve("secret"), password);
+    String host = NodeConfiguration.LOOPBACK_ADDRESS;
+    List<Integer> ports = chooseFreePorts();
+    List<InetSocketAddress> rpcAddresses =
+        ports.stream()
+            .skip(2 * NODE_COUNT)
+            .map(port -> InetSocketAddress.createUnresolved(host, port))
+            .toList();
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      configurations.add(
+          new NodeConfiguration(
+              nodeId,
+              rpcAddresses,
+              host,
+              ports.get(nodeId),
+              ports.get(NODE_COUNT + nodeId),
+              directory.resolve("node-" + nodeId),
+              secretFile,
+              secretFile,
+              new ResourceLimits(memoryMegabytes, 0, 0, MAX_CONNECTIONS),
+              null));
+      nodes.add(startNode(nodeId));
+    }
+    if (!waitUntil(
+        () -> nodes.stream().allMatch(node -> node.getStatus().serving()), START_TIMEOUT)) {
+      throw new IOException("the scratch cluster did not start: timeout=" + START_TIMEOUT);
+    }
+  }
+
+  boolean isInSync() {
+    return nodes.stream()
+        .flatMap(node -> node.getStatus().replicas().stream())
+        .allMatch(NodeStatus.Replica::inSync);
+  }
+
+  /** Makes a node silent for a moment, as a stopped process is, and returns at once. */
+  void pauseNode(int nodeId) {
+    Runnable pause = () -> waitUntil(() -> false, PAUSE_DURATION);
+    EventLoop eventLoop = nodes.get(nodeId).getEventLoop();
+    eventLoop.scheduleWatchdog(Duration.ZERO, pause);
+    eventLoop.execute(pause);
+  }
+
+  /** Closes a node without a hand-over, as a crash would, and starts it again. */
+  void restartNode(int nodeId) throws IOException {
+    nodes.get(nodeId).close();
+    nodes.set(nodeId, startNode(nodeId));
+  }
+
+  @Override
+  public void close() {
+    nodes.forEach(Node::close);
+    disk.deletePath(DIRECTORY_NAME);
+  }
+
+  /** A failed scratch node shows as a timeout, and must not stop the process. */
+  private Node startNode(int nodeId) throws IOException {
+    return Node.startNode(configurations.get(nodeId), _ -> {});
+  }
+
+  private static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+    return true;
+  }
+
+  /** Returns the client, HTTP and RPC ports of all nodes, in that order. */
+  private static List<Integer> chooseFreePorts() throws IOException {
+    List<ServerSocket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() < PORTS_PER_NODE * NODE_COUNT) {
+        sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+      }
+      return sockets.stream().map(ServerSocket::getLocalPort).toList();
+    } finally {
+      for (ServerSocket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+}
