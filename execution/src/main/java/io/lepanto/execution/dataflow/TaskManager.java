@@ -38,6 +38,9 @@ final class TaskManager {
   private static final long MIN_SEND_BUFFER_BYTES = 2 << 20;
   private static final long MAX_SEND_BUFFER_BYTES = 32 << 20;
 
+  /** A query on many nodes may have up to twice that fraction, to keep its chunks full-sized. */
+  private static final long SEND_BUFFER_BYTES_PER_NODE = 128 << 10;
+
   private final NodeEnvironment environment;
   private final Rpc rpc;
   private final PlacementMap placementMap;
@@ -180,6 +183,7 @@ final class TaskManager {
   }
 
   private ExchangeOptions createExchangeOptions(QueryOptions options) {
+    long shareBytes = memoryPool.getLimitBytes() / SEND_BUFFER_DIVISOR;
     return new ExchangeOptions(
         options.sharesCredit(),
         options.creditBytes() == 0
@@ -187,10 +191,9 @@ final class TaskManager {
             : Math.min(options.creditBytes(), ExchangeService.DEFAULT_CREDIT_BYTES),
         options.sharesCredit() && options.creditBytes() == 0,
         options.relayFanOut() != NodeTree.UNLIMITED_FAN_OUT,
-        Math.clamp(
-            memoryPool.getLimitBytes() / SEND_BUFFER_DIVISOR,
-            MIN_SEND_BUFFER_BYTES,
-            MAX_SEND_BUFFER_BYTES));
+        Math.max(
+            Math.clamp(shareBytes, MIN_SEND_BUFFER_BYTES, MAX_SEND_BUFFER_BYTES),
+            Math.min(2 * shareBytes, SEND_BUFFER_BYTES_PER_NODE * environment.nodeCount())));
   }
 
   private TaskContext createContext(TaskDescriptor descriptor, OperatorProfiler profiler) {

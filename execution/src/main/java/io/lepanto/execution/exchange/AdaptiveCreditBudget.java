@@ -14,8 +14,14 @@ import java.util.Map;
  * median ignores a paused or busy sender. See journal/exchange.md.
  */
 final class AdaptiveCreditBudget {
-  /** The initial budget too. Chunks of a smaller one would cost more in messages than they save. */
+  /** The initial budget too. A smaller one would leave links idle in all-to-all traffic. */
   static final long MIN_BYTES = 128 << 10;
+
+  /**
+   * A chunk is this fraction of the link's bytes, or about 2 ms. Smaller ones would spend a busy
+   * core on messages, which adds delay and so shrinks them further.
+   */
+  private static final int CHUNKS_PER_LINK = 4;
 
   /** Less than shallow switch queues hold. A 1 Gbit/s link still gets 1 MB. */
   static final Duration TARGET_DELAY = Duration.ofMillis(8);
@@ -31,16 +37,34 @@ final class AdaptiveCreditBudget {
 
   private int sampleCount;
   private int lateSampleCount;
-  private long budgetBytes;
+  private long linkBytes;
 
   AdaptiveCreditBudget(long maxBytes) {
     this.maxBytes = maxBytes;
     minBytes = Math.min(MIN_BYTES, maxBytes);
-    budgetBytes = minBytes;
+    linkBytes = minBytes;
   }
 
   long getBytes() {
-    return budgetBytes;
+    return computeBudgetBytes(linkBytes);
+  }
+
+  /** Returns the bytes in flight that meet the target delay, which may be below the budget. */
+  long getLinkBytes() {
+    return linkBytes;
+  }
+
+  /** Returns the budget of a node that reports {@code reportedLinkBytes}. Thread-safe. */
+  long computeBudgetBytes(long reportedLinkBytes) {
+    return Math.max(minBytes, reportedLinkBytes);
+  }
+
+  /** Returns the size of chunks for a node that reports {@code reportedLinkBytes}. Thread-safe. */
+  long computeChunkBytes(long reportedLinkBytes) {
+    return Math.clamp(
+        reportedLinkBytes / CHUNKS_PER_LINK,
+        ExchangeOptions.computeChunkBytes(minBytes),
+        ExchangeOptions.computeChunkBytes(maxBytes));
   }
 
   /**
@@ -65,9 +89,9 @@ final class AdaptiveCreditBudget {
     long medianBytes = estimatedBytes[ROUND_SAMPLE_COUNT / 2];
     long nextBytes =
         lateSampleCount > ROUND_SAMPLE_COUNT / 2
-            ? Math.clamp(medianBytes, budgetBytes / 2, budgetBytes)
-            : Math.clamp(medianBytes, budgetBytes, budgetBytes * 2);
-    budgetBytes = Math.clamp(nextBytes, minBytes, maxBytes);
+            ? Math.clamp(medianBytes, linkBytes / 2, getBytes())
+            : Math.clamp(medianBytes, linkBytes, linkBytes * 2);
+    linkBytes = Math.clamp(nextBytes, minBytes / CHUNKS_PER_LINK, maxBytes);
     sampleCount = 0;
     lateSampleCount = 0;
   }

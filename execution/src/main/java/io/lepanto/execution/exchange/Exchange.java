@@ -36,8 +36,9 @@ import org.jspecify.annotations.Nullable;
  * source exactly once. Since every node drains each exchange before it starts the next, exchanges
  * cannot wait for each other in a cycle.
  *
- * <p>Only repartitions and large broadcasts send between arbitrary nodes, and only their rows.
- * Everything else follows the {@link NodeTree}.
+ * <p>Only repartitions and large broadcasts send between arbitrary nodes. On many nodes, all but
+ * the full chunks of a repartition follow the {@link NodeGrid}. Everything else follows the {@link
+ * NodeTree}.
  */
 public final class Exchange {
   /** A broadcast is scattered first if one node would send this many times its size. */
@@ -50,6 +51,9 @@ public final class Exchange {
   private final OperatorContext context;
   private final NodeTree tree;
   private final int[] sliceOwners;
+
+  /** Null if the nodes are too few for two hops to save messages. */
+  private final @Nullable NodeGrid grid;
 
   /** Whether a value has been combined, which proves that every node accepts messages. */
   private boolean hasCombined;
@@ -64,6 +68,10 @@ public final class Exchange {
     this.context = context;
     this.sliceOwners = sliceOwners;
     tree = channels.getTree();
+    grid =
+        channels.getOptions().usesRelays() && tree.nodeIds().size() > 2 * tree.fanOut()
+            ? new NodeGrid(tree.nodeIds(), tree.localNodeId())
+            : null;
   }
 
   /** Returns the sorted nodes that take part. */
@@ -109,16 +117,16 @@ public final class Exchange {
     }
     Input input = new Input(representations, rows);
     long peerCount = getNodeIds().size() - 1L;
-    if (!channels.getOptions().relaysBroadcasts()
+    if (!channels.getOptions().usesRelays()
         || size.largestShareBytes() * peerCount <= MAX_SEND_AMPLIFICATION * size.byteCount()) {
-      return sendToAll(input, () -> null, receiver);
+      return broadcastShare(input, receiver);
     }
     try (RowBuffer share =
         route(
             input,
             () -> new RoundRobinRouter(tree.listStaggeredNodes()),
             source -> RowBuffer.materialize(context, representations, source))) {
-      return sendToAll(new Input(representations, share), () -> null, receiver);
+      return broadcastShare(new Input(representations, share), receiver);
     }
   }
 
@@ -128,7 +136,7 @@ public final class Exchange {
    * @param mayBroadcast whether few rows should travel with the result
    */
   public Measurement measureRows(RowBuffer rows, boolean mayBroadcast, long... values) {
-    boolean mayInline = mayBroadcast && channels.getOptions().relaysBroadcasts();
+    boolean mayInline = mayBroadcast && channels.getOptions().usesRelays();
     Measurement share = Measurement.measureShare(rows, values, mayInline, getNodeIds().size());
     Measurement total = combineValues(share, Measurement.class, Measurement::combine);
     long forwardedCopyCount = total.hasRows() ? tree.childIds().size() : 0;
@@ -219,7 +227,46 @@ public final class Exchange {
     return getNodeIds().size() == 1;
   }
 
-  /** Sends rows directly to the nodes that a router chooses, or without one to every node. */
+  /** Sends this node's rows to every node. Through the grid, a node still receives each once. */
+  private <T> T broadcastShare(Input share, Function<RowSource, T> receiver) {
+    if (grid == null) {
+      return sendToAll(share, () -> null, receiver);
+    }
+    List<Representation> representations = share.representations();
+    try (RowBuffer relayedRows =
+        sendToPeers(
+            share,
+            grid.listRelays(),
+            grid.countRelayedNodes(),
+            source -> RowBuffer.materialize(context, representations, source))) {
+      List<Integer> peerIds = grid.listColumnPeers();
+      return sendToPeers(
+          new Input(representations, relayedRows), peerIds, peerIds.size(), receiver);
+    }
+  }
+
+  /** Sends each row to this node and {@code peerIds}, and receives from so many other nodes. */
+  private <T> T sendToPeers(
+      Input input, List<Integer> peerIds, int senderCount, Function<RowSource, T> receiver) {
+    ExchangeId id = channels.allocateExchangeId();
+    ExchangeSender sender = channels.openSender(id, peerIds, 2 * peerIds.size());
+    ExchangeReceiver pages = channels.getReceiver(id);
+    pages.expectSenders(senderCount);
+    ReceivedRows received = new ReceivedRows(context, pages, input.representations());
+    List<Integer> nodeIds = Stream.concat(peerIds.stream(), Stream.of(tree.localNodeId())).toList();
+    Runnable send =
+        () -> {
+          writePages(input, new Targets(nodeIds, tree.localNodeId(), sender, pages), () -> null);
+          pages.endLocalPages();
+          sender.endStreams();
+          sender.awaitDrained();
+        };
+    T result = transfer(send, received, received.readUnordered(), receiver);
+    channels.removeExchange(id);
+    return result;
+  }
+
+  /** Sends rows to the nodes that a router chooses, or without one to every node. */
   private <T> T sendToAll(
       Input input,
       Supplier<? extends @Nullable RowRouter> routers,
@@ -237,9 +284,11 @@ public final class Exchange {
     ExchangeReceiver pages = channels.getReceiver(id);
     ReceivedRows received = new ReceivedRows(context, pages, input.representations());
     int localIndex = Collections.binarySearch(getNodeIds(), tree.localNodeId());
+    RemainderRelay relay = grid == null ? null : new RemainderRelay(channels, grid);
     Runnable send =
         () -> {
           writePages(input, new Targets(nodeIds, tree.localNodeId(), sender, pages), routers);
+          long relayedRowCount = relay == null ? 0 : relay.relayRemainders(sender, pages);
           sender.flushPages();
           pages.endLocalPages();
           sender.awaitDrained();
@@ -248,7 +297,7 @@ public final class Exchange {
               startReduction(id, rowCounts, long[].class, Exchange::addArrays)
                   .thenApply(
                       totals -> {
-                        pages.expectRows(totals[localIndex]);
+                        pages.expectRows(totals[localIndex] + relayedRowCount);
                         return totals;
                       }));
         };
@@ -283,9 +332,8 @@ public final class Exchange {
         new Input(input.representations(), Limit.limitRows(input.rows(), 0, rowLimit)),
         new Targets(parentIds, tree.localNodeId(), sender, null),
         () -> null);
-    sender.flushPages();
+    sender.endStreams();
     sender.awaitDrained();
-    sender.sendEnds();
     return RowSource.EMPTY;
   }
 
@@ -298,7 +346,12 @@ public final class Exchange {
         2,
         role -> {
           if (role == 0) {
-            send.run();
+            try {
+              send.run();
+            } catch (DatabaseException failure) {
+              received.receiver().abort(failure); // Its consumer would wait for this node's rows.
+              throw failure;
+            }
           } else {
             result.set(receiver.apply(rows));
             received.discardRemainder();
@@ -309,7 +362,7 @@ public final class Exchange {
 
   private void writePages(
       Input input, Targets targets, Supplier<? extends @Nullable RowRouter> routers) {
-    long bufferBytes = channels.getOptions().sendBufferBytes() / 2 / context.getDriverCount();
+    long bufferBytes = channels.getOptions().sendBufferBytes() / 4 / context.getDriverCount();
     input
         .rows()
         .produce(

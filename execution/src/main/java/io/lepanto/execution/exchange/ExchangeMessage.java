@@ -30,13 +30,17 @@ sealed interface ExchangeMessage {
 
   record Offer(ExchangeId id, int byteCount) implements ExchangeMessage {}
 
-  /** Also tells the sender the receiver's adaptive budget, from which it sizes later chunks. */
-  record Grant(ExchangeId id, long budgetBytes) implements ExchangeMessage {}
+  /** Also tells the sender {@link AdaptiveCreditBudget#getLinkBytes}, for sizing later chunks. */
+  record Grant(ExchangeId id, long linkBytes) implements ExchangeMessage {}
 
   /** Pages, each of which is one encoded batch. */
   record Chunk(ExchangeId id, boolean usesCredit, int rowCount, List<byte[]> pages)
       implements ExchangeMessage {
     int countBytes() {
+      return countBytes(pages);
+    }
+
+    static int countBytes(List<byte[]> pages) {
       int byteCount = 0;
       for (byte[] page : pages) {
         byteCount += page.length;

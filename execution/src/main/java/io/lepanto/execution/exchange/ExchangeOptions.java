@@ -8,15 +8,15 @@ package io.lepanto.execution.exchange;
  * @param creditBytes the query grants only while less than this is on its way to the node, for all
  *     queries.
  * @param adaptsCredit whether the node's {@link AdaptiveCreditBudget} lowers {@code creditBytes}
- * @param relaysBroadcasts whether small broadcasts use the tree, and large ones from few nodes are
- *     first scattered over all
+ * @param usesRelays whether small broadcasts use the tree, large ones from few nodes are first
+ *     scattered over all, and many nodes use the {@link NodeGrid}
  * @param sendBufferBytes the bound on what one exchange holds for sending, over all destinations
  */
 public record ExchangeOptions(
     boolean sharesCredit,
     long creditBytes,
     boolean adaptsCredit,
-    boolean relaysBroadcasts,
+    boolean usesRelays,
     long sendBufferBytes) {
   /** The most chunks that are granted at a time, enough to keep a link busy; see the journal. */
   static final int MAX_GRANT_COUNT = 16;

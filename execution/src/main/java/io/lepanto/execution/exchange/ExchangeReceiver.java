@@ -248,6 +248,11 @@ final class ExchangeReceiver {
     return true;
   }
 
+  /** Returns the next page of an exchange without local pages, or null after the last. */
+  byte @Nullable [] takeEncodedPage() {
+    return awaitPage(ANY_SENDER) instanceof EncodedPage page ? page.bytes() : null;
+  }
+
   /** Drops the next page of any sender, or returns false after the last. */
   boolean skipPage() {
     return awaitPage(ANY_SENDER) != null;
@@ -308,7 +313,7 @@ final class ExchangeReceiver {
     addBufferedBytes(inflow, byteCount);
     inflow.pendingGrants.add(
         new PendingGrant(service.getClock().getNanos(), controller.getGrantedBytes() + byteCount));
-    Grant grant = new Grant(id, controller.getAdaptiveBudget().getBytes());
+    Grant grant = new Grant(id, controller.getAdaptiveBudget().getLinkBytes());
     service.getRpc().sendMessage(inflow.senderId, ExchangeMessage.TYPE, grant);
     return byteCount;
   }

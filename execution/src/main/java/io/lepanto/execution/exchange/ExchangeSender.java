@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,9 @@ final class ExchangeSender {
   /** Enough to keep a single flow busy. */
   private static final int MAX_OFFERS_PER_RECEIVER = 4;
 
+  /** The pages for one receiver that did not fill a chunk. */
+  record Remainder(int receiverId, int rowCount, List<byte[]> pages) {}
+
   /** What goes to one receiver. */
   private static final class Outflow {
     final int receiverId;
@@ -45,8 +49,18 @@ final class ExchangeSender {
     long unsolicitedBytes;
     long rowCount;
 
-    Outflow(int receiverId) {
+    /** Scales the next chunk. First chunks differ, so that all receivers' do not fill at once. */
+    double chunkScale;
+
+    Outflow(int receiverId, double chunkScale) {
       this.receiverId = receiverId;
+      this.chunkScale = chunkScale;
+    }
+
+    void clearOpenPages() {
+      openPages = new ArrayList<>();
+      openBytes = 0;
+      openRowCount = 0;
     }
   }
 
@@ -70,11 +84,12 @@ final class ExchangeSender {
   private long bufferedBytes;
   private long peakBufferedBytes;
   private long totalBytes;
+  private boolean isEnding;
   private @Nullable DatabaseException failure;
 
   /**
    * Creates a sender to {@code receiverIds}, each of which may get {@code maxUnsolicitedBytes}
-   * without credit. A quarter of the send buffer is for open chunks, and half for complete ones.
+   * without credit. Half of the send buffer is for open chunks, and half for complete ones.
    */
   ExchangeSender(
       ExchangeId id,
@@ -92,30 +107,68 @@ final class ExchangeSender {
     limitsOffers = options.sharesCredit();
     maxQueuedBytes = bufferBytes / 2;
     this.chunkBytes = chunkBytes;
-    maxChunkBytes = bufferBytes / 4 / receiverIds.size();
-    receiverIds.forEach(receiverId -> outflows.put(receiverId, new Outflow(receiverId)));
+    maxChunkBytes = bufferBytes / 2 / Math.max(1, receiverIds.size());
+    for (int receiverId : receiverIds) {
+      double firstChunkScale = 0.5 + (outflows.size() + 0.5) / receiverIds.size();
+      outflows.put(receiverId, new Outflow(receiverId, firstChunkScale));
+    }
   }
 
-  /** Queues an encoded batch. Pages reach one receiver in the order of these calls. */
-  void addPage(int receiverId, int rowCount, byte[] page) {
+  /** Queues encoded batches. Pages reach one receiver in the order of these calls. */
+  void addPages(int receiverId, int rowCount, List<byte[]> pages) {
     lock.lock();
     try {
       waitUntil(() -> queuedBytes < maxQueuedBytes);
+      addPagesWithoutWait(receiverId, rowCount, pages);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Like {@link #addPages}, for a caller that bounds the bytes itself. */
+  void addPagesWithoutWait(int receiverId, int rowCount, List<byte[]> pages) {
+    int byteCount = Chunk.countBytes(pages);
+    lock.lock();
+    try {
       Outflow outflow = getOutflow(receiverId);
-      outflow.openPages.add(page);
-      outflow.openBytes += page.length;
+      outflow.openPages.addAll(pages);
+      outflow.openBytes += byteCount;
       outflow.openRowCount += rowCount;
       outflow.rowCount += rowCount;
-      totalBytes += page.length;
-      bufferedBytes += page.length;
+      totalBytes += byteCount;
+      bufferedBytes += byteCount;
       peakBufferedBytes = Math.max(peakBufferedBytes, bufferedBytes);
       // Another page of this size would make the chunk too large.
-      if (outflow.openBytes + page.length > Math.min(chunkBytes.getAsLong(), maxChunkBytes)) {
+      long limitBytes = Math.min(chunkBytes.getAsLong(), maxChunkBytes);
+      if (outflow.openBytes + byteCount > outflow.chunkScale * limitBytes) {
         closeChunk(outflow);
       }
     } finally {
       lock.unlock();
     }
+  }
+
+  /** Takes back the unsent pages of the chosen receivers that have up to {@code maxBytes}. */
+  List<Remainder> takeRemainders(IntPredicate isChosen, int maxBytes) {
+    List<Remainder> remainders = new ArrayList<>();
+    lock.lock();
+    try {
+      for (Outflow outflow : outflows.values()) {
+        if (!outflow.openPages.isEmpty()
+            && outflow.openBytes <= maxBytes
+            && isChosen.test(outflow.receiverId)) {
+          remainders.add(
+              new Remainder(outflow.receiverId, outflow.openRowCount, outflow.openPages));
+          outflow.rowCount -= outflow.openRowCount;
+          totalBytes -= outflow.openBytes;
+          bufferedBytes -= outflow.openBytes;
+          outflow.clearOpenPages();
+        }
+      }
+    } finally {
+      lock.unlock();
+    }
+    return remainders;
   }
 
   /** Sends or queues all remaining pages. None may be added afterwards. */
@@ -134,22 +187,36 @@ final class ExchangeSender {
     return outflow == null ? 0 : outflow.rowCount;
   }
 
-  /** Waits, after {@link #flushPages}, until all chunks have left. */
-  void awaitDrained() {
+  /** Waits until the complete chunks have left. */
+  void awaitEmptyQueue() {
     lock.lock();
     try {
       waitUntil(() -> queuedBytes == 0);
     } finally {
       lock.unlock();
     }
+  }
+
+  /** Waits, after {@link #flushPages}, until all chunks have left, and reports their size. */
+  void awaitDrained() {
+    awaitEmptyQueue();
     monitor.addSentData(
         outflows.values().stream().mapToLong(outflow -> outflow.rowCount).sum(), totalBytes);
     monitor.recordSendBuffer(peakBufferedBytes);
   }
 
-  /** Ends the streams, after {@link #awaitDrained}. */
-  void sendEnds() {
-    outflows.forEach((receiverId, outflow) -> send(receiverId, new End(id, outflow.rowCount)));
+  /** Does {@link #flushPages}, and ends each stream as soon as its last chunk has left. */
+  void endStreams() {
+    lock.lock();
+    try {
+      isEnding = true;
+      for (Outflow outflow : outflows.values()) {
+        closeChunk(outflow);
+        sendEndIfDue(outflow);
+      }
+    } finally {
+      lock.unlock();
+    }
   }
 
   void handleGrant(int receiverId) {
@@ -163,6 +230,7 @@ final class ExchangeSender {
       queuedBytes -= byteCount;
       bufferedBytes -= byteCount;
       send(receiverId, chunk);
+      sendEndIfDue(outflow);
       offerChunks();
       // Producers resume with room for several chunks, and so are woken less often.
       if (queuedBytes <= maxQueuedBytes / 8 * 7) {
@@ -202,9 +270,14 @@ final class ExchangeSender {
       bufferedBytes -= outflow.openBytes;
       send(outflow.receiverId, chunk);
     }
-    outflow.openPages = new ArrayList<>();
-    outflow.openBytes = 0;
-    outflow.openRowCount = 0;
+    outflow.clearOpenPages();
+    outflow.chunkScale = 1;
+  }
+
+  private void sendEndIfDue(Outflow outflow) {
+    if (isEnding && outflow.chunks.isEmpty()) {
+      send(outflow.receiverId, new End(id, outflow.rowCount));
+    }
   }
 
   private void offerChunks() {

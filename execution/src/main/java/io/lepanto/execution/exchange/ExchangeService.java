@@ -20,7 +20,7 @@ public final class ExchangeService {
   /** Longer than it takes the transport to give up on a connection. */
   public static final Duration DEFAULT_LOSS_TIMEOUT = Duration.ofSeconds(30);
 
-  /** The number of grants over which {@link #peerBudgetBytes} is smoothed. */
+  /** The number of grants over which {@link #peerLinkBytes} is smoothed. */
   private static final int SMOOTHING_GRANT_COUNT = 8;
 
   private final int nodeId;
@@ -30,8 +30,8 @@ public final class ExchangeService {
   private final Duration lossTimeout;
   private final Map<Long, QueryChannels> queries = new ConcurrentHashMap<>();
 
-  /** The moving average of the adaptive budgets that receivers report in their grants. */
-  private final AtomicLong peerBudgetBytes;
+  /** The moving average of what receivers report in their grants. */
+  private final AtomicLong peerLinkBytes;
 
   /**
    * Creates the endpoint.
@@ -44,7 +44,7 @@ public final class ExchangeService {
     this.clock = clock;
     this.controller = new CreditFlowController(creditBytes);
     this.lossTimeout = lossTimeout;
-    peerBudgetBytes = new AtomicLong(controller.getAdaptiveBudget().getBytes());
+    peerLinkBytes = new AtomicLong(controller.getAdaptiveBudget().getLinkBytes());
     rpc.registerMessageHandler(ExchangeMessage.TYPE, this::handleMessage);
   }
 
@@ -73,7 +73,11 @@ public final class ExchangeService {
   }
 
   long getPeerBudgetBytes() {
-    return peerBudgetBytes.get();
+    return controller.getAdaptiveBudget().computeBudgetBytes(peerLinkBytes.get());
+  }
+
+  long getPeerChunkBytes() {
+    return controller.getAdaptiveBudget().computeChunkBytes(peerLinkBytes.get());
   }
 
   CreditFlowController getController() {
@@ -86,8 +90,8 @@ public final class ExchangeService {
 
   private void handleMessage(int sourceNodeId, ExchangeMessage message) {
     if (message instanceof Grant grant) {
-      peerBudgetBytes.updateAndGet(
-          average -> average + Math.ceilDiv(grant.budgetBytes() - average, SMOOTHING_GRANT_COUNT));
+      peerLinkBytes.updateAndGet(
+          average -> average + Math.ceilDiv(grant.linkBytes() - average, SMOOTHING_GRANT_COUNT));
     }
     QueryChannels channels = queries.get(message.id().queryId());
     if (channels != null) {

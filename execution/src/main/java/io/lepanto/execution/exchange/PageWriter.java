@@ -117,7 +117,8 @@ final class PageWriter implements BatchConsumer {
         isLocal = true;
       } else {
         bytes = bytes == null ? encodePage(page) : bytes;
-        Objects.requireNonNull(targets.sender()).addPage(nodeIds[index], page.getRowCount(), bytes);
+        Objects.requireNonNull(targets.sender())
+            .addPages(nodeIds[index], page.getRowCount(), List.of(bytes));
       }
     }
     pageBytes[pageIndex] = 0;

@@ -75,7 +75,9 @@ public final class QueryChannels {
 
   /** Returns the current size of a chunk, which follows the receivers' budgets. */
   long getChunkBytes() {
-    return ExchangeOptions.computeChunkBytes(getPeerCreditBytes());
+    return options.adaptsCredit()
+        ? service.getPeerChunkBytes()
+        : ExchangeOptions.computeChunkBytes(options.creditBytes());
   }
 
   synchronized ExchangeId allocateExchangeId() {
@@ -86,7 +88,7 @@ public final class QueryChannels {
   synchronized ExchangeSender openSender(ExchangeId id, List<Integer> receiverIds, int fanIn) {
     long unsolicitedBytes =
         options.sharesCredit()
-            ? Math.min(MAX_UNSOLICITED_BYTES, getPeerCreditBytes() / 4 / fanIn)
+            ? Math.min(MAX_UNSOLICITED_BYTES, getPeerCreditBytes() / 4 / Math.max(1, fanIn))
             : MAX_UNSOLICITED_BYTES;
     ExchangeSender sender =
         new ExchangeSender(

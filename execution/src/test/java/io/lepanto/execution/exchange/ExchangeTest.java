@@ -62,14 +62,42 @@ class ExchangeTest {
     cluster.nodeCount = 2;
     cluster.creditBytes = 1 << 20;
     cluster.sendBufferBytes = 512 << 10;
-    long initialChunkBytes = ExchangeOptions.computeChunkBytes(AdaptiveCreditBudget.MIN_BYTES);
+    long initialChunkBytes = 32 << 10;
 
     assertThat(repartitionAndCount(2_000_000).stream().mapToLong(Long::longValue).sum())
         .isEqualTo(4_000_000);
 
     List<Integer> chunkSizes = List.copyOf(cluster.network.getTraffic(0).chunkSizes);
-    assertThat(chunkSizes.getFirst()).isLessThan((int) (2 * initialChunkBytes));
-    assertThat(chunkSizes).anyMatch(byteCount -> byteCount > 4 * initialChunkBytes);
+    assertThat(chunkSizes.getFirst()).isLessThanOrEqualTo((int) initialChunkBytes);
+    assertThat(chunkSizes).anyMatch(byteCount -> byteCount > 3 * initialChunkBytes / 2);
+  }
+
+  @ParameterizedTest(name = "nodeCount={0}")
+  @ValueSource(ints = {3, 5, 7, 13, 31, 64, 255})
+  void repartitionsAndBroadcastsThroughAGridOfAnySize(int nodeCount) {
+    int rowsPerNode = 2000;
+    cluster.nodeCount = nodeCount;
+    cluster.fanOut = nodeCount < 64 ? 1 : 4;
+    cluster.creditBytes = 1 << 20;
+    List<List<Long>> received =
+        runOnAllNodes(
+            (nodeId, exchange) -> {
+              assertThat(
+                      exchange.broadcast(
+                          createInput(nodeId, 20_000 / nodeCount + 1000), ExchangeTest::countRows))
+                  .isEqualTo((20_000L / nodeCount + 1000) * nodeCount);
+              return exchange.repartition(
+                  createInput(nodeId, rowsPerNode), FIRST_COLUMN, ExchangeTest::collect);
+            });
+    assertThat(received.stream().flatMap(List::stream).sorted().toList())
+        .isEqualTo(listValues(rowsPerNode).toList());
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      int ownerId = nodeId;
+      assertThat(received.get(nodeId)).allMatch(value -> findOwner(value) == ownerId);
+      // A row, a column, the short row below, and the neighbours in the tree.
+      assertThat(cluster.network.getTraffic(nodeId).peerIds)
+          .hasSizeLessThanOrEqualTo(3 * (int) Math.sqrt(nodeCount) + cluster.fanOut + 1);
+    }
   }
 
   @Test
