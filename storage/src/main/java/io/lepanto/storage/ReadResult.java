@@ -16,7 +16,7 @@ public sealed interface ReadResult {
 
   /**
    * The read needs blocks that are not in memory. Repeat it when {@code loaded} completes, which
-   * happens on the event loop; the future fails if the blocks are unreadable or exceed the cache.
+   * happens on the event loop; the future fails if the blocks are unreadable or the rows too large.
    * Its value is the result of this read, for a caller that knows the rows not to have changed.
    */
   record Cold(CompletableFuture<Rows> loaded) implements ReadResult {}

@@ -10,6 +10,14 @@ public interface DiskFile extends AutoCloseable {
   /** Fills the remainder of {@code destination}. Fails with XX001 if the file ends first. */
   void read(long position, ByteBuffer destination, IoPriority priority);
 
+  /**
+   * Reads without blocking, if the operating system has the bytes in memory, and returns whether it
+   * did. It always fails until a blocking read with {@link IoPriority#FOREGROUND} has prepared it.
+   */
+  default boolean tryReadCached(long position, byte[] output, int offset, int length) {
+    return false;
+  }
+
   /** Writes the remainder of {@code source}, extending the file if necessary. */
   void write(long position, ByteBuffer source, IoPriority priority);
 

@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file of a {@link LocalDisk}. A {@code FileChannel} closes when any thread that uses it is
@@ -31,6 +32,9 @@ final class LocalFile implements DiskFile {
   private final RateLimiter rateLimiter;
   private final AsynchronousFileChannel channel;
 
+  /** Only files that are read by key spend a second descriptor. */
+  private volatile @Nullable PageCacheReader cacheReader;
+
   LocalFile(Path path, RateLimiter rateLimiter, OpenOption... options) {
     this.path = path;
     this.rateLimiter = rateLimiter;
@@ -42,7 +46,17 @@ final class LocalFile implements DiskFile {
   }
 
   @Override
+  public boolean tryReadCached(long position, byte[] output, int offset, int length) {
+    PageCacheReader reader = cacheReader;
+    return reader != null && reader.tryRead(position, output, offset, length);
+  }
+
+  @Override
   public void read(long position, ByteBuffer destination, IoPriority priority) {
+    // A throttle stands for a device without a page cache.
+    if (priority == IoPriority.FOREGROUND && cacheReader == null && rateLimiter.isUnlimited()) {
+      openCacheReader();
+    }
     long offset = position;
     while (destination.hasRemaining()) {
       int byteCount = getResult("read", channel.read(admitChunk(destination, priority), offset));
@@ -95,11 +109,20 @@ final class LocalFile implements DiskFile {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    if (cacheReader != null) {
+      cacheReader.close();
+    }
     try {
       channel.close();
     } catch (IOException failure) {
       throw LocalDisk.createIoError("close", path, failure);
+    }
+  }
+
+  private synchronized void openCacheReader() {
+    if (cacheReader == null && channel.isOpen()) {
+      cacheReader = PageCacheReader.open(path);
     }
   }
 

@@ -52,6 +52,10 @@ public final class RateLimiter {
     return delayNanos.sum();
   }
 
+  boolean isUnlimited() {
+    return bytesPerSecond == UNLIMITED;
+  }
+
   void scaleOrdinaryRate(double factor) {
     ordinaryRate.scaleLimit(factor);
   }

@@ -44,6 +44,22 @@ class LocalDiskTest {
   }
 
   @Test
+  void readsWithoutBlockingOnlyWhatTheFileHolds(@TempDir Path root) {
+    Disk unthrottled = new LocalDisk(root, RateLimiter.UNLIMITED);
+    unthrottled.replaceFile("file", new byte[] {5, 6, 7}, IoPriority.LOG);
+    byte[] output = new byte[3];
+    DiskFile file = unthrottled.openFile("file");
+    assertThat(file.tryReadCached(1, output, 1, 2)).isFalse();
+    file.read(0, ByteBuffer.allocate(3), IoPriority.FOREGROUND);
+    // Some file systems do not support it.
+    boolean isRead = file.tryReadCached(1, output, 1, 2);
+    assertThat(output).isEqualTo(isRead ? new byte[] {0, 6, 7} : new byte[3]);
+    assertThat(file.tryReadCached(1, output, 0, 3)).isFalse();
+    file.close();
+    assertThat(file.tryReadCached(1, output, 1, 2)).isFalse();
+  }
+
+  @Test
   void reportsReadPastEndAsCorruption() {
     try (DiskFile file = disk.createFile("file")) {
       assertThatExceptionOfType(DatabaseException.class)

@@ -1,7 +1,5 @@
 package io.lepanto.storage.engine;
 
-import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
@@ -47,7 +45,6 @@ final class LocalFragmentStore implements FragmentStore {
   /** Every point read of a table may visit each of its memtables. */
   private static final int MAX_MEMTABLE_COUNT = 32;
 
-  private static final int MAX_LOAD_ROUNDS = 4;
   private static final ReadResult NO_ROWS = new ReadResult.Rows(List.of(), 0);
   private static final int MAX_IDLE_READER_COUNT = 4;
 
@@ -57,7 +54,7 @@ final class LocalFragmentStore implements FragmentStore {
   private final Checkpointer checkpointer;
   private final Manifest.Header recovered;
   private final long memtableLimitBytes;
-  private final PointReader pointReader = new PointReader(BlockAccess.NON_BLOCKING);
+  private final PointReader pointReader = new PointReader(BlockAccess.PAGE_CACHE);
 
   /** Idle readers of cold blocks, whose buffers are worth reusing. */
   private final Queue<PointReader> coldReaders = new ArrayBlockingQueue<>(MAX_IDLE_READER_COUNT);
@@ -292,7 +289,7 @@ final class LocalFragmentStore implements FragmentStore {
         state.overlayTable(
             tableId, request.timestamp(), findWrites(ownWrites, tableId), request.range());
     try {
-      return pointReader.readRows(table, request);
+      return pointReader.readRows(table, request, getResultLimitBytes());
     } catch (ColdBlockException _) {
       checkOpen();
       CompletableFuture<ReadResult.Rows> loaded = new CompletableFuture<>();
@@ -302,34 +299,19 @@ final class LocalFragmentStore implements FragmentStore {
     }
   }
 
-  /**
-   * Caches the blocks of a read in the background, or fails with 54000 if they cannot all fit. A
-   * large read may evict blocks that it has just found in the cache, so it takes several rounds.
-   */
+  /** Reads in the background, which caches the blocks as far as they fit. */
   private ReadResult.Rows loadBlocks(TableState table, PointReader.Request request) {
-    long capacityBytes = files.getDirectory().blockCache().getCapacityBytes();
-    for (int round = 1; ; round++) {
-      PointReader reader =
-          Objects.requireNonNullElseGet(
-              coldReaders.poll(), () -> new PointReader(BlockAccess.FOREGROUND));
-      long startBytes = reader.getBytesRead();
-      ReadResult.Rows rows = reader.readRows(table, request);
-      long requiredBytes = reader.getBytesRead() - startBytes;
-      reader.forgetBlocks();
-      coldReaders.offer(reader);
-      try {
-        return requiredBytes < capacityBytes / 2
-            ? rows
-            : new PointReader(BlockAccess.NON_BLOCKING).readRows(table, request);
-      } catch (ColdBlockException _) {
-        if (round == MAX_LOAD_ROUNDS) {
-          throw new DatabaseException(
-              SqlState.PROGRAM_LIMIT_EXCEEDED,
-              "a read by key does not fit the block cache: requiredBytes=%d, capacityBytes=%d"
-                  .formatted(requiredBytes, capacityBytes));
-        }
-      }
-    }
+    PointReader reader =
+        Objects.requireNonNullElseGet(
+            coldReaders.poll(), () -> new PointReader(BlockAccess.FOREGROUND));
+    ReadResult.Rows rows = reader.readRows(table, request, getResultLimitBytes());
+    reader.forgetBlocks();
+    coldReaders.offer(reader);
+    return rows;
+  }
+
+  private long getResultLimitBytes() {
+    return files.getDirectory().blockCache().getCapacityBytes();
   }
 
   private void verifyNextFile(

@@ -26,7 +26,7 @@ public final class BlockCache {
   private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
   private final ArrayDeque<Entry> clock = new ArrayDeque<>();
   private final AtomicLong metadataBytes = new AtomicLong();
-  private long usedBytes;
+  private volatile long usedBytes;
 
   /** The length tells a block from its first chunk. */
   private record Key(DataFile file, long offset, int length) {
@@ -93,9 +93,7 @@ public final class BlockCache {
   /** Evicts blocks until they fit beside the scan cache and the metadata, which may have grown. */
   public synchronized void evictExcess() {
 
-    long limitBytes =
-        Math.max(
-            guaranteedBytes, capacityBytes - scanCache.getAllocatedBytes() - metadataBytes.get());
+    long limitBytes = computeLimitBytes();
     int sparedLimit = clock.size();
     while (usedBytes > limitBytes && !clock.isEmpty()) {
       Entry candidate = clock.removeFirst();
@@ -104,10 +102,24 @@ public final class BlockCache {
         clock.addLast(candidate);
       } else {
         entries.remove(candidate.key);
-        usedBytes -= requireNonNull(candidate.data).length + ENTRY_OVERHEAD_BYTES;
+        addUsedBytes(-(requireNonNull(candidate.data).length + ENTRY_OVERHEAD_BYTES));
         candidate.data = null;
       }
     }
+  }
+
+  /** Returns whether it is less than half full, so that a block is worth adding unasked. */
+  public boolean hasSpareRoom() {
+    return usedBytes < computeLimitBytes() / 2;
+  }
+
+  private long computeLimitBytes() {
+    return Math.max(
+        guaranteedBytes, capacityBytes - scanCache.getAllocatedBytes() - metadataBytes.get());
+  }
+
+  private synchronized void addUsedBytes(long deltaBytes) {
+    usedBytes += deltaBytes;
   }
 
   public synchronized long getUsedBytes() {
@@ -131,7 +143,7 @@ public final class BlockCache {
         || entries.putIfAbsent(added.key, added) != null) {
       return;
     }
-    usedBytes += addedBytes;
+    addUsedBytes(addedBytes);
     evictExcess();
     clock.addLast(added);
   }

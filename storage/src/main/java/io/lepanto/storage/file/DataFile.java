@@ -8,7 +8,6 @@ import io.lepanto.common.io.DiskFile;
 import io.lepanto.common.io.IoPriority;
 import io.lepanto.storage.wal.SharedLogFile;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.zip.CRC32C;
@@ -154,15 +153,22 @@ public final class DataFile {
     }
   }
 
-  /** Returns a verified copy of a block if the file is in memory, and otherwise null. */
-  public byte @Nullable [] copyFromMemory(Block block) {
+  /**
+   * Reads a range, without verifying it, if that does not block. Returns whether it did.
+   *
+   * @param usesPageCache whether to ask the operating system, for a file that is not in memory
+   */
+  boolean tryReadBytes(
+      long position, byte[] output, int offset, int length, boolean usesPageCache) {
     byte[] bytes = content;
-    if (bytes == null) {
-      return null;
+    if (bytes != null) {
+      System.arraycopy(bytes, (int) position, output, offset, length);
+      return true;
     }
-    int offset = (int) block.offset();
-    verifyBlock(block, bytes, offset);
-    return Arrays.copyOfRange(bytes, offset, offset + block.length());
+    DiskFile openHandle = handle;
+    return usesPageCache
+        && openHandle != null
+        && openHandle.tryReadCached(position, output, offset, length);
   }
 
   /** Reads a range without verifying it. */

@@ -22,7 +22,7 @@ public enum FileFormat {
   DELETE_VECTOR("LPDV"),
   PARTIAL_SEGMENT("LPPS");
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private final int magic;

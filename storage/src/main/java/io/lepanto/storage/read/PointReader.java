@@ -2,6 +2,8 @@ package io.lepanto.storage.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Representation;
@@ -24,6 +26,7 @@ import io.lepanto.storage.table.Tombstones;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +57,10 @@ public final class PointReader {
     selection.selectRows(singleRow, 1);
   }
 
-  public ReadResult.Rows readRows(TableState table, Request request) {
+  /** Fails with 54000 if the values of several rows take more than {@code limitBytes}. */
+  public ReadResult.Rows readRows(TableState table, Request request, long limitBytes) {
+    reader.beginPointRead();
+    tombstoneReader.beginPointRead();
     Search search = new Search(table, request);
     boolean usesCache = request.isSingleKey() && request.needsValues();
     RowCache.Entry cached =
@@ -70,17 +76,26 @@ public final class PointReader {
       }
     }
     List<StoredRow> rows = new ArrayList<>(search.versions.size());
-    search.versions.forEach(
-        (key, version) -> {
-          List<@Nullable Object> values =
-              request.needsValues() ? readValues(table.schema(), version) : List.of();
-          StoredRow stored = new StoredRow(key, values, version.commitTimestamp());
-          rows.add(stored);
-          if (usesCache && version.run() instanceof SegmentRun run) {
-            rowCache.addRow(
-                new RowCache.Entry(table.schema(), run, version.group(), version.row(), stored));
-          }
-        });
+    long byteCount = 0;
+    for (Map.Entry<ByteString, Version> entry : search.versions.entrySet()) {
+      if (byteCount > limitBytes) {
+        throw new DatabaseException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "a read by key range returns too much: rowCount=%d, limitBytes=%d"
+                .formatted(search.versions.size(), limitBytes));
+      }
+      ByteString key = entry.getKey();
+      Version version = entry.getValue();
+      List<@Nullable Object> values =
+          request.needsValues() ? readValues(table.schema(), version) : List.of();
+      StoredRow stored = new StoredRow(key, values, version.commitTimestamp());
+      rows.add(stored);
+      byteCount += RowCache.measureValues(stored);
+      if (usesCache && version.run() instanceof SegmentRun run) {
+        rowCache.addRow(
+            new RowCache.Entry(table.schema(), run, version.group(), version.row(), stored));
+      }
+    }
     return new ReadResult.Rows(rows, search.lastChangeTimestamp);
   }
 
@@ -89,11 +104,6 @@ public final class PointReader {
     reader.forgetBlocks();
     tombstoneReader.forgetBlocks();
     rowCache.clear();
-  }
-
-  /** Returns the encoded bytes consumed so far. */
-  public long getBytesRead() {
-    return reader.getBytesRead() + tombstoneReader.getBytesRead();
   }
 
   long readTimestamp(Run run, int group, int row) {

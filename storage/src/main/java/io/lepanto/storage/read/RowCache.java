@@ -28,12 +28,16 @@ final class RowCache {
     return isHit ? entry : null;
   }
 
-  void addRow(Entry entry) {
+  static long measureValues(StoredRow row) {
     long rowBytes = 0;
-    for (Object value : entry.stored().values()) {
+    for (Object value : row.values()) {
       rowBytes += value instanceof ByteString string ? string.getLength() : Long.BYTES;
     }
-    if (rowBytes <= MAX_ROW_BYTES) {
+    return rowBytes;
+  }
+
+  void addRow(Entry entry) {
+    if (measureValues(entry.stored()) <= MAX_ROW_BYTES) {
       slots[computeSlot(entry.schema(), entry.stored().key())] = entry;
     }
   }

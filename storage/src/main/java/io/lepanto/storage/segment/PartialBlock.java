@@ -8,8 +8,10 @@ import io.lepanto.storage.encoding.ColumnDecoder;
 import io.lepanto.storage.encoding.RowSelection;
 import io.lepanto.storage.file.Block;
 import io.lepanto.storage.file.BlockAccess;
+import io.lepanto.storage.file.BlockCache;
 import io.lepanto.storage.file.DataFile;
 import io.lepanto.storage.file.FileFormat;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -20,14 +22,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartialBlock {
   /** The unit of checksums and caching within a block. */
-  private static final int CHUNK_BYTES = 8 << 10;
+  private static final int CHUNK_BYTES = 4 << 10;
 
   /** A smaller block is always read whole, and has no chunks. */
-  private static final int MIN_BLOCK_BYTES = 3 * CHUNK_BYTES;
+  private static final int MIN_BLOCK_BYTES = 2 * CHUNK_BYTES;
 
   private static final int[] NO_CHECKSUMS = new int[0];
 
-  private final BlockAccess access;
+  private BlockAccess access = BlockAccess.NON_BLOCKING;
   private final ColumnDecoder decoder = new ColumnDecoder();
   private final LongVector codes = new LongVector();
   private final BitSet loadedChunks = new BitSet();
@@ -37,10 +39,14 @@ final class PartialBlock {
 
   /** A block, and the checksum of each of its chunks. */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  private record Source(DataFile file, Block block, int[] checksums) {}
-
-  PartialBlock(BlockAccess access) {
-    this.access = access;
+  private record Source(DataFile file, Block block, int[] checksums) {
+    Block getChunk(int chunk) {
+      int offset = chunk * CHUNK_BYTES;
+      return new Block(
+          block.offset() + offset,
+          Math.min(CHUNK_BYTES, block.length() - offset),
+          checksums[chunk]);
+    }
   }
 
   /** Returns the checksums of the chunks of the block {@code data[offset, offset + length)}. */
@@ -73,7 +79,9 @@ final class PartialBlock {
 
   /** Returns a buffer from which {@code rows}, of which there is at least one, can be decoded. */
   @SuppressWarnings("ReferenceEquality") // A block is identified by its one instance.
-  byte[] loadRows(DataFile file, RowGroup group, int column, RowSelection rows) {
+  byte[] loadRows(
+      BlockAccess newAccess, DataFile file, RowGroup group, int column, RowSelection rows) {
+    access = newAccess;
     Block block = group.blocks()[column];
     if (source == null || source.block() != block) {
       source = new Source(file, block, group.chunkChecksums()[column]);
@@ -119,17 +127,47 @@ final class PartialBlock {
   /** A decoder may read a few bytes past {@code end}, but ignores their content. */
   private void loadRange(int start, int end) {
     Source current = requireNonNull(source);
+    int endChunk = Math.ceilDiv(end, CHUNK_BYTES);
+    int firstMissing = endChunk;
+    int lastMissing = -1;
     for (int chunk = loadedChunks.nextClearBit(start / CHUNK_BYTES);
-        chunk * CHUNK_BYTES < end;
-        chunk = loadedChunks.nextClearBit(chunk)) {
+        chunk < endChunk;
+        chunk = loadedChunks.nextClearBit(chunk + 1)) {
+      Block block = current.getChunk(chunk);
+      byte[] cached = current.file().getBlockCache().findBlock(current.file(), block);
+      if (cached == null) {
+        firstMissing = Math.min(firstMissing, chunk);
+        lastMissing = chunk;
+      } else {
+        System.arraycopy(cached, 0, buffer, chunk * CHUNK_BYTES, block.length());
+        loadedChunks.set(chunk);
+      }
+      bytesRead += block.length();
+    }
+    if (firstMissing <= lastMissing) {
+      readChunks(current, firstMissing, lastMissing + 1);
+    }
+  }
+
+  /**
+   * Reads with one transfer. What the page cache has costs less to read again than to move through
+   * a full block cache and the collector's old generation.
+   */
+  private void readChunks(Source current, int firstChunk, int endChunk) {
+    DataFile file = current.file();
+    int start = firstChunk * CHUNK_BYTES;
+    int end = Math.min(endChunk * CHUNK_BYTES, current.block().length());
+    loadedChunks.clear(firstChunk, endChunk);
+    access.readBytes(file, current.block().offset() + start, buffer, start, end - start);
+    BlockCache cache = file.getBlockCache();
+    for (int chunk = firstChunk; chunk < endChunk; chunk++) {
+      Block block = current.getChunk(chunk);
       int offset = chunk * CHUNK_BYTES;
-      int length = Math.min(CHUNK_BYTES, current.block().length() - offset);
-      Block block =
-          new Block(current.block().offset() + offset, length, current.checksums()[chunk]);
-      System.arraycopy(
-          access.loadBlock(current.file(), block, byte[]::new), 0, buffer, offset, length);
+      access.verifyBlock(file, block, buffer, offset);
+      if (access.mayBlock() || cache.hasSpareRoom()) {
+        cache.addBlock(file, block, Arrays.copyOfRange(buffer, offset, offset + block.length()));
+      }
       loadedChunks.set(chunk);
-      bytesRead += length;
     }
   }
 }

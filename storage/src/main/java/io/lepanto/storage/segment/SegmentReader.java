@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * of byte strings that it fills is valid until it reads another row group.
  */
 public final class SegmentReader {
+  /** What one read may take from the page cache before it continues off the event loop. */
+  private static final int MAX_PAGE_CACHE_BYTES = 1 << 20;
+
   private final BlockAccess access;
   private final ColumnDecoder decoder = new ColumnDecoder();
   private final BytesVector references = new BytesVector();
@@ -39,6 +42,7 @@ public final class SegmentReader {
   private @Nullable PartialBlock[] partialBlocks = new PartialBlock[0];
   private @Nullable RowGroup currentGroup;
   private long bytesRead;
+  private long pageCacheLimitBytes;
 
   public SegmentReader(BlockAccess access) {
     this.access = access;
@@ -47,6 +51,17 @@ public final class SegmentReader {
   /** Returns the encoded bytes consumed so far. */
   public long getBytesRead() {
     return bytesRead;
+  }
+
+  /** Starts a read by key, which renews the allowance of {@link BlockAccess#PAGE_CACHE}. */
+  public void beginPointRead() {
+    pageCacheLimitBytes = bytesRead + MAX_PAGE_CACHE_BYTES;
+  }
+
+  private BlockAccess getAccess() {
+    return access == BlockAccess.PAGE_CACHE && bytesRead > pageCacheLimitBytes
+        ? BlockAccess.NON_BLOCKING
+        : access;
   }
 
   public KeySeeker getKeySeeker() {
@@ -74,7 +89,7 @@ public final class SegmentReader {
       data =
           access == BlockAccess.SCAN
               ? segment.scanBlock(groupIndex, slot, getBuffer(slot, block.length()))
-              : access.loadBlock(segment.getFile(), block, length -> getBuffer(slot, length));
+              : getAccess().loadBlock(segment.getFile(), block, length -> getBuffer(slot, length));
       loadedBlocks[slot] = data;
       bytesRead += block.length();
       pooledEntries[slot] =
@@ -193,10 +208,10 @@ public final class SegmentReader {
     }
     PartialBlock partial = partialBlocks[column];
     if (partial == null) {
-      partial = new PartialBlock(access);
+      partial = new PartialBlock();
       partialBlocks[column] = partial;
     }
-    data = partial.loadRows(file, group, column, rows);
+    data = partial.loadRows(getAccess(), file, group, column, rows);
     bytesRead += partial.takeBytesRead();
     return data;
   }
@@ -214,7 +229,7 @@ public final class SegmentReader {
   public ByteString readValue(ValueFileResolver source, ValueReference reference) {
     bytesRead += reference.block().length();
     return ByteString.wrap(
-        access.loadBlock(source.getValueFile(reference), reference.block(), byte[]::new));
+        getAccess().loadBlock(source.getValueFile(reference), reference.block(), byte[]::new));
   }
 
   /** Copies {@code strings} to {@code output}, replacing each reference by its wide value. */
@@ -232,7 +247,7 @@ public final class SegmentReader {
       Block value = reference.block();
       bytesRead += value.length();
       if (access.isPointRead()) {
-        output.setBytes(index, access.loadBlock(file, value, byte[]::new), 0, value.length());
+        output.setBytes(index, getAccess().loadBlock(file, value, byte[]::new), 0, value.length());
       } else {
         pending.add(new PendingValue(file, value, output.allocateValue(index, value.length())));
       }

@@ -37,6 +37,9 @@ final class LockingContext implements ProcedureContext {
   /** The limit on a transaction's heap for writes by key to one fragment. */
   private static final long MAX_BUFFERED_BYTES = 64 << 20;
 
+  /** In place of a row count, marks a read that ignores the transaction's own writes. */
+  private static final int REVALIDATION = -1;
+
   private static final long NO_TABLE = Long.MIN_VALUE;
 
   private final Term term;
@@ -162,9 +165,13 @@ final class LockingContext implements ProcedureContext {
     awaitPendingWrites(span);
     if (store.findSchema(tableId, null) != null) {
       checkUnchanged(
-          span.high() == null
-              ? store.readKey(tableId, span.low(), LATEST, null)
-              : store.readRange(tableId, span.toRange(), Integer.MAX_VALUE, LATEST, null));
+          readLocked(
+              span,
+              REVALIDATION,
+              () ->
+                  span.high() == null
+                      ? store.readKey(tableId, span.low(), LATEST, null)
+                      : store.readRange(tableId, span.toRange(), Integer.MAX_VALUE, LATEST, null)));
     } else if (participant.writes.findTable(tableId) == null) {
       throw term.createConflict("a concurrent drop of a table");
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 record ReadOnlyContext(
     int fragmentId,
     FragmentStore store,
-    long timestamp,
+    RepeatedRead reads,
     @Nullable WriteSet ownWrites,
     Consumer<KeySpan> readListener)
     implements ProcedureContext {
@@ -33,9 +33,12 @@ record ReadOnlyContext(
 
   @Override
   public @Nullable List<@Nullable Object> getRow(long tableId, ByteString key, LockMode mode) {
-    readListener.accept(KeySpan.createForKey(tableId, key));
+    KeySpan span = KeySpan.createForKey(tableId, key);
+    readListener.accept(span);
     return StoreReads.getOnlyRow(
-        StoreReads.requireCached(store.readRow(tableId, key, timestamp, ownWrites)).rows());
+        reads
+            .readRows(span, 1, timestamp -> store.readRow(tableId, key, timestamp, ownWrites))
+            .rows());
   }
 
   @Override
@@ -45,7 +48,11 @@ record ReadOnlyContext(
       return List.of();
     }
     List<StoredRow> rows =
-        StoreReads.requireCached(store.readRange(tableId, range, maxRowCount, timestamp, ownWrites))
+        reads
+            .readRows(
+                KeySpan.createForRange(tableId, range),
+                maxRowCount,
+                timestamp -> store.readRange(tableId, range, maxRowCount, timestamp, ownWrites))
             .rows();
     ByteString high =
         rows.size() < maxRowCount ? range.high() : KeySpan.computeNextKey(rows.getLast().key());

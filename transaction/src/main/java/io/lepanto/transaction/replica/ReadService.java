@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,22 +28,22 @@ record ReadService(
     BarrierService barriers,
     SnapshotReader snapshots,
     ProcedureHandler handler) {
-  /** Ends a read whose cold blocks keep evicting each other from the cache. */
+  /** Ends a read whose keys always have a prepared writer. */
   private static final Duration REPEAT_TIMEOUT = Duration.ofMinutes(1);
 
   CompletableFuture<ReadAnswer> executeRead(Read request) {
     Snapshot snapshot = request.snapshot();
     if (snapshot == null) {
-      long arrivalIndex = term.log().getLastIndex();
+      RepeatedRead reads = new RepeatedRead(term, FragmentStore.LATEST);
       Consumer<KeySpan> listener =
           span -> {
             if (!request.ignoresPrepared()) {
               awaitPreparedWriters(span);
-              awaitAppendedCommits(span, arrivalIndex);
+              awaitAppendedCommits(span, reads.getArrivalIndex());
             }
           };
       CompletableFuture<ProcedureResult> result =
-          repeatRun(() -> runProcedure(request, FragmentStore.LATEST, listener));
+          repeatRun(reads, _ -> runProcedure(request, reads, listener));
       // An error is confirmed too, since it may describe what the run read.
       return result
           .handle((_, _) -> term.log().confirmEpoch())
@@ -54,17 +55,21 @@ record ReadService(
       // Later records lie above the snapshot, so only a prepared write can still change its rows.
       return barriers
           .advanceClock(snapshot.timestamp())
-          .thenCompose(_ -> repeatRun(() -> readWithoutBarrier(request, snapshot)))
+          .thenCompose(
+              _ ->
+                  repeatRun(
+                      new RepeatedRead(term, snapshot.timestamp()),
+                      reads -> readWithoutBarrier(request, reads)))
           .exceptionallyCompose(_ -> readAfterBarrier(request, snapshot));
     }
     return readAfterBarrier(request, snapshot);
   }
 
   /** Fails if the read meets a prepared write. Any failure is decided again after a barrier. */
-  private ReadAnswer readWithoutBarrier(Read request, Snapshot snapshot) {
+  private ReadAnswer readWithoutBarrier(Read request, RepeatedRead reads) {
     return readSnapshot(
         request,
-        snapshot,
+        reads,
         span -> {
           for (Prepared prepared : term.state().getPrepared()) {
             if (WriteSets.mayWriteKey(prepared.transaction().writes(), span)) {
@@ -78,7 +83,10 @@ record ReadService(
     return snapshots
         .awaitSnapshot(snapshot)
         .thenCompose(
-            inDoubt -> repeatRun(() -> readSnapshot(request, snapshot, inDoubt::checkKeys)));
+            inDoubt ->
+                repeatRun(
+                    new RepeatedRead(term, snapshot.timestamp()),
+                    reads -> readSnapshot(request, reads, inDoubt::checkKeys)));
   }
 
   /** Returns the writes of a participant that must still exist, or null for no participant. */
@@ -86,23 +94,25 @@ record ReadService(
     return writerId == null ? null : participants.getOpenParticipant(writerId).writes;
   }
 
-  private ReadAnswer readSnapshot(Read request, Snapshot snapshot, Consumer<KeySpan> check) {
+  private ReadAnswer readSnapshot(Read request, RepeatedRead reads, Consumer<KeySpan> check) {
     List<KeySpan> keyReads = new ArrayList<>();
     Consumer<KeySpan> listener =
         span -> {
           check.accept(span);
           keyReads.add(span);
         };
-    return new ReadAnswer(runProcedure(request, snapshot.timestamp(), listener), keyReads);
+    return new ReadAnswer(runProcedure(request, reads, listener), keyReads);
   }
 
-  private ProcedureResult runProcedure(Read request, long timestamp, Consumer<KeySpan> listener) {
+  private ProcedureResult runProcedure(
+      Read request, RepeatedRead reads, Consumer<KeySpan> listener) {
     if (!term.log().isOpen()) {
       throw term.log().createNotPrimaryError();
     }
+    reads.beginRun();
     WriteSet ownWrites = getOwnWrites(request.writerId());
     return handler.runProcedure(
-        new ReadOnlyContext(term.getFragmentId(), term.getStore(), timestamp, ownWrites, listener),
+        new ReadOnlyContext(term.getFragmentId(), term.getStore(), reads, ownWrites, listener),
         request.procedure());
   }
 
@@ -138,8 +148,10 @@ record ReadService(
     }
   }
 
-  private <T> CompletableFuture<T> repeatRun(Supplier<T> run) {
-    return repeatRun(run, term.getScheduler().getNanos());
+  private <T> CompletableFuture<T> repeatRun(RepeatedRead reads, Function<RepeatedRead, T> run) {
+    CompletableFuture<T> result = repeatRun(() -> run.apply(reads), term.getScheduler().getNanos());
+    result.whenComplete((_, _) -> reads.release());
+    return result;
   }
 
   private <T> CompletableFuture<T> repeatRun(Supplier<T> run, long startNanos) {
@@ -150,7 +162,7 @@ record ReadService(
         return CompletableFuture.failedFuture(
             new DatabaseException(
                 SqlState.QUERY_CANCELED,
-                "a read by key kept waiting for blocks or writers: fragmentId=%d, timeoutSeconds=%d"
+                "a read by key kept waiting for writers: fragmentId=%d, timeoutSeconds=%d"
                     .formatted(term.getFragmentId(), REPEAT_TIMEOUT.toSeconds())));
       }
       return suspension.getResumption().thenCompose(_ -> repeatRun(run, startNanos));
