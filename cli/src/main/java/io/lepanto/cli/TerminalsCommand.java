@@ -79,6 +79,9 @@ final class TerminalsCommand implements Callable<Integer> {
       description = "Measured sales before and after the reconnection. Default: ${DEFAULT-VALUE}.")
   int phaseSeconds = 5;
 
+  @Option(names = "--each-second", description = "Also print the figures of each second.")
+  boolean printsSeconds;
+
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
     target.checkOptions();
@@ -149,6 +152,10 @@ final class TerminalsCommand implements Callable<Integer> {
       printPhase("Connected", ledger, startMicros, disconnectedMicros);
       printPhase("Reconnecting", ledger, disconnectedMicros, reconnectedMicros);
       printPhase("Reconnected", ledger, reconnectedMicros, endMicros);
+      for (long micros = startMicros; printsSeconds && micros < endMicros; micros += 1_000_000) {
+        String name = "Second " + (micros - startMicros) / 1_000_000;
+        printPhase(name, ledger, micros, Math.min(endMicros, micros + 1_000_000));
+      }
       return Ledger.mergeLedgers(List.of(ledger, storm.stopSales()));
     }
   }

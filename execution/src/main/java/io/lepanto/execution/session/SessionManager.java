@@ -20,7 +20,6 @@ import io.lepanto.transaction.TransactionManager;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -131,8 +130,7 @@ public final class SessionManager {
    *
    * @throws DatabaseException if the node refuses the session
    */
-  public Session openSession(
-      SessionRole role, Map<String, String> startupParameters, ClientConnection connection) {
+  public Session openSession(StartupParameters parameters, ClientConnection connection) {
     if (!isServing) {
       throw new DatabaseException(
           SqlState.CANNOT_CONNECT_NOW,
@@ -143,13 +141,12 @@ public final class SessionManager {
           SqlState.TOO_MANY_CONNECTIONS,
           "sorry, too many clients already: max_connections is " + maxSessionCount);
     }
-    Settings settings = StartupParameters.readSettings(role, startupParameters);
     int processId = allocateProcessId();
     Session session =
         new Session(
             services,
             new CancelKey(processId, random.nextInt()),
-            settings,
+            parameters.getSettings(),
             connection,
             () -> sessionsByProcessId.remove(processId));
     sessionsByProcessId.put(processId, session);

@@ -7,16 +7,21 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Interprets the parameters of a StartupMessage. */
-final class StartupParameters {
+/** The validated parameters of a StartupMessage. Any thread may parse them. */
+public final class StartupParameters {
   /** One word of {@code options}, in which a backslash escapes a space: -c a=b or --a=b. */
   private static final Pattern OPTION =
       Pattern.compile("\\G\\s*(?:-c\\s*|--)([^=\\s]+)=((?:\\\\.|[^\\s\\\\])*+)\\s*");
 
-  private StartupParameters() {}
+  private final Settings settings;
 
-  /** Returns the session's initial settings, or throws if the node must refuse the connection. */
-  static Settings readSettings(SessionRole role, Map<String, String> parameters) {
+  private StartupParameters(Settings settings) {
+    this.settings = settings;
+  }
+
+  /** Throws {@link DatabaseException} if the node must refuse the connection. */
+  public static StartupParameters parseParameters(
+      SessionRole role, Map<String, String> parameters) {
     Settings settings =
         applyOptions(Settings.createForRole(role), parameters.getOrDefault("options", ""));
     for (Map.Entry<String, String> parameter : parameters.entrySet()) {
@@ -28,6 +33,10 @@ final class StartupParameters {
         default -> settings = settings.withValue(Setting.getByName(parameter.getKey()), value);
       }
     }
+    return new StartupParameters(settings);
+  }
+
+  Settings getSettings() {
     return settings;
   }
 

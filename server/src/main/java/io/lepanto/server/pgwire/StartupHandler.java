@@ -5,6 +5,7 @@ import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.execution.security.ScramVerifier;
 import io.lepanto.execution.session.CancelKey;
+import io.lepanto.execution.session.StartupParameters;
 import io.lepanto.rpc.security.LoginGate;
 import io.lepanto.rpc.security.TlsContexts;
 import io.lepanto.server.security.Authenticator;
@@ -217,12 +218,19 @@ final class StartupHandler extends ByteToMessageDecoder {
 
   private void moveToEventLoop(ChannelHandlerContext context, ScramExchange.Login login) {
     isSuspended = true;
+    sendMessages(
+        context,
+        writer -> {
+          writer.writeAuthentication(AUTHENTICATION_SASL_FINAL, login.serverFinal());
+          writer.writeAuthentication(AUTHENTICATION_OK, "");
+        });
+    StartupParameters startup = StartupParameters.parseParameters(login.role(), parameters);
     Channel channel = context.channel();
     LoginGate.markAuthenticated(channel);
     ChannelFutureListener startSession =
         registration -> {
           if (registration.isSuccess()) {
-            runStep(context, () -> startSession(context, login));
+            runStep(context, () -> startSession(context, startup));
           }
         };
     EventLoopGroup socketLoop = services.socketLoops().get();
@@ -232,18 +240,9 @@ final class StartupHandler extends ByteToMessageDecoder {
             _ -> socketLoop.execute(() -> socketLoop.register(channel).addListener(startSession)));
   }
 
-  private void startSession(ChannelHandlerContext context, ScramExchange.Login login) {
-    sendMessages(
-        context,
-        writer -> {
-          writer.writeAuthentication(AUTHENTICATION_SASL_FINAL, login.serverFinal());
-          writer.writeAuthentication(AUTHENTICATION_OK, "");
-        });
-    SessionLink link =
-        new SessionLink(
-            context.channel(), services.events(), services.progress(), services.limits());
-    link.openSession(
-        connection -> services.sessionManager().openSession(login.role(), parameters, connection));
+  private void startSession(ChannelHandlerContext context, StartupParameters startup) {
+    SessionLink link = new SessionLink(context.channel(), services.events(), services.progress(), services.limits());
+    link.openSession(connection -> services.sessionManager().openSession(startup, connection));
     SessionHandler handler = new SessionHandler(context.channel(), link, services.limits());
     context.pipeline().addLast(handler).remove(this);
   }

@@ -18,6 +18,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -36,6 +38,7 @@ final class PooledSales {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(60);
   private static final long MAX_BACKOFF_MICROS = 20_000;
+  private static final int LOGIN_THREAD_COUNT = 16;
 
   private final ServerDatabase database;
   private final SalesOptions options;
@@ -69,13 +72,9 @@ final class PooledSales {
    */
   List<Sale> sellTickets(Duration duration, Runnable onWarmedUp)
       throws SQLException, InterruptedException {
-    List<Connection> connections = new ArrayList<>();
+    List<Connection> connections = new CopyOnWriteArrayList<>();
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
-      while (connections.size() < options.terminalCount()) {
-        int nodeIndex = connections.size() % database.getNodeCount();
-        connections.add(
-            database.getEndpoints().openConnection(nodeIndex, CONNECT_TIMEOUT, RESPONSE_TIMEOUT));
-      }
+      openConnections(connections);
       startSchedule(options.warmUp().plus(duration));
       List<Future<List<Sale>>> results = new ArrayList<>();
       for (Connection connection : connections) {
@@ -100,6 +99,26 @@ final class PooledSales {
 
   synchronized long getEndMicros() {
     return endMicros;
+  }
+
+  /** Adds every connection that opens to {@code connections}, even if another fails. */
+  private void openConnections(List<Connection> connections)
+      throws ExecutionException, InterruptedException {
+    List<Callable<Boolean>> logins = new ArrayList<>();
+    while (logins.size() < options.terminalCount()) {
+      int nodeIndex = logins.size() % database.getNodeCount();
+      logins.add(
+          () ->
+              connections.add(
+                  database
+                      .getEndpoints()
+                      .openConnection(nodeIndex, CONNECT_TIMEOUT, RESPONSE_TIMEOUT)));
+    }
+    try (ExecutorService executor = Executors.newFixedThreadPool(LOGIN_THREAD_COUNT)) {
+      for (Future<Boolean> login : executor.invokeAll(logins)) {
+        login.get();
+      }
+    }
   }
 
   private synchronized void startSchedule(Duration duration) {
