@@ -241,7 +241,9 @@ final class StartupHandler extends ByteToMessageDecoder {
   }
 
   private void startSession(ChannelHandlerContext context, StartupParameters startup) {
-    SessionLink link = new SessionLink(context.channel(), services.events(), services.progress(), services.limits());
+    SessionLink link =
+        new SessionLink(
+            context.channel(), services.events(), services.progress(), services.limits());
     link.openSession(connection -> services.sessionManager().openSession(startup, connection));
     SessionHandler handler = new SessionHandler(context.channel(), link, services.limits());
     context.pipeline().addLast(handler).remove(this);
