@@ -90,11 +90,11 @@ class BenchCommandTest {
   void mergesPhasesThatRunSeparately() throws Exception {
     String common = benchmark + " --rate 200 --terminals 8 --run-dir " + directory + " --phases ";
     String load = common + "load --load-batch-tickets 5000 --parts 2 --part ";
-    String sell = common + "sell --warm-up-seconds 0 --sales-seconds 3 --parts 2 --part ";
+    String sell = common + "sell --warm-up-seconds 0 --parts 2 --part ";
     runCommand(common + "create");
     runConcurrently(load + 0, load + 1);
     runCommand(common + "prepare");
-    runConcurrently(sell + 0, sell + 1, common + "report --warm-up-seconds 1");
+    runConcurrently(sell + 0, sell + 1, common + "report --parts 2 --warm-up-seconds 1");
     Path jsonFile = directory.resolve("result.json");
     runCommand(common + "verify --parts 2 --json " + jsonFile);
 

@@ -37,6 +37,7 @@ public final class DrawNight {
   private final Database database;
   private final Dataset dataset;
   private final RunPlan plan;
+  private final RunEvents events;
   private final @Nullable Fault fault;
   private final Map<String, Object> settings = new LinkedHashMap<>();
   private @Nullable NightRecord night;
@@ -48,6 +49,7 @@ public final class DrawNight {
     this.database = database;
     this.dataset = dataset;
     this.plan = plan;
+    events = new RunEvents(database);
     this.fault = fault;
     DatasetParameters parameters = dataset.getParameters();
     settings.put("dialect", database.getDialect().name().toLowerCase(Locale.ROOT));
@@ -70,9 +72,10 @@ public final class DrawNight {
       sellTickets();
     } else if (hasPhase(Phase.REPORT)) {
       if (plan.sales().rate() > 0) {
-        Thread.sleep(plan.sales().warmUp()); // Other processes start to sell meanwhile.
+        runNightDuringSales();
+      } else {
+        runNight();
       }
-      runNight();
     }
     if (plan.runDirectory() != null) {
       if (night != null) {
@@ -90,6 +93,9 @@ public final class DrawNight {
     if (hasPhase(Phase.CREATE)) {
       printStep("Creating the tables for " + dataset.getParameters().formatOptions());
       loader.createTables();
+      if (plan.hasSeveralProcesses()) {
+        events.createTable();
+      }
     } else {
       loader.checkLoadedParameters();
     }
@@ -116,14 +122,32 @@ public final class DrawNight {
       long endMicros =
           Timestamps.getCurrentMicros() + TimeUnit.MICROSECONDS.convert(plan.salesDuration());
       printStep("Selling at %d purchases/s".formatted(plan.sales().rate() / plan.part().count()));
+      if (plan.hasSeveralProcesses()) {
+        events.recordSalesStart(plan.part());
+      }
       if (hasPhase(Phase.REPORT)) {
-        Thread.sleep(plan.sales().warmUp());
-        NightRecord finished = runNight();
-        endMicros =
-            Math.max(endMicros, RunResult.computeRateEndMicros(finished, plan.sales().rate()));
+        runNightDuringSales();
+      } else {
+        events.awaitNightEnd();
       }
       TimeUnit.MICROSECONDS.sleep(endMicros - Timestamps.getCurrentMicros());
       ledger = sales.stopSales();
+    }
+  }
+
+  /** Returns once the sales may end. */
+  private void runNightDuringSales() throws SQLException, IOException, InterruptedException {
+    try {
+      if (plan.hasSeveralProcesses()) {
+        events.awaitSalesStart(plan.part().count());
+      }
+      Thread.sleep(plan.sales().warmUp());
+      long endMicros = RunResult.computeRateEndMicros(runNight(), plan.sales().rate());
+      TimeUnit.MICROSECONDS.sleep(endMicros - Timestamps.getCurrentMicros());
+    } finally {
+      if (plan.hasSeveralProcesses()) {
+        events.recordNightEnd();
+      }
     }
   }
 

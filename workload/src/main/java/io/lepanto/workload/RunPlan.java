@@ -39,11 +39,13 @@ public record RunPlan(
       throw new IllegalArgumentException(
           "--run-dir is required unless one process runs all of sell, report and verify");
     }
-    if (sells && !phases.contains(Phase.REPORT) && !salesDuration.isPositive()) {
-      throw new IllegalArgumentException("--sales-seconds is required for sell without report");
-    }
     if (part.count() > 1 && (phases.contains(Phase.CREATE) || phases.contains(Phase.PREPARE))) {
       throw new IllegalArgumentException("--parts does not apply to the phases create and prepare");
     }
+  }
+
+  /** Whether other processes may sell or report. */
+  boolean hasSeveralProcesses() {
+    return part.count() > 1 || !phases.containsAll(Set.of(Phase.SELL, Phase.REPORT));
   }
 }
