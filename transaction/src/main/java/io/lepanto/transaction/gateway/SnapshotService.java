@@ -32,6 +32,13 @@ final class SnapshotService {
   /** Replicas keep recent versions unasked, so a short query never sends a pin. */
   private static final Duration PIN_INTERVAL = Duration.ofSeconds(2);
 
+  /**
+   * A renewal goes to so many nodes at a time, so that it does not delay the node's transactions.
+   */
+  private static final int PIN_BATCH_NODE_COUNT = 32;
+
+  private static final Duration PIN_BATCH_INTERVAL = Duration.ofMillis(50);
+
   /** How long a round, which a failover may hold up, delays the next. */
   private static final Duration MAX_ROUND_WAIT = Duration.ofMillis(20);
 
@@ -48,7 +55,7 @@ final class SnapshotService {
   /** Starts to renew the pins. */
   void start() {
     if (!useCounts.isEmpty() && useCounts.firstKey() <= previousNewestTimestamp) {
-      broadcastPin(useCounts.firstKey());
+      renewPin(new Pin(useCounts.firstKey()), 0);
     }
     previousNewestTimestamp = useCounts.isEmpty() ? Messages.NO_TIMESTAMP : useCounts.lastKey();
     node.scheduler().schedule(PIN_INTERVAL, this::start);
@@ -141,8 +148,21 @@ final class SnapshotService {
 
   /** Starts or renews the lease of {@code timestamp} on every node. */
   void broadcastPin(long timestamp) {
-    for (int nodeId = 0; nodeId < node.environment().nodeCount(); nodeId++) {
-      node.rpc().sendMessage(nodeId, Messages.PIN, new Pin(timestamp));
+    sendPins(new Pin(timestamp), 0, node.environment().nodeCount());
+  }
+
+  private void sendPins(Pin pin, int firstNodeId, int endNodeId) {
+    for (int nodeId = firstNodeId; nodeId < endNodeId; nodeId++) {
+      node.rpc().sendMessage(nodeId, Messages.PIN, pin);
+    }
+  }
+
+  private void renewPin(Pin pin, int firstNodeId) {
+    int nodeCount = node.environment().nodeCount();
+    int endNodeId = Math.min(nodeCount, firstNodeId + PIN_BATCH_NODE_COUNT);
+    sendPins(pin, firstNodeId, endNodeId);
+    if (endNodeId < nodeCount) {
+      node.scheduler().schedule(PIN_BATCH_INTERVAL, () -> renewPin(pin, endNodeId));
     }
   }
 

@@ -83,7 +83,7 @@ public final class Messages {
     record Validate() implements Step {}
 
     /** Logs its writes and locks, and waits for the decision of {@code deciderFragmentId}. */
-    record Prepare(long commitSequence, int deciderFragmentId) implements Step {}
+    record Prepare(long commitSequence, int deciderFragmentId, int fragmentCount) implements Step {}
 
     /**
      * Logs its writes together with the decision, and then informs {@code preparedFragmentIds}.

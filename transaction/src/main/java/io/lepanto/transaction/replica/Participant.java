@@ -95,6 +95,11 @@ final class Participant {
   /** The supervisor's tick at which the gateway last showed that it is active. */
   long contactTick;
 
+  /**
+   * The supervisor's ticks that the gateway may need to reach the transaction's other fragments.
+   */
+  int allowanceTicks;
+
   /** The supervisor's tick at which it sent the outstanding probe, or -1. */
   long probeTick = -1;
 

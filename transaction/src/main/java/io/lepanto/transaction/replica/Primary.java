@@ -3,6 +3,7 @@ package io.lepanto.transaction.replica;
 import io.lepanto.transaction.ProcedureHandler;
 import io.lepanto.transaction.protocol.Messages.Execute;
 import io.lepanto.transaction.protocol.Messages.Executed;
+import io.lepanto.transaction.protocol.Messages.Step;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -41,6 +42,9 @@ record Primary(
     openWork.admitRequest(request);
     CompletableFuture<Executed> answer = commits.executeRequest(request);
     supervisor.recordContact(request.transactionId());
+    if (request.step() instanceof Step.Prepare prepare) {
+      supervisor.recordFragmentCount(request.transactionId(), prepare.fragmentCount());
+    }
     return answer;
   }
 

@@ -42,6 +42,12 @@ final class Supervisor {
   private static final int CONTENDED_PROBE_TICKS = 2;
   private static final int CONTENDED_SILENCE_TICKS = 5;
 
+  /**
+   * A commit on many fragments keeps its gateway busy. Probes from all of them would overload it,
+   * and then abort the commit for its silence. See journal/node-count.md.
+   */
+  private static final int FRAGMENTS_PER_ALLOWANCE_TICK = 10;
+
   private final Term term;
   private final Scheduler scheduler;
   private final ParticipantTable participants;
@@ -75,12 +81,20 @@ final class Supervisor {
     ensureRunning();
   }
 
+  /** Extends the timeouts of a transaction that commits on {@code fragmentCount} fragments. */
+  void recordFragmentCount(TransactionId id, int fragmentCount) {
+    Participant participant = participants.findParticipant(id);
+    if (participant != null) {
+      participant.allowanceTicks = fragmentCount / FRAGMENTS_PER_ALLOWANCE_TICK;
+    }
+  }
+
   private void runTick() {
     isTickScheduled = false;
     if (++tick % PROBE_TICKS == 0) {
-      contactTicksByIncarnation.values().removeIf(contact -> tick - contact > PROBE_TICKS);
+      contactTicksByIncarnation.values().removeIf(contact -> tick - contact > 2 * PROBE_TICKS);
       for (Participant participant : List.copyOf(participants.getParticipants())) {
-        if (tick - participant.contactTick >= PROBE_TICKS) {
+        if (tick - participant.contactTick >= PROBE_TICKS + participant.allowanceTicks) {
           probeGateway(participant);
         }
       }
@@ -109,7 +123,8 @@ final class Supervisor {
         wait.ended().completeExceptionally(term.createConflict("a lock timeout"));
       } else if (waiter != null
           && waiter.isOlderThan(blocker)
-          && scheduler.hasElapsed(wait.startNanos(), WOUND_DELAY)) {
+          && scheduler.hasElapsed(
+              wait.startNanos(), WOUND_DELAY.plus(TICK.multipliedBy(blocker.allowanceTicks)))) {
         evictParticipant(blocker, "a conflict with an older transaction");
       } else if (waiter != null && isConvoyStalled(blocker, waiter)) {
         evictParticipant(blocker, "a shared lock that delayed other transactions");
@@ -135,13 +150,13 @@ final class Supervisor {
         probeGateway(blocker);
       }
     } else if (tick - Math.max(getContactTick(blocker), blocker.probeTick)
-        > CONTENDED_SILENCE_TICKS) {
+        > CONTENDED_SILENCE_TICKS + blocker.allowanceTicks) {
       evictParticipant(blocker, "a silent gateway");
     }
   }
 
   private boolean isGatewayQuiet(Participant participant) {
-    return tick - getContactTick(participant) > CONTENDED_PROBE_TICKS;
+    return tick - getContactTick(participant) > CONTENDED_PROBE_TICKS + participant.allowanceTicks;
   }
 
   private long getContactTick(Participant participant) {

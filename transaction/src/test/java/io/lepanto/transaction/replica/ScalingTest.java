@@ -4,6 +4,7 @@ import static io.lepanto.transaction.replica.ScenarioCluster.createAppend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.transaction.ProcedureCall;
+import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.replica.Ledger.RowId;
 import java.time.Duration;
 import java.util.Arrays;
@@ -50,6 +51,18 @@ class ScalingTest {
         idle,
         2,
         measureTraffic("all fragments", () -> cluster.awaitResult(cluster.startCommit(0, calls))));
+
+    // Every prepared fragment probes the gateway while the commit waits for one lock.
+    Transaction holder = cluster.beginTransaction(1);
+    cluster.executeCall(holder, calls[2]);
+    Traffic delayed =
+        measureTraffic(
+            "all fragments, delayed",
+            () -> {
+              cluster.runLater(Duration.ofMillis(900), holder::rollback);
+              cluster.awaitResult(cluster.startCommit(0, calls));
+            });
+    assertThat(delayed.maximum()).isLessThan(idle.maximum() + 1000 + 2L * NODE_COUNT);
 
     Traffic failover =
         measureTraffic(
