@@ -131,6 +131,7 @@ final class Replica implements LogRecovery.Listener {
     configuration = next;
     if (isNewEpoch) {
       epochStartNanos = context.getNanos();
+      context.environment().admission().recordConfigurationChange();
       currentPeer = isPrimary ? next.backup() : next.primary();
       follower = null;
       needsCheckpoint = false;

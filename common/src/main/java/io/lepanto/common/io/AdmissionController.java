@@ -28,6 +28,11 @@ public final class AdmissionController {
   private static final long TARGET_HEARTBEAT_DELAY_NANOS = Duration.ofMillis(20).toNanos();
   private static final long MINIMUM_WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long DUTY_PERIOD_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long FAILOVER_PAUSE_NANOS = Duration.ofMillis(120).toNanos();
+
+  /** Keeps a series of failovers from stopping queries for long. */
+  private static final long FAILOVER_PAUSE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
   private static final double DECREASE_FACTOR = 0.7;
   private static final double INCREASE_FACTOR = 1.08;
 
@@ -39,6 +44,7 @@ public final class AdmissionController {
   private final List<RateLimiter> limiters = new CopyOnWriteArrayList<>();
   private volatile double cpuShare = 1;
 
+  private volatile long failoverPauseEndNanos;
   private long totalCommitNanos;
   private int commitCount;
   private long maxHeartbeatDelayNanos;
@@ -50,6 +56,7 @@ public final class AdmissionController {
     this.clock = clock;
     windowStartNanos = clock.getNanos();
     offsetNanos = windowStartNanos;
+    failoverPauseEndNanos = windowStartNanos - FAILOVER_PAUSE_INTERVAL_NANOS;
   }
 
   /** Puts the ordinary reservations of {@code limiter} under this controller. */
@@ -66,6 +73,19 @@ public final class AdmissionController {
 
   public void recordHeartbeatDelay(long delayNanos) {
     maxHeartbeatDelayNanos = Math.max(maxHeartbeatDelayNanos, delayNanos);
+  }
+
+  /**
+   * Stops queries for a moment if the node has recent commits, since those that waited for the new
+   * configuration now arrive at once. Their delay would show too late to help them.
+   */
+  public void recordConfigurationChange() {
+    long nowNanos = clock.getNanos();
+    if (IS_ENABLED
+        && Math.min(minCommitNanos, previousMinCommitNanos) != Long.MAX_VALUE
+        && nowNanos - failoverPauseEndNanos >= FAILOVER_PAUSE_INTERVAL_NANOS) {
+      failoverPauseEndNanos = nowNanos + FAILOVER_PAUSE_NANOS;
+    }
   }
 
   /** Reacts to the samples since the last call. It is called about every 10 ms. */
@@ -100,7 +120,11 @@ public final class AdmissionController {
    * enough of them would fill every core at any share.
    */
   public long getPauseNanos() {
-    long phaseNanos = Math.floorMod(clock.getNanos() + offsetNanos, DUTY_PERIOD_NANOS);
+    long nowNanos = clock.getNanos();
+    if (failoverPauseEndNanos - nowNanos > 0) {
+      return failoverPauseEndNanos - nowNanos;
+    }
+    long phaseNanos = Math.floorMod(nowNanos + offsetNanos, DUTY_PERIOD_NANOS);
     return (double) phaseNanos < cpuShare * (double) DUTY_PERIOD_NANOS
         ? 0
         : DUTY_PERIOD_NANOS - phaseNanos;

@@ -37,6 +37,19 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void stopsQueriesBrieflyAfterAConfigurationChangeOnlyIfThereAreCommits() {
+    controller.recordConfigurationChange();
+    assertThat(controller.getPauseNanos()).isZero();
+
+    recordCommit(1);
+    controller.recordConfigurationChange();
+    assertThat(controller.getPauseNanos()).isGreaterThan(TICK_NANOS);
+
+    runTicks(20, controller::recordConfigurationChange);
+    assertThat(controller.getPauseNanos()).isZero();
+  }
+
+  @Test
   void forgetsAMinimumThatNoLongerOccurs() {
     recordCommit(1);
     runTicks(2_500, () -> recordCommit(30));

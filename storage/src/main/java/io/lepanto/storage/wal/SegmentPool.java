@@ -3,9 +3,11 @@ package io.lepanto.storage.wal;
 import io.lepanto.common.io.BlockingTasks;
 import io.lepanto.common.io.Disk;
 import io.lepanto.common.io.DiskFile;
+import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.io.IoPriority;
 import io.lepanto.common.io.NodeEnvironment;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -37,18 +39,24 @@ final class SegmentPool {
    */
   private static final int FILL_WRITE_BYTES = 32 << 10;
 
+  /** The pause after a deletion, since freeing many blocks at once delays the log's syncs. */
+  private static final long DELETION_NANOS_PER_BYTE = 8;
+
   private final Disk disk;
+  private final EventLoop eventLoop;
   private final RandomGenerator random;
   private final BlockingTasks backgroundTasks;
   private final String directory;
   private final int maxFileBytes;
   private final Deque<SegmentFile> spareFiles = new ArrayDeque<>();
   private final List<SharedLogFile> discardedFiles = new ArrayList<>();
+  private final Deque<SegmentFile> unusedFiles = new ArrayDeque<>();
   private int fileBytes;
   private boolean isFilling;
 
   SegmentPool(NodeEnvironment environment, String directory, int maxFileBytes) {
     disk = environment.disk();
+    eventLoop = environment.eventLoop();
     random = environment.random();
     backgroundTasks = BlockingTasks.createForBackground(environment);
     this.directory = directory;
@@ -80,7 +88,7 @@ final class SegmentPool {
       if (!file.isPinned()) {
         files.remove();
         if (file.isKept()) {
-          deleteFile(file.getFile());
+          submitDeletion(file.getFile(), () -> {}); // The store's link keeps the blocks.
         } else {
           recycleFile(file.getFile());
         }
@@ -128,6 +136,7 @@ final class SegmentPool {
 
   void close() {
     spareFiles.forEach(SegmentFile::close);
+    unusedFiles.forEach(SegmentFile::close);
     discardedFiles.forEach(file -> file.getFile().close());
   }
 
@@ -136,11 +145,35 @@ final class SegmentPool {
     return new SegmentFile(disk, directory + "/" + name, fileBytes, true);
   }
 
+  /** Deletes one file at a time. The next recovery discards those that remain at a restart. */
   private void deleteFile(SegmentFile file) {
+    unusedFiles.addLast(file);
+    if (unusedFiles.size() == 1) {
+      deleteFirstUnusedFile();
+    }
+  }
+
+  private void deleteFirstUnusedFile() {
+    SegmentFile file = unusedFiles.getFirst();
+    Runnable deleteNextFile =
+        () -> {
+          unusedFiles.removeFirst();
+          if (!unusedFiles.isEmpty()) {
+            deleteFirstUnusedFile();
+          }
+        };
+    Duration pause = Duration.ofNanos(DELETION_NANOS_PER_BYTE * file.getCapacityBytes());
+    submitDeletion(file, () -> eventLoop.schedule(pause, deleteNextFile));
+  }
+
+  private void submitDeletion(SegmentFile file, Runnable onEnd) {
     backgroundTasks.submitAction(
         file::delete,
-        () -> {},
-        failure -> LOGGER.warn("Could not delete a log segment: {}", failure.getMessage()));
+        onEnd,
+        failure -> {
+          LOGGER.warn("Could not delete a log segment: {}", failure.getMessage());
+          onEnd.run();
+        });
   }
 
   private static void fillFile(SegmentFile file) {
