@@ -46,6 +46,12 @@ final class LocalReplicatedLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean isBecomingPrimary() {
+    Primary primary = findPrimary();
+    return primary != null && !primary.isServing();
+  }
+
+  @Override
   public CompletableFuture<Long> appendEntry(byte[] entry) {
     if (entry.length > MAX_ENTRY_BYTES) {
       throw new IllegalArgumentException(
@@ -110,8 +116,12 @@ final class LocalReplicatedLog implements ReplicatedLog {
     return Objects.requireNonNull(replica, "the state machine has not been started");
   }
 
+  private @Nullable Primary findPrimary() {
+    return replica == null || isClosed ? null : replica.getPrimary();
+  }
+
   private @Nullable Primary findServingPrimary() {
-    Primary primary = replica == null || isClosed ? null : replica.getPrimary();
+    Primary primary = findPrimary();
     return primary != null && primary.isServing() ? primary : null;
   }
 }

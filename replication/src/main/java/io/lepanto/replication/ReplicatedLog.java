@@ -17,6 +17,9 @@ public interface ReplicatedLog {
   /** Returns whether this copy is between {@code onBecomePrimary} and {@code onStepDown}. */
   boolean isPrimary();
 
+  /** Returns whether this copy has been chosen as the primary, and waits for its first commit. */
+  boolean isBecomingPrimary();
+
   /**
    * Appends {@code entry}, which the caller must not modify afterwards. Entries are applied in call
    * order, and if one is lost, so are all that this primary appended after it.

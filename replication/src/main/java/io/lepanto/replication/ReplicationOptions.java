@@ -8,7 +8,7 @@ import java.time.Duration;
  * @param suspicionTimeout how late a heartbeat or log write may be on an undisturbed machine
  * @param stabilityPeriod the healthy two-way contact after which a node regains its roles
  * @param historyCopyDelay how long a temporary backup holds only the log before it copies the state
- * @param checkpointIntervalBytes the log growth between checkpoints
+ * @param checkpointIntervalBytes the most log growth between checkpoints
  * @param retainedLogBytes the log kept for a missing home copy, which beyond that is rebuilt
  * @param rebuildBytesPerSecond the limit of one catch-up or rebuild, on top of new writes
  * @param scrubInterval the time between two checks of all files of a replica

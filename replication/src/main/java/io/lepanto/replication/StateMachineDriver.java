@@ -34,6 +34,9 @@ final class StateMachineDriver {
   private long targetIndex;
   private long checkpointIndex;
 
+  /** Random, because all logs grow at the same rate and would otherwise checkpoint together. */
+  private double intervalShare;
+
   /** Whether a timer, a read or an outer call will continue applying. */
   private boolean isApplying;
 
@@ -53,6 +56,7 @@ final class StateMachineDriver {
     this.directory = directory;
     this.appliedListener = appliedListener;
     instanceId = environment.random().nextLong();
+    intervalShare = chooseIntervalShare();
     checkpointIndex = stateMachine.getRecoveredIndex();
     appliedPosition = log.getOutline().getPosition(checkpointIndex);
   }
@@ -96,7 +100,7 @@ final class StateMachineDriver {
         log.estimateReplayBytesAfter(checkpointIndex)
             - log.estimateReplayBytesAfter(getAppliedIndex());
     if (isCheckpointRequested
-        || replayBytes >= intervalBytes
+        || (double) replayBytes >= intervalShare * (double) intervalBytes
         || checkpointIndex < log.getBaseIndex()) {
       startCheckpoint(
           pinned -> {
@@ -115,6 +119,7 @@ final class StateMachineDriver {
     }
     isCheckpointRunning = true;
     isCheckpointRequested = false;
+    intervalShare = chooseIntervalShare();
     LogPosition position = appliedPosition;
     stateMachine
         .createCheckpoint(position.index())
@@ -129,6 +134,10 @@ final class StateMachineDriver {
   CompletableFuture<?> close() {
     isClosed = true;
     return stateMachine.close();
+  }
+
+  private double chooseIntervalShare() {
+    return environment.random().nextDouble(0.5, 1);
   }
 
   private @Nullable PinnedCheckpoint finishCheckpoint(

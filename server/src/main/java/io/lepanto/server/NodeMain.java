@@ -1,6 +1,7 @@
 package io.lepanto.server;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.io.ThreadPriority;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -52,6 +53,8 @@ public final class NodeMain {
     NodeConfiguration configuration = NodeConfiguration.readFile(configurationFile);
     StartupChecks.checkNode(configuration);
     warmUp(configuration);
+    // Compilation comes in bursts when the load changes, which is when commits need the CPU most.
+    ThreadPriority.COMPILER.applyToNamedThreads("C2 Compiler");
     Node node = Node.startNode(configuration, NodeMain::haltProcess);
     Runtime.getRuntime().addShutdownHook(new Thread(node::stopGracefully, "shutdown"));
     try (ConfigurationWatcher _ =

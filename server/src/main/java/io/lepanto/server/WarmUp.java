@@ -109,6 +109,8 @@ final class WarmUp implements AutoCloseable {
     for (int index = 0; index < STATEMENTS.size(); index++) {
       client.addParse("s" + index, STATEMENTS.get(index));
     }
+    client.addParse("unused", STATEMENTS.getFirst());
+    client.addDescribeAndClose("unused");
     return client;
   }
 

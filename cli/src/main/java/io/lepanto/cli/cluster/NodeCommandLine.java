@@ -38,6 +38,8 @@ public final class NodeCommandLine {
     command.addAll(
         CompilerOptions.buildOptions(
             heapMegabytes == 0 || heapMegabytes >= NodeMain.MIN_QUERY_WARM_UP_HEAP_MEGABYTES));
+    // A node lowers the priority of the compiler threads that exist when it starts to serve.
+    command.add("-XX:-UseDynamicNumberOfCompilerThreads");
     command.add("-XX:+UseCompactObjectHeaders");
     command.add("-XX:ActiveProcessorCount=" + processorCount);
     command.add("-Dio.netty.leakDetection.level=disabled");

@@ -3,12 +3,16 @@ package io.lepanto.common.io;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.File;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ThreadFactory;
@@ -22,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public enum ThreadPriority {
   /** Threads on which commits and heartbeats wait. */
   FOREGROUND(0, Duration.ofNanos(100_000)),
+
+  /** The optimizing compiler, which gets about a seventh of a contended core. */
+  COMPILER(8, Duration.ofMillis(3)),
 
   /** Threads of queries. They get about a tenth of a contended core. This cannot be undone. */
   BACKGROUND(10, Duration.ofMillis(3));
@@ -55,6 +62,24 @@ public enum ThreadPriority {
 
   /** Applies to the calling thread or, from a virtual thread, to its present carrier. */
   public void applyToCurrentThread() {
+    applyToThread(CALLING_THREAD_ID);
+  }
+
+  /** Applies to this process's present threads whose native name starts with {@code prefix}. */
+  public void applyToNamedThreads(String prefix) {
+    File[] directories = new File("/proc/self/task").listFiles();
+    for (File directory : directories == null ? new File[0] : directories) {
+      try {
+        if (Files.readString(directory.toPath().resolve("comm"), ISO_8859_1).startsWith(prefix)) {
+          applyToThread(Long.parseLong(directory.getName()));
+        }
+      } catch (IOException _) {
+        // The thread has ended.
+      }
+    }
+  }
+
+  private void applyToThread(long threadId) {
     if (NUMBERS == null) {
       return;
     }
@@ -65,7 +90,7 @@ public enum ThreadPriority {
         attributes.set(
             JAVA_INT, NICE_OFFSET, attributes.get(JAVA_INT, NICE_OFFSET) + niceIncrement);
         attributes.set(JAVA_LONG, RUNTIME_OFFSET, timeSlice.toNanos());
-        invokeSyscall(NUMBERS.setAttributes(), CALLING_THREAD_ID, attributes, 0);
+        invokeSyscall(NUMBERS.setAttributes(), threadId, attributes, 0);
       }
     }
   }

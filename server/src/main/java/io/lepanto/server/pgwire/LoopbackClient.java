@@ -105,6 +105,14 @@ public final class LoopbackClient implements AutoCloseable {
     writeMessage('E');
   }
 
+  /** Adds the Describe and the Close of a statement, as a driver that manages a cache does. */
+  public void addDescribeAndClose(String statementName) throws IOException {
+    for (char type : new char[] {'D', 'C'}) {
+      writeStrings("S" + statementName);
+      writeMessage(type);
+    }
+  }
+
   public void sendSync() throws IOException {
     writeMessage('S');
     output.flush();

@@ -34,11 +34,6 @@ public final class PrimaryRouter {
   private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(10);
 
-  /** A new primary is announced about one log sync before it serves. */
-  private static final Duration NEW_PRIMARY_RETRY_DELAY = Duration.ofMillis(2);
-
-  private static final Duration NEW_PRIMARY_PERIOD = Duration.ofMillis(20);
-
   /** A deposed primary that is running refuses a request, which spares it an unknown outcome. */
   private static final Duration REFUSAL_TIMEOUT = Duration.ofMillis(20);
 
@@ -50,7 +45,7 @@ public final class PrimaryRouter {
   private final List<Call<?, ?>> waitingCalls = new ArrayList<>();
   private final BitSet timedOutFragmentIds = new BitSet();
   private @Nullable Placement placement;
-  private long placementChangeNanos;
+
   private EventLoop.@Nullable Timer retryTimer;
 
   public PrimaryRouter(Rpc rpc, Scheduler scheduler) {
@@ -92,7 +87,7 @@ public final class PrimaryRouter {
 
   private void onPlacementChange(Placement newPlacement) {
     placement = newPlacement;
-    placementChangeNanos = scheduler.getNanos();
+
     timedOutFragmentIds.clear();
     abandonMisroutedCalls();
     scheduler.schedule(REFUSAL_TIMEOUT, this::abandonMisroutedCalls);
@@ -109,10 +104,7 @@ public final class PrimaryRouter {
   private void addWaitingCall(Call<?, ?> call) {
     waitingCalls.add(call);
     if (retryTimer == null) {
-      boolean isPlacementNew = !scheduler.hasElapsed(placementChangeNanos, NEW_PRIMARY_PERIOD);
-      retryTimer =
-          scheduler.schedule(
-              isPlacementNew ? NEW_PRIMARY_RETRY_DELAY : RETRY_DELAY, this::sendWaitingCalls);
+      retryTimer = scheduler.schedule(RETRY_DELAY, this::sendWaitingCalls);
     }
   }
 

@@ -29,6 +29,7 @@ final class FragmentReplica implements StateMachine {
   private final FragmentStore store;
   private final FragmentState state;
   private final SnapshotReader snapshots;
+  private final HeldRequests heldRequests;
   private final Queue<Long> recentClockValues = new ArrayDeque<>();
   private @Nullable Primary primary;
   private boolean isClosed;
@@ -39,6 +40,7 @@ final class FragmentReplica implements StateMachine {
     this.log = log;
     this.store = store;
     state = new FragmentState(store);
+    heldRequests = new HeldRequests(node.scheduler());
     snapshots = new SnapshotReader(node, log.getFragmentId(), state);
   }
 
@@ -71,6 +73,7 @@ final class FragmentReplica implements StateMachine {
   public void onBecomePrimary(long epoch) {
     Term term = new Term(node, state, new RecordLog(log, node.getNodeId()));
     primary = Primary.startTerm(term, snapshots, host.getHandler());
+    heldRequests.releaseRequests();
   }
 
   @Override
@@ -117,6 +120,13 @@ final class FragmentReplica implements StateMachine {
 
   @Nullable Primary findPrimary() {
     return primary;
+  }
+
+  /** Completes when a request should be served or refused, which a new primary briefly defers. */
+  CompletableFuture<Boolean> awaitTakeover() {
+    return log.isBecomingPrimary()
+        ? heldRequests.holdRequest()
+        : CompletableFuture.completedFuture(true);
   }
 
   FragmentStore getStore() {

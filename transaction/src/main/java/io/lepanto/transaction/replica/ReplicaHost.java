@@ -202,11 +202,23 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
         .registerRequestHandler(
             type,
             (_, request) -> {
-              Primary primary = findPrimary(request.fragmentId());
-              return primary == null
-                  ? CompletableFuture.failedFuture(
-                      TransactionErrors.createNotPrimary(request.fragmentId(), node.getNodeId()))
-                  : Futures.startOperation(() -> primaryHandler.apply(primary, request));
+              FragmentReplica replica = replicas.get(request.fragmentId());
+              return replica == null || replica.findPrimary() != null
+                  ? serveRequest(replica, request, primaryHandler)
+                  : replica
+                      .awaitTakeover()
+                      .thenCompose(_ -> serveRequest(replica, request, primaryHandler));
             });
+  }
+
+  private <Q extends FragmentRequest, R> CompletableFuture<R> serveRequest(
+      @Nullable FragmentReplica replica,
+      Q request,
+      BiFunction<Primary, Q, CompletableFuture<R>> primaryHandler) {
+    Primary primary = replica == null ? null : replica.findPrimary();
+    return primary == null
+        ? CompletableFuture.failedFuture(
+            TransactionErrors.createNotPrimary(request.fragmentId(), node.getNodeId()))
+        : Futures.startOperation(() -> primaryHandler.apply(primary, request));
   }
 }
