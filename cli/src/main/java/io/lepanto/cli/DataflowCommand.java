@@ -138,6 +138,27 @@ abstract class DataflowCommand implements Callable<Integer> {
   static final class SkewCommand extends DataflowCommand {
     @Mixin RowCountOption size = new RowCountOption();
 
+    @Option(
+        names = "--operators",
+        split = ",",
+        paramLabel = "NAME",
+        description = "The operators to time, as the output names them. Default: all.")
+    List<String> operators = List.of();
+
+    @Option(
+        names = "--keys",
+        split = ",",
+        paramLabel = "NAME",
+        description = "Any of bucket_30x, key_40pct and null_40pct. Default: all.")
+    List<String> keys = List.of();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, SQLException {
+      operators = SkewBenchmark.selectOperators(operators);
+      keys = SkewBenchmark.selectKeys(keys);
+      return super.call();
+    }
+
     @Override
     void loadTables(Database database, QueryMeter meter) throws SQLException {
       new SkewBenchmark(meter).loadTables(size.getRowCount());
@@ -145,7 +166,7 @@ abstract class DataflowCommand implements Callable<Integer> {
 
     @Override
     void runBenchmark(QueryMeter meter) throws SQLException {
-      new SkewBenchmark(meter).runBenchmark(System.out);
+      new SkewBenchmark(meter).runBenchmark(operators, keys, System.out);
     }
   }
 

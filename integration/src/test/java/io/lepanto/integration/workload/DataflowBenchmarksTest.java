@@ -62,11 +62,12 @@ class DataflowBenchmarksTest {
     SkewBenchmark benchmark = new SkewBenchmark(meter);
     benchmark.loadTables(5000);
 
-    benchmark.runBenchmark(output);
+    benchmark.runBenchmark(
+        SkewBenchmark.selectOperators(List.of()), SkewBenchmark.selectKeys(List.of()), output);
 
     assertThat(bytes.toString(StandardCharsets.UTF_8))
-        .containsPattern("full join +null_40pct +\\d+")
-        .containsPattern("join, both hot +key_40pct +\\d+");
+        .containsPattern("full-join +null_40pct +\\d+")
+        .containsPattern("both-hot-join +key_40pct +\\d+");
   }
 
   @Test

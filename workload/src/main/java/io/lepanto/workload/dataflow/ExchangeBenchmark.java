@@ -24,8 +24,13 @@ public record ExchangeBenchmark(QueryMeter meter) {
   private static final int DIGEST_LENGTH = 32;
   private static final double BYTES_PER_MEGABYTE = 1e6;
 
-  /** A pattern of traffic, as the key that a join repartitions on and the rows that take part. */
-  private record Traffic(String name, String key, String condition, int receiverCount) {}
+  /**
+   * A pattern of traffic, as the key that a join repartitions on and the rows that take part.
+   *
+   * @param megabytes the payload that reaches one receiver from other nodes. The plan's own count
+   *     would include a relayed row twice.
+   */
+  private record Traffic(String name, String key, String condition, double megabytes) {}
 
   /** The runs of one pattern with one credit, fastest first. */
   private static final class Series {
@@ -82,7 +87,8 @@ public record ExchangeBenchmark(QueryMeter meter) {
         "retransmits",
         "receive KiB",
         "send KiB");
-    Traffic oneFlow = new Traffic("one flow", constantKey, "fragment = 1", 1);
+    double shareMegabytes = measurePayload("fragment = 1");
+    Traffic oneFlow = new Traffic("one flow", constantKey, "fragment = 1", shareMegabytes);
     List<Series> flows = credits.stream().map(Series::new).toList();
     measureTraffic(oneFlow, flows);
     double flowRate =
@@ -93,8 +99,13 @@ public record ExchangeBenchmark(QueryMeter meter) {
     flows.forEach(series -> printSeries(oneFlow, series, flowRate, output));
     for (Traffic traffic :
         List.of(
-            new Traffic("all to one", constantKey, oneShare, 1),
-            new Traffic("all to all", "id", "true", nodeCount))) {
+            new Traffic(
+                "all to one",
+                constantKey,
+                oneShare,
+                measurePayload(oneShare + " AND fragment <> 0")),
+            new Traffic(
+                "all to all", "id", "true", shareMegabytes * (nodeCount - 1) / nodeCount))) {
       List<Series> allSeries = credits.stream().map(Series::new).toList();
       measureTraffic(traffic, allSeries);
       allSeries.forEach(series -> printSeries(traffic, series, flowRate, output));
@@ -103,6 +114,11 @@ public record ExchangeBenchmark(QueryMeter meter) {
       measureTraffic(traffic, List.of(unshared));
       printSeries(traffic, unshared, flowRate, output);
     }
+  }
+
+  private double measurePayload(String condition) throws SQLException {
+    long rowCount = meter.queryLong("SELECT count(*) FROM %s WHERE %s".formatted(TABLE, condition));
+    return (double) (rowCount * PAYLOAD_BYTES) / BYTES_PER_MEGABYTE;
   }
 
   /** Runs {@code allSeries} in turn, so that a drift of the machine affects all alike. */
@@ -171,7 +187,6 @@ public record ExchangeBenchmark(QueryMeter meter) {
   }
 
   private static double computeRate(AnalyzedPlan run, Traffic traffic) {
-    double megabytes = run.sumTotals("bytes exchanged") / BYTES_PER_MEGABYTE;
-    return megabytes / traffic.receiverCount() / (run.getExecutionMillis() / 1000);
+    return traffic.megabytes() / (run.getExecutionMillis() / 1000);
   }
 }

@@ -8,8 +8,8 @@ import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 
 /**
  * Reproduces skew and measures its cure: each operator on a skewed key, with and without skew
@@ -32,6 +32,7 @@ public record SkewBenchmark(QueryMeter meter) {
   private static final SequencedMap<String, String> OPERATORS = listOperators();
 
   private static final List<String> SKEWED_KEYS = List.of("bucket_30x", "key_40pct", "null_40pct");
+  private static final String BOTH_HOT_JOIN = "both-hot-join";
 
   private static SequencedMap<String, String> listOperators() {
     SequencedMap<String, String> operators = new LinkedHashMap<>();
@@ -39,13 +40,13 @@ public record SkewBenchmark(QueryMeter meter) {
         "join",
         "SELECT count(*), sum(f.amount + k.weight) FROM $facts f JOIN $keys k ON k.key = f.$key");
     operators.put(
-        "left join",
+        "left-join",
         "SELECT sum(f.amount), sum(k.weight) FROM $facts f LEFT JOIN $keys k ON k.key = f.$key");
     operators.put(
-        "full join",
+        "full-join",
         "SELECT sum(f.amount), sum(k.weight) FROM $facts f FULL JOIN $keys k ON k.key = f.$key");
     operators.put(
-        "semi-join, both hot",
+        "both-hot-semi-join",
         """
         SELECT sum(amount) FROM $facts f
         WHERE EXISTS (SELECT 1 FROM $facts g WHERE g.$key = f.$key AND g.amount < 50)
@@ -54,10 +55,10 @@ public record SkewBenchmark(QueryMeter meter) {
         "grouping",
         "SELECT count(*), max(total) FROM (SELECT sum(amount) AS total FROM $facts GROUP BY $key) g");
     operators.put(
-        "count(DISTINCT)",
+        "distinct",
         "SELECT sum(n) FROM (SELECT count(DISTINCT customer) AS n FROM $facts GROUP BY $key) g");
     operators.put(
-        "INTERSECT",
+        "intersect",
         """
         SELECT count(*) FROM (SELECT $key FROM $facts WHERE amount < 50
                               INTERSECT SELECT $key FROM $facts WHERE amount >= 50) s
@@ -91,8 +92,29 @@ public record SkewBenchmark(QueryMeter meter) {
         meter, KEYS, keyCount, List.of(new Column("key", "id"), new Column("weight", "id % 1000")));
   }
 
+  /** Returns the chosen operator names, or all for none. Throws if one is unknown. */
+  public static List<String> selectOperators(List<String> names) {
+    return selectNames(
+        "--operators",
+        names,
+        Stream.concat(OPERATORS.keySet().stream(), Stream.of(BOTH_HOT_JOIN)).toList());
+  }
+
+  /** Returns the chosen names of skewed keys, or all for none. Throws if one is unknown. */
+  public static List<String> selectKeys(List<String> names) {
+    return selectNames("--keys", names, SKEWED_KEYS);
+  }
+
+  private static List<String> selectNames(String option, List<String> names, List<String> known) {
+    if (!known.containsAll(names)) {
+      throw new IllegalArgumentException("%s=%s must be among %s".formatted(option, names, known));
+    }
+    return names.isEmpty() ? known : names;
+  }
+
   /** Prints the times in milliseconds, and the busiest node's share relative to the mean. */
-  public void runBenchmark(PrintStream output) throws SQLException {
+  public void runBenchmark(List<String> operators, List<String> keys, PrintStream output)
+      throws SQLException {
     output.printf(
         "%-20s %-11s %8s %8s %6s %8s %6s  %-13s %s%n",
         "operator",
@@ -104,13 +126,20 @@ public record SkewBenchmark(QueryMeter meter) {
         "ratio",
         "busiest/mean",
         "spilled MB on the busiest node (mean)");
-    for (Map.Entry<String, String> operator : OPERATORS.entrySet()) {
-      Variant uniform = new Variant(formatQuery(operator.getValue(), UNIFORM_KEY), REPARTITION);
-      for (String key : SKEWED_KEYS) {
-        compareVariants(
-            operator.getKey(), key, uniform, formatQuery(operator.getValue(), key), output);
+    for (String operator : operators) {
+      String template = OPERATORS.get(operator);
+      if (template == null) {
+        compareBothHotJoin(output);
+        continue;
+      }
+      Variant uniform = new Variant(formatQuery(template, UNIFORM_KEY), REPARTITION);
+      for (String key : keys) {
+        compareVariants(operator, key, uniform, formatQuery(template, key), output);
       }
     }
+  }
+
+  private void compareBothHotJoin(PrintStream output) throws SQLException {
     // No uniform key gives as many pairs, so the reference is a broadcast, which is always even.
     String pairs =
         formatQuery(
@@ -120,7 +149,7 @@ public record SkewBenchmark(QueryMeter meter) {
             """,
             "key_40pct");
     compareVariants(
-        "join, both hot",
+        BOTH_HOT_JOIN,
         "key_40pct",
         new Variant(pairs, "join_distribution = broadcast"),
         pairs,
