@@ -140,6 +140,7 @@ public final class Backup {
   private String beginSnapshot(Connection connection) throws SQLException {
     String identifier = SnapshotReader.beginSnapshot(connection, snapshotId);
     Statements.runSql(connection, "SET idle_in_transaction_session_timeout = 0");
+    Statements.runSql(connection, "SET client_wait_timeout = 0");
     // An abandoned attempt must not replace the snapshot, and a later one must not ignore it.
     synchronized (this) {
       snapshotId = Objects.requireNonNullElse(snapshotId, identifier);

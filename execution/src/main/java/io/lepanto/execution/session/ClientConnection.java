@@ -13,6 +13,15 @@ public interface ClientConnection {
    */
   boolean isWritable();
 
+  /** Returns whether more than a few kilobytes of sent responses await the client. */
+  boolean holdsResponses();
+
+  /**
+   * Reports that the session has answered all requests, and that the last were a keyed transaction.
+   * In an overload, the connection may then answer the next transaction with {@code refusal}.
+   */
+  void allowRefusal(OverloadRefusal refusal);
+
   /** Returns the client's IP address as text. Any thread may call it. */
   String getClientAddress();
 

@@ -1,6 +1,7 @@
 package io.lepanto.execution.session;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.execution.keyed.KeyedOutcome;
@@ -106,6 +107,12 @@ public final class Session {
     isBetweenTransactions &= !state.refusesNextTransaction;
   }
 
+  /** Has the effect of a failed Parse, so that no later Bind finds the previous statement. */
+  public void dropUnnamedStatement() {
+    state.statements.removeStatement("");
+    state.statements.confirmChanges();
+  }
+
   /** Returns whether the client has asked for a sign of life while it waits for a response. */
   public boolean expectsProgressMessages() {
     return reportedSettings.isOn(Setting.LEPANTO_PROGRESS_MESSAGES);
@@ -188,7 +195,7 @@ public final class Session {
       }
       Step step = state.steps.isEmpty() ? state.requests.pollRequest() : state.steps.remove();
       if (step == null) {
-        handleIdle();
+        state.startClientTimer();
         return;
       } else if (isBetweenTransactions && step instanceof Request request) {
         addToKeyedTransaction(request);
@@ -207,6 +214,7 @@ public final class Session {
       activity.markActive();
       transaction = new KeyedTransaction(state, activity);
       keyedTransaction = transaction;
+      state.stopClientTimer();
       state.startClientTimer();
     }
     boolean isRegular = transaction.addRequest(request);
@@ -270,6 +278,9 @@ public final class Session {
       activity.recordCommit();
     }
     finishSync();
+    if (isBetweenTransactions && state.requests.isEmpty()) {
+      connection.allowRefusal(state.services.overloadRefusal());
+    }
   }
 
   /** Returns whether {@code step} may precede the execution of the collected keyed statements. */
@@ -292,13 +303,13 @@ public final class Session {
         : keyedPipeline.runStatements();
   }
 
-  private void handleIdle() {
-    boolean holdsBuffers =
-        keyedTransaction != null || !keyedPipeline.isEmpty() || state.replayLog.isLarge();
-    if (holdsBuffers
-        || (state.getTransaction().isOpen() && state.getTransaction().getState() != State.FAILED)) {
-      state.startClientTimer();
-    }
+  private boolean holdsLocksOrBuffers() {
+    return isWaiting
+        || keyedTransaction != null
+        || !keyedPipeline.isEmpty()
+        || state.replayLog.isLarge()
+        || connection.holdsResponses()
+        || (state.getTransaction().isOpen() && state.getTransaction().getState() != State.FAILED);
   }
 
   private void awaitWritability() {
@@ -512,10 +523,17 @@ public final class Session {
   }
 
   private void handleClientTimeout() {
-    terminateSession(
-        new DatabaseException(
-            SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
-            "terminating connection due to idle-in-transaction timeout"));
+    state.stopClientTimer();
+    if (holdsLocksOrBuffers()) {
+      terminateSession(
+          new DatabaseException(
+                  SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+                  "terminating connection due to idle-in-transaction timeout")
+              .withField(
+                  ErrorField.HINT,
+                  "idle_in_transaction_session_timeout limits each wait for the client, and"
+                      + " client_wait_timeout their sum."));
+    }
   }
 
   private static boolean isSync(@Nullable Step step) {

@@ -78,7 +78,8 @@ public final class SessionManager {
             coordinator,
             administration.backup(),
             administration.monitor(),
-            metrics);
+            metrics,
+            new OverloadRefusal(environment.nodeId(), metrics));
     rpc.registerRequestHandler(
         CANCEL,
         (_, key) -> {

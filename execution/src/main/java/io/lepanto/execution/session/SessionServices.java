@@ -20,4 +20,5 @@ record SessionServices(
     QueryCoordinator coordinator,
     BackupService backup,
     ClusterMonitor monitor,
-    SessionMetrics metrics) {}
+    SessionMetrics metrics,
+    OverloadRefusal overloadRefusal) {}

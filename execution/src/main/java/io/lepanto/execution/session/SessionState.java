@@ -1,9 +1,7 @@
 package io.lepanto.execution.session;
 
 import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.ErrorReport;
-import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.type.DateTimes;
 import io.lepanto.execution.function.StatementContext;
@@ -42,6 +40,7 @@ final class SessionState {
 
   private final SessionTimer clientTimer;
   private final SessionTimer preemptionTimer;
+  private boolean isCountingClientWait;
   private long clientWaitStartNanos;
   private SessionTransaction transaction;
   private @Nullable CopyInput copyInput;
@@ -81,17 +80,7 @@ final class SessionState {
   void checkAdmission(@Nullable CompiledQuery query) {
     if (refusesNextTransaction && query != null && query.keyed() != null && !transaction.isOpen()) {
       refusesNextTransaction = false;
-      services.metrics().countEvent(SessionMetrics.Event.OVERLOAD_REFUSALS);
-      // Clients recognize the start of the message, and back off instead of reconnecting.
-      String message =
-          "node "
-              + services.environment().nodeId()
-              + " is overloaded, and the transaction was not applied";
-      throw new DatabaseException(
-          new ErrorReport(
-              SqlState.CANNOT_CONNECT_NOW,
-              message,
-              Map.of(ErrorField.HINT, "Retry after a delay.")));
+      throw new DatabaseException(services.overloadRefusal().recordRefusal());
     }
   }
 
@@ -107,8 +96,9 @@ final class SessionState {
 
   /** Limits how long the session waits for its client while it holds locks or buffers. */
   void startClientTimer() {
-    clientTimer.startTimer(getSettings().getIdleTimeout());
-    if (transaction.isOpen() && !preemptionTimer.isRunning()) {
+    clientTimer.startTimer(transaction.getClientTimeout());
+    if (transaction.isOpen() && !isCountingClientWait) {
+      isCountingClientWait = true;
       clientWaitStartNanos = services.environment().clock().getNanos();
       preemptionTimer.startTimer(transaction.getPreemptionDelay());
     }
@@ -121,7 +111,8 @@ final class SessionState {
 
   void stopClientTimer() {
     clientTimer.stopTimer();
-    if (preemptionTimer.isRunning()) {
+    if (isCountingClientWait) {
+      isCountingClientWait = false;
       preemptionTimer.stopTimer();
       transaction.addClientWait(services.environment().clock().getNanos() - clientWaitStartNanos);
     }

@@ -34,10 +34,6 @@ final class SessionTimer {
     }
   }
 
-  boolean isRunning() {
-    return isRunning;
-  }
-
   void stopTimer() {
     isRunning = false;
   }

@@ -109,7 +109,22 @@ final class SessionTransaction {
    * Returns how much longer it may wait for its client and keep its locks, or zero for no limit.
    */
   Duration getPreemptionDelay() {
-    Duration timeout = currentSettings.getPreemptionTimeout();
+    return subtractClientWait(currentSettings.getPreemptionTimeout());
+  }
+
+  /** Returns how long its next wait for its client may last, or zero for no limit. */
+  Duration getClientTimeout() {
+    Duration idleTimeout = currentSettings.getIdleTimeout();
+    if (!isOpen()) {
+      return idleTimeout;
+    }
+    Duration remaining = subtractClientWait(currentSettings.getClientWaitTimeout());
+    return idleTimeout.isZero() || (!remaining.isZero() && remaining.compareTo(idleTimeout) < 0)
+        ? remaining
+        : idleTimeout;
+  }
+
+  private Duration subtractClientWait(Duration timeout) {
     return timeout.isZero()
         ? timeout
         : Duration.ofNanos(Math.max(1, timeout.toNanos() - clientWaitNanos));

@@ -23,6 +23,7 @@ enum Setting {
   BYTEA_OUTPUT("hex", acceptOnly("hex")),
   CLIENT_ENCODING("UTF8", SettingValues::normalizeEncoding),
   CLIENT_MIN_MESSAGES("notice", acceptChoice("debug1", "log", "notice", "warning", "error")),
+  CLIENT_WAIT_TIMEOUT("6h", SettingValues.DURATION::normalizeValue),
   DATESTYLE("ISO, MDY", SettingValues::normalizeDateStyle),
   DEFAULT_TRANSACTION_ISOLATION("serializable", SettingValues::normalizeIsolation),
   DEFAULT_TRANSACTION_READ_ONLY("off", acceptBoolean()),

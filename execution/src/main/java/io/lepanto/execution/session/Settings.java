@@ -19,6 +19,7 @@ final class Settings {
   private final Duration statementTimeout;
   private final Duration idleTimeout;
   private final Duration preemptionTimeout;
+  private final Duration clientWaitTimeout;
 
   private Settings(EnumMap<Setting, String> changedValues, SessionRole role) {
     this.role = role;
@@ -27,6 +28,7 @@ final class Settings {
     timeZone = DateTimes.parseTimeZone(timeZoneName);
     statementTimeout = parseDuration(Setting.STATEMENT_TIMEOUT);
     preemptionTimeout = parseDuration(Setting.LOCK_PREEMPTION_TIMEOUT);
+    clientWaitTimeout = parseDuration(Setting.CLIENT_WAIT_TIMEOUT);
     idleTimeout = parseDuration(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT);
   }
 
@@ -85,6 +87,11 @@ final class Settings {
    */
   Duration getPreemptionTimeout() {
     return preemptionTimeout;
+  }
+
+  /** Returns how long a transaction may wait for its client in all, or zero for no timeout. */
+  Duration getClientWaitTimeout() {
+    return clientWaitTimeout;
   }
 
   boolean showsSeverity(Response.Severity severity) {

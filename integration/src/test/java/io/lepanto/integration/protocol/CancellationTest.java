@@ -1,6 +1,7 @@
 package io.lepanto.integration.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.integration.SharedServers;
@@ -148,6 +149,53 @@ final class CancellationTest {
       client.sendBytes(message);
     }
     assertThat(client.readUntilClosed()).containsExactly("E FATAL 25P03");
+  }
+
+  @Test
+  void disconnectsClientThatStopsSendingCopyData() throws IOException {
+    client.runQuery("SET idle_in_transaction_session_timeout = 2000");
+    beginCopy();
+
+    assertThat(client.readUntilClosed()).containsExactly("E FATAL 25P03");
+  }
+
+  @Test
+  void disconnectsClientThatAbandonsSuspendedPortal() throws IOException {
+    client.runQuery("SET idle_in_transaction_session_timeout = 2000");
+    List<String> fetch =
+        List.of("Parse - SELECT * FROM " + ENDLESS_ROWS, "Bind - -", "Execute - 1", "Flush");
+    for (byte[] message : new Conversation("one row", fetch).encodeMessages()) {
+      client.sendBytes(message);
+    }
+
+    assertThat(client.readUntilClosed()).endsWith("D[1]", "s", "E FATAL 25P03");
+  }
+
+  @Test
+  void disconnectsClientThatProlongsItsTransactionInShortPauses() throws Exception {
+    client.runQuery("SET client_wait_timeout = 500; SET lock_preemption_timeout = 0");
+    client.runQuery("BEGIN; UPDATE cancelled SET amount = 5 WHERE id = 0");
+
+    assertThatIOException()
+        .isThrownBy(
+            () -> {
+              for (int count = 0; count < 1000; count++) {
+                Thread.sleep(20);
+                client.runQuery("SELECT 1");
+              }
+            });
+    try (WireClient other = WireClient.connect(cluster, 1)) {
+      assertThat(other.runQuery("DELETE FROM cancelled WHERE id = 0 RETURNING amount"))
+          .contains("D[0]");
+    }
+  }
+
+  @Test
+  void keepsIdleClientThatHoldsNothing() throws Exception {
+    client.runQuery("SET idle_in_transaction_session_timeout = 50");
+    Thread.sleep(300); // Lets the timeout pass.
+
+    assertThat(client.runQuery("SELECT 1")).contains("D[1]");
   }
 
   @Test

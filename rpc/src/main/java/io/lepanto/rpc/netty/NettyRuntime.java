@@ -44,15 +44,24 @@ public final class NettyRuntime implements AutoCloseable {
   private static final int PROCESSORS_PER_TRANSPORT_THREAD = 4;
   private static final int MAX_TRANSPORT_THREADS = 4;
 
-  /**
-   * Threads that take the clients' system calls and TLS off the event loop. One raised the rate of
-   * short transactions by 2 to 20%, for 5 to 15% more CPU time, so a node with fewer than eight
-   * cores has none. Set the property on such a node if its event loop is saturated while cores are
-   * idle. See journal/gateway-cost.md.
-   */
+  private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final int PROCESSORS_PER_CLIENT_THREAD = 8;
+
+  /** Threads that take the clients' system calls and TLS off the event loop. */
   private static final int CLIENT_THREAD_COUNT =
       Integer.getInteger(
-          "lepanto.clientThreads", Math.min(Runtime.getRuntime().availableProcessors() / 8, 4));
+          "lepanto.clientThreads",
+          PROCESSOR_COUNT == 1
+              ? 0
+              : Math.clamp(PROCESSOR_COUNT / PROCESSORS_PER_CLIENT_THREAD, 1, 4));
+
+  /**
+   * How many clients a node with few cores serves on its event loop, which saves each request two
+   * wake-ups. More clients can overload it, or reconnect at once, and their system calls must then
+   * not delay commits. See journal/gateway-cost.md.
+   */
+  private static final int EVENT_LOOP_CLIENT_COUNT =
+      PROCESSOR_COUNT < PROCESSORS_PER_CLIENT_THREAD ? 512 : 0;
 
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
 
@@ -71,9 +80,8 @@ public final class NettyRuntime implements AutoCloseable {
   public NettyRuntime(int nodeId, Consumer<Throwable> fatalErrorHandler) {
     this.fatalErrorHandler = fatalErrorHandler;
     String prefix = "node-" + nodeId + "-";
-    int processorCount = Runtime.getRuntime().availableProcessors();
     int transportThreadCount =
-        Math.clamp(processorCount / PROCESSORS_PER_TRANSPORT_THREAD, 1, MAX_TRANSPORT_THREADS);
+        Math.clamp(PROCESSOR_COUNT / PROCESSORS_PER_TRANSPORT_THREAD, 1, MAX_TRANSPORT_THREADS);
     mainGroup = createGroup(createForegroundFactory(prefix + "event-loop"));
     watchdogGroup = createGroup(createForegroundFactory(prefix + "watchdog"));
     transportGroups =
@@ -121,8 +129,8 @@ public final class NettyRuntime implements AutoCloseable {
   }
 
   /** Returns the one-thread group for the socket of a new client, which may be the event loop. */
-  public EventLoopGroup chooseClientGroup() {
-    return clientGroups.isEmpty()
+  public EventLoopGroup chooseClientGroup(int sessionCount) {
+    return clientGroups.isEmpty() || sessionCount < EVENT_LOOP_CLIENT_COUNT
         ? mainGroup
         : clientGroups.get(Math.floorMod(clientCount.getAndIncrement(), clientGroups.size()));
   }

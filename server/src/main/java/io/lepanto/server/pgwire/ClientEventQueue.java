@@ -7,19 +7,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Runs the events of all clients on the node's event loop, in order, and only a few between two
  * polls of its sockets. A commit needs several messages from other nodes, each of which would
  * otherwise wait behind every client that is ready.
  *
- * <p>In an overload, a turn begins with the events that are late, whose new transactions are
- * refused. It then admits as many events as ever, however late, so that refusals cannot take the
- * whole loop. See journal/overload.md.
+ * <p>In an overload, {@link #shouldRefuseArrival} keeps the queue short. A turn also begins with
+ * the events that are late, whose new transactions are refused. It then admits as many events as
+ * ever, however late, so that refusals cannot take the whole loop. See journal/overload.md.
  */
 final class ClientEventQueue {
   static final int EVENTS_PER_TURN = 32;
   static final int LATE_EVENTS_PER_TURN = 4 * EVENTS_PER_TURN;
+  private static final int OVERLOAD_QUEUE_LENGTH = 2 * EVENTS_PER_TURN;
 
   /** Work for one session. It must not throw. */
   @FunctionalInterface
@@ -30,7 +32,10 @@ final class ClientEventQueue {
   private record Entry(Event event, long arrivalNanos) {}
 
   private final EventExecutor loop;
-  private final OverloadDetector detector = new OverloadDetector();
+  private final OverloadDetector detector;
+
+  /** Includes the events that are on their way from other threads. */
+  private final AtomicInteger pendingCount = new AtomicInteger();
 
   /** Bounded by {@link SessionLink}, which stops reading from a client with too many bytes here. */
   private final Queue<Entry> entries = new ArrayDeque<>();
@@ -40,20 +45,27 @@ final class ClientEventQueue {
 
   ClientEventQueue(EventExecutor loop) {
     this.loop = loop;
+    detector = new OverloadDetector(loop.ticker().nanoTime());
   }
 
   /** Runs {@code event} at once if possible. Any thread may call it. */
   void submitEvent(Event event) {
-    if (!loop.inEventLoop()) {
-      loop.execute(() -> submitEvent(event));
-    } else if (turnEventCount == EVENTS_PER_TURN) {
-      entries.add(new Entry(event, loop.ticker().nanoTime()));
+    pendingCount.incrementAndGet();
+    if (loop.inEventLoop()) {
+      acceptEvent(event);
     } else {
-      if (++turnEventCount == EVENTS_PER_TURN) {
-        scheduleTurn();
-      }
-      event.runEvent(false);
+      loop.execute(() -> acceptEvent(event));
     }
+  }
+
+  /** Returns whether a new transaction should be refused unread. Any thread may call it. */
+  boolean shouldRefuseArrival() {
+    return pendingCount.get() >= OVERLOAD_QUEUE_LENGTH
+        && detector.tryExtendOverload(loop.ticker().nanoTime());
+  }
+
+  boolean isInEventLoop() {
+    return loop.inEventLoop();
   }
 
   /**
@@ -65,6 +77,22 @@ final class ClientEventQueue {
       loop.execute(this::flushChannels);
     }
     unflushedChannels.add(channel);
+  }
+
+  private void acceptEvent(Event event) {
+    if (turnEventCount == EVENTS_PER_TURN) {
+      entries.add(new Entry(event, loop.ticker().nanoTime()));
+      return;
+    }
+    if (++turnEventCount == EVENTS_PER_TURN) {
+      scheduleTurn();
+    }
+    runEvent(event, false);
+  }
+
+  private void runEvent(Event event, boolean isLate) {
+    pendingCount.decrementAndGet();
+    event.runEvent(isLate);
   }
 
   private void flushChannels() {
@@ -83,10 +111,10 @@ final class ClientEventQueue {
   private void runTurn() {
     long nanos = loop.ticker().nanoTime();
     for (int count = 0; count < LATE_EVENTS_PER_TURN && isOldestLate(nanos); count++) {
-      entries.remove().event().runEvent(true);
+      runEvent(entries.remove().event(), true);
     }
     for (int count = 0; count < EVENTS_PER_TURN && !entries.isEmpty(); count++) {
-      entries.remove().event().runEvent(false);
+      runEvent(entries.remove().event(), false);
     }
     if (entries.isEmpty()) {
       turnEventCount = 0;

@@ -64,7 +64,7 @@ public final class PgWireServer implements AutoCloseable {
             runtime.getEventLoopGroup(),
             new ClientEventQueue(runtime.getEventLoopGroup().next()),
             new ProgressSender(runtime.getEventLoopGroup().next()),
-            runtime::chooseClientGroup,
+            () -> runtime.chooseClientGroup(sessionManager.getSessionCount()),
             sessionManager,
             limits);
     ChannelFuture binding =

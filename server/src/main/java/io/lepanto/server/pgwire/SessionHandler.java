@@ -30,6 +30,7 @@ final class SessionHandler extends ByteToMessageDecoder {
   private final Channel channel;
   private final SessionLink link;
   private final ConnectionLimits limits;
+  private boolean isRefusing;
   private int reservedBytes;
   private long messageCount;
   private @Nullable Future<?> stallCheck;
@@ -48,13 +49,22 @@ final class SessionHandler extends ByteToMessageDecoder {
       while (channel.isActive() && hasRequest(input)) {
         byte type = input.readByte();
         ByteBuf payload = input.readSlice(input.readInt() - Integer.BYTES);
-        requests.add(new MessageReader(payload).readRequest(type));
+        messageCount++;
+        if (!isRefusing && requests.isEmpty() && (type == 'P' || type == 'B')) {
+          boolean isUnnamedParse = type == 'P' && payload.isReadable() && payload.getByte(0) == 0;
+          isRefusing = link.tryRefuseTransaction(isUnnamedParse);
+        }
+        if (!isRefusing) {
+          requests.add(new MessageReader(payload).readRequest(type));
+        } else if (type == 'S') {
+          isRefusing = false;
+          link.finishRefusal();
+        }
       }
     } catch (DatabaseException e) {
       violation = e;
     }
     if (!requests.isEmpty()) {
-      messageCount += requests.size();
       link.submitRequests(requests);
     }
     if (!input.isReadable()) {

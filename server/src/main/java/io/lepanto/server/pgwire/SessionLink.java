@@ -2,6 +2,7 @@ package io.lepanto.server.pgwire;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.execution.session.ClientConnection;
+import io.lepanto.execution.session.OverloadRefusal;
 import io.lepanto.execution.session.Request;
 import io.lepanto.execution.session.Response;
 import io.lepanto.execution.session.Session;
@@ -9,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -23,6 +25,7 @@ import org.slf4j.LoggerFactory;
 final class SessionLink implements ClientConnection, ProgressSender.Recipient {
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionLink.class);
   private static final int MAX_QUEUED_BYTES = 1 << 20;
+  private static final int NEGLIGIBLE_UNSENT_BYTES = 8 << 10;
 
   /** The protocol allows this message at any time, and drivers only record its value. */
   private static final List<Response> PROGRESS_MESSAGE =
@@ -37,6 +40,19 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
   private final AtomicLong queuedBytes = new AtomicLong();
 
   private volatile boolean isReadingPaused;
+
+  /** The requests that the socket's thread has submitted, and the event loop has passed on. */
+  private long submittedCount;
+
+  private long passedCount;
+
+  /** Whether a Parse of the unnamed statement has been refused since the last submission. */
+  private boolean hasLostUnnamedStatement;
+
+  /** Equals {@link #submittedCount} while the session is idle after a keyed transaction. */
+  private volatile long refusableCount = -1;
+
+  private volatile @Nullable OverloadRefusal refusal;
 
   /** Confined to the event loop. Null if the node has refused the session. */
   private @Nullable Session session;
@@ -62,6 +78,11 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
   }
 
   void submitRequests(List<Request> requests) {
+    if (hasLostUnnamedStatement) {
+      hasLostUnnamedStatement = false;
+      runOnSessionLoop(() -> Optional.ofNullable(session).ifPresent(Session::dropUnnamedStatement));
+    }
+    submittedCount += requests.size();
     long byteCount = estimateHeapBytes(requests);
     changeQueuedBytes(byteCount);
     submitEvent(
@@ -72,6 +93,36 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
             changeQueuedBytes(-byteCount);
           }
         });
+  }
+
+  /**
+   * Returns whether the node is overloaded, and the next transaction may be refused without its
+   * session. If so, it has sent the error, and the caller discards the messages up to a Sync.
+   *
+   * @param isUnnamedParse whether the first message would replace the unnamed statement
+   */
+  boolean tryRefuseTransaction(boolean isUnnamedParse) {
+    OverloadRefusal current = refusal;
+    if (current == null
+        || refusableCount != submittedCount
+        || holdsResponses()
+        || !events.shouldRefuseArrival()) {
+      return false;
+    }
+    hasLostUnnamedStatement |= isUnnamedParse;
+    sendRefusalResponse(new Response.Diagnostic(Response.Severity.ERROR, current.recordRefusal()));
+    return true;
+  }
+
+  /** Answers the Sync of a refused transaction. */
+  void finishRefusal() {
+    sendRefusalResponse(Response.Ready.IDLE);
+  }
+
+  @Override
+  public void allowRefusal(OverloadRefusal nodeRefusal) {
+    refusal = nodeRefusal;
+    refusableCount = passedCount;
   }
 
   void reportWritable() {
@@ -140,6 +191,12 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
   }
 
   @Override
+  public boolean holdsResponses() {
+    return channel.config().getWriteBufferHighWaterMark() - channel.bytesBeforeUnwritable()
+        > NEGLIGIBLE_UNSENT_BYTES;
+  }
+
+  @Override
   public void changeQueuedBytes(long change) {
     queuedBytes.addAndGet(change);
     limits.changeQueuedBytes(change);
@@ -151,6 +208,24 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
   @Override
   public void close() {
     channel.flush().close();
+  }
+
+  /** Follows the session's last response, which may still be among the socket thread's tasks. */
+  private void sendRefusalResponse(Response response) {
+    ByteBuf buffer = channel.alloc().ioBuffer();
+    new MessageWriter(buffer).writeResponse(response);
+    if (events.isInEventLoop()) {
+      channel.write(buffer, channel.voidPromise());
+      events.scheduleFlush(channel);
+    } else {
+      channel
+          .eventLoop()
+          .execute(
+              () -> {
+                channel.write(buffer, channel.voidPromise());
+                channel.eventLoop().execute(channel::flush);
+              });
+    }
   }
 
   private static long estimateHeapBytes(List<Request> requests) {
@@ -169,6 +244,7 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
       }
     }
     for (int index = 0; index < requests.size() && session != null; index++) {
+      passedCount++;
       session.submitRequest(requests.get(index));
     }
   }

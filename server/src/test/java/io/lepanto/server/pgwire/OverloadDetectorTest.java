@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 final class OverloadDetectorTest {
   private static final int CAPACITY = 10;
 
-  private final OverloadDetector detector = new OverloadDetector();
+  private final OverloadDetector detector = new OverloadDetector(0);
   private final Queue<Long> arrivalNanos = new ArrayDeque<>();
   private long nanos;
 
@@ -24,7 +24,7 @@ final class OverloadDetectorTest {
     Totals totals = runQueue(5000, 3 * CAPACITY, CAPACITY);
     assertThat(totals.servedCount()).isEqualTo(5000 * CAPACITY);
     assertThat(totals.lateCount()).isEqualTo(2 * 5000 * CAPACITY);
-    assertThat(totals.maxDelayNanos()).isLessThan(2 * OverloadDetector.TARGET_DELAY_NANOS);
+    assertThat(totals.maxDelayNanos()).isLessThan(2 * OverloadDetector.LATE_DELAY_NANOS);
   }
 
   @Test

@@ -3,10 +3,13 @@ package io.lepanto.server.pgwire;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lepanto.execution.session.OverloadRefusal;
+import io.lepanto.execution.session.SessionMetrics;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class SessionHandlerTest {
@@ -16,14 +19,14 @@ final class SessionHandlerTest {
   private final ConnectionLimits limits = new ConnectionLimits(BUFFER_BYTES, MESSAGE_SECONDS);
   private final EmbeddedChannel channel = new EmbeddedChannel();
 
+  private final SessionMetrics metrics = new SessionMetrics();
+  private final ClientEventQueue events;
+  private final SessionLink link;
+
   SessionHandlerTest() {
     channel.freezeTime();
-    SessionLink link =
-        new SessionLink(
-            channel,
-            new ClientEventQueue(channel.eventLoop()),
-            new ProgressSender(channel.eventLoop()),
-            limits);
+    events = new ClientEventQueue(channel.eventLoop());
+    link = new SessionLink(channel, events, new ProgressSender(channel.eventLoop()), limits);
     channel.pipeline().addLast(new SessionHandler(channel, link, limits));
   }
 
@@ -51,6 +54,46 @@ final class SessionHandlerTest {
     }
     advanceSeconds(10 * MESSAGE_SECONDS);
     assertThat(channel.isOpen()).isTrue();
+  }
+
+  @Test
+  void refusesTransactionUnreadInOverload() {
+    link.allowRefusal(new OverloadRefusal(7, metrics));
+
+    receiveInOverload("BE", "BES");
+
+    assertThat(channel.<ByteBuf>readOutbound().toString(ISO_8859_1))
+        .contains("57P03", "node 7 is overloaded");
+    assertThat(channel.<ByteBuf>readOutbound().toString(ISO_8859_1)).isEqualTo("Z\0\0\0\5I");
+    assertThat(channel.outboundMessages()).isEmpty();
+  }
+
+  @Test
+  void refusesNothingBehindUnansweredRequests() {
+    link.allowRefusal(new OverloadRefusal(7, metrics));
+
+    receiveInOverload("CBES", "BES");
+
+    assertThat(metrics.getCount(SessionMetrics.Event.OVERLOAD_REFUSALS)).isZero();
+  }
+
+  /** Each string lists the types of the empty messages in one read. */
+  private void receiveInOverload(String... reads) {
+    for (int index = 0; index < 2000; index++) {
+      events.submitEvent(_ -> channel.advanceTimeBy(1, TimeUnit.MILLISECONDS));
+      if (index == 1000) {
+        events.submitEvent(_ -> Stream.of(reads).forEach(this::receiveMessages));
+      }
+    }
+    while (channel.runScheduledPendingTasks() >= 0 || channel.hasPendingTasks()) {
+      channel.runPendingTasks();
+    }
+  }
+
+  private void receiveMessages(String types) {
+    ByteBuf buffer = Unpooled.buffer();
+    types.chars().forEach(type -> buffer.writeByte(type).writeInt(Integer.BYTES));
+    channel.pipeline().fireChannelRead(buffer);
   }
 
   private void advanceSeconds(int seconds) {

@@ -2,7 +2,9 @@ package io.lepanto.server.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lepanto.execution.session.Response;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class SessionLinkTest {
@@ -24,6 +26,16 @@ final class SessionLinkTest {
 
     link.changeQueuedBytes(-(1 << 20));
     assertThat(channel.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void holdsResponsesUntilTheyAreWritten() {
+    link.sendResponses(List.of(new Response.CommandComplete("x".repeat(20_000))));
+    assertThat(link.holdsResponses()).isTrue();
+
+    channel.runPendingTasks();
+    assertThat(link.holdsResponses()).isFalse();
+    channel.releaseOutbound();
   }
 
   @Test
