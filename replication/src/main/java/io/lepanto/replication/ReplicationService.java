@@ -25,6 +25,9 @@ public final class ReplicationService {
   /** How long a starting node waits for a whole cluster before it serves what it can. */
   private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(5);
 
+  /** It contacts the other nodes one after another. */
+  private static final Duration READINESS_TIMEOUT_PER_NODE = Duration.ofMillis(20);
+
   private record OpenedFiles(AcceptorStore acceptors, List<ReplicaStore> stores) {}
 
   private final NodeEnvironment environment;
@@ -216,7 +219,9 @@ public final class ReplicationService {
       statuses = replicas.values().stream().flatMap(r -> r.findStatus().stream()).toList();
       if (!isReady) {
         boolean isOverdue =
-            environment.clock().getNanos() - startNanos >= READINESS_TIMEOUT.toNanos();
+            environment.clock().getNanos() - startNanos
+                >= READINESS_TIMEOUT.toNanos()
+                    + READINESS_TIMEOUT_PER_NODE.toNanos() * environment.nodeCount();
         isReady =
             isOverdue || (isClusterWhole() && statuses.stream().allMatch(ReplicaStatus::isInSync));
       }

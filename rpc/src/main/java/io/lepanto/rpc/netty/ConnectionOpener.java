@@ -2,7 +2,9 @@ package io.lepanto.rpc.netty;
 
 import io.lepanto.common.io.TrafficClass;
 import io.netty.channel.EventLoopGroup;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 
@@ -14,8 +16,13 @@ import java.util.concurrent.TimeUnit;
 final class ConnectionOpener {
   private static final long PEER_SPACING_MILLIS = 10;
 
+  /** Unfinished handshakes mean busy processors, which more of them would only slow down. */
+  private static final int MAX_CONNECTING_COUNT = 8;
+
   private final NettyNetwork network;
   private final SequencedSet<Integer> pendingPeerIds = new LinkedHashSet<>();
+
+  private final List<OutboundConnection> recentConnections = new ArrayList<>();
 
   ConnectionOpener(NettyNetwork network) {
     this.network = network;
@@ -43,10 +50,14 @@ final class ConnectionOpener {
   }
 
   private void openNextPeer() {
-    int peerNodeId = pendingPeerIds.removeFirst();
-    for (TrafficClass trafficClass : TrafficClass.values()) {
-      if (isShared(trafficClass)) {
-        network.getOutboundConnection(peerNodeId, trafficClass).openChannel();
+    recentConnections.removeIf(connection -> !connection.isConnecting());
+    if (recentConnections.size() < MAX_CONNECTING_COUNT) {
+      int peerNodeId = pendingPeerIds.removeFirst();
+      for (TrafficClass trafficClass : TrafficClass.values()) {
+        if (isShared(trafficClass)) {
+          recentConnections.add(network.getOutboundConnection(peerNodeId, trafficClass));
+          recentConnections.getLast().openChannel();
+        }
       }
     }
     if (!pendingPeerIds.isEmpty()) {

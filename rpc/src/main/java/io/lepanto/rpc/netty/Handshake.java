@@ -21,6 +21,10 @@ import javax.crypto.spec.SecretKeySpec;
  */
 final class Handshake {
   static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** A starting node has a handshake with every peer to do, and giving up would only add more. */
+  private static final Duration TIMEOUT_PER_NODE = Duration.ofMillis(50);
+
   static final int NONCE_BYTES = 16;
   static final int PROOF_BYTES = 32;
   static final int HELLO_BYTES = 6 * Integer.BYTES + NONCE_BYTES;
@@ -49,6 +53,10 @@ final class Handshake {
     this.nodeCount = nodeCount;
     // Loading the provider takes tens of milliseconds, which the event loop cannot spare.
     computeProof(Side.DIALER, createNonce(), createNonce());
+  }
+
+  Duration getTimeout() {
+    return TIMEOUT.plus(TIMEOUT_PER_NODE.multipliedBy(nodeCount));
   }
 
   byte[] createNonce() {

@@ -86,7 +86,7 @@ public final class NettyNetwork implements Network {
             .handler(
                 new LoginGate(
                     MAX_UNAUTHENTICATED_CONNECTIONS + CLASS_COUNT * addresses.size(),
-                    Handshake.TIMEOUT))
+                    handshake.getTimeout()))
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override

@@ -59,6 +59,8 @@ final class OutboundConnection {
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
 
+  private volatile boolean isConnecting;
+
   // Confined to the connection's thread.
   private @Nullable Channel channel;
   private boolean isReady;
@@ -84,14 +86,21 @@ final class OutboundConnection {
     scheduleFlush();
   }
 
+  /** Returns whether the last {@link #openChannel} has neither succeeded nor failed. */
+  boolean isConnecting() {
+    return isConnecting;
+  }
+
   /** Connects without waiting for a message, unless there is a connection. */
   void openChannel() {
     Runnable connectIfClosed =
         () -> {
+          isConnecting = !isReady;
           if (channel == null) {
             connect();
           }
         };
+    isConnecting = true;
     network.getRuntime().submitTask(group, connectIfClosed);
   }
 
@@ -273,6 +282,7 @@ final class OutboundConnection {
       network.closeDataConnections(peerNodeId);
     }
     channel = null;
+    isConnecting = false;
     isReady = false;
     if (openBatch != null) {
       openBatch.release();
@@ -325,6 +335,7 @@ final class OutboundConnection {
         markAuthenticated();
         context.write(Unpooled.wrappedBuffer(handshake.computeProof(Side.DIALER, hello, nonce)));
         isReady = true;
+        isConnecting = false;
         scheduleFlush();
         if (trafficClass == TrafficClass.CONTROL) {
           network.getOpener().addPeer(peerNodeId);
