@@ -401,6 +401,31 @@ final class FragmentStoreTest {
   }
 
   @Test
+  void readsFromMoreValueFilesThanItKeepsOpen() {
+    StoreFixture small = new StoreFixture(1, 128 << 10);
+    small.createTable(SCHEMA, 1);
+    for (int load = 0; load < 40; load++) {
+      small.loadRows(SCHEMA, createRows(load * 100L, (load + 1) * 100L, 1, 2000), 2 + load);
+    }
+    small.checkpoint();
+    small.restart();
+    int rowCount = 0;
+    for (int slice = 0; slice < Partitioning.SLICE_COUNT; slice++) {
+      KeyRange range = KeyRange.createForPrefix(RowKeys.encodeKey(slice, List.of()));
+      for (int maxRowCount : List.of(1, 50)) {
+        rowCount +=
+            small
+                .awaitRows(() -> small.store.readRange(TABLE_ID, range, maxRowCount, LATEST, null))
+                .rows()
+                .size();
+      }
+    }
+    assertThat(rowCount).isEqualTo(51 * Partitioning.SLICE_COUNT);
+    assertThat(small.await(small.store.verifyChecksums())).isGreaterThan(4000 * 2000);
+    assertThat(small.reportedDamage).isEmpty();
+  }
+
+  @Test
   void refusesRangeReadLargerThanCache() {
     StoreFixture small = new StoreFixture(1, 256 << 10);
     small.createTable(SCHEMA, 1);

@@ -45,6 +45,11 @@ final class IntegerCodec extends LongCodec {
   }
 
   @Override
+  void decodeBinaryValues(long[] values, boolean[] nulls, int count) {
+    // Every bit pattern is its own value.
+  }
+
+  @Override
   void formatLong(long value, BinaryWriter output) {
     if (value < 0) {
       output.writeByte('-');

@@ -52,6 +52,35 @@ abstract class LongCodec extends TypeCodec {
   }
 
   @Override
+  public final void parseBinaryFields(
+      byte[] source, int[] offsets, int count, ColumnVector target) {
+    long[] values = ((LongVector) target).getValues();
+    for (int index = 0; index < count; index++) {
+      int offset = offsets[index] + Integer.BYTES;
+      int length = (int) Formats.readBigEndian(source, offset - Integer.BYTES, Integer.BYTES);
+      if (length < 0) {
+        target.setNull(index);
+        offsets[index] = offset;
+      } else if (length == binaryLength) {
+        values[index] = Formats.readBigEndian(source, offset, length);
+        offsets[index] = offset + length;
+      } else {
+        throw createBinaryError(length);
+      }
+    }
+    decodeBinaryValues(values, target.getNulls(), count);
+  }
+
+  /** Applies {@link #decodeBinary} to the values that are not NULL. */
+  void decodeBinaryValues(long[] values, boolean[] nulls, int count) {
+    for (int index = 0; index < count; index++) {
+      if (!nulls[index]) {
+        values[index] = decodeBinary(values[index]);
+      }
+    }
+  }
+
+  @Override
   public final void formatText(Object value, BinaryWriter output) {
     formatLong((Long) value, output);
   }

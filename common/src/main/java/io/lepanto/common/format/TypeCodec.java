@@ -60,6 +60,23 @@ public abstract class TypeCodec {
     target.setValue(index, parseBinary(source, offset, length));
   }
 
+  /**
+   * Parses {@code count} fields of the protocol into {@code target}, and advances each of {@code
+   * offsets} past its field. A field is a 32-bit length, negative for NULL, and that many bytes.
+   */
+  public void parseBinaryFields(byte[] source, int[] offsets, int count, ColumnVector target) {
+    for (int index = 0; index < count; index++) {
+      int length = (int) Formats.readBigEndian(source, offsets[index], Integer.BYTES);
+      offsets[index] += Integer.BYTES;
+      if (length < 0) {
+        target.setNull(index);
+      } else {
+        parseBinary(source, offsets[index], length, target, index);
+        offsets[index] += length;
+      }
+    }
+  }
+
   public abstract void formatText(Object value, BinaryWriter output);
 
   public final String formatText(Object value) {

@@ -24,6 +24,7 @@ final class BlockParser {
   private final RecordScanner scanner;
   private final TypeCodec[] codecs;
   private final RowBatch batch;
+  private final int[] fieldOffsets = new int[RowBatch.TARGET_ROW_COUNT];
 
   BlockParser(String tableName, CopyFormat format) {
     this.tableName = tableName;
@@ -47,6 +48,9 @@ final class BlockParser {
     batch.setRowCount(rowCount);
     long[] lineNumbers = ((LongVector) batch.getColumn(codecs.length)).getValues();
     System.arraycopy(block.lineNumbers, 0, lineNumbers, 0, rowCount);
+    if (isBinary && tryParseColumns(block)) {
+      return batch;
+    }
     for (int row = 0; row < rowCount; row++) {
       try {
         scanner.splitRecord(block.bytes, block.offsets[row], block.offsets[row + 1]);
@@ -58,6 +62,23 @@ final class BlockParser {
       }
     }
     return batch;
+  }
+
+  /**
+   * Parses binary records a column at a time, which gives each loop one type. Returns false at a
+   * bad value, so that the caller finds the first one in the order of the rows.
+   */
+  private boolean tryParseColumns(RecordBlock block) {
+    System.arraycopy(block.offsets, 0, fieldOffsets, 0, block.recordCount);
+    try {
+      for (int columnIndex = 0; columnIndex < codecs.length; columnIndex++) {
+        codecs[columnIndex].parseBinaryFields(
+            block.bytes, fieldOffsets, block.recordCount, batch.getColumn(columnIndex));
+      }
+      return true;
+    } catch (DatabaseException _) {
+      return false;
+    }
   }
 
   private void parseField(RecordBlock block, int row, int columnIndex) {

@@ -6,7 +6,6 @@ import io.lepanto.storage.table.DeleteVector;
 import io.lepanto.storage.table.GroupDeletes;
 import io.lepanto.storage.table.Run;
 import io.lepanto.storage.table.SegmentRun;
-import io.lepanto.storage.table.TableState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -82,23 +81,19 @@ final class CompactionPolicy {
             .toList();
       } else if (deadCount >= DEAD_SHARE * run.getVersionCount()
           || (deadCount > 0 && isWorthPurgingBulkDeletions(run, horizon))
-          || isWorthCopyingValues(run.getSegment(), sparseFiles)) {
+          || (!sparseFiles.isEmpty() && isWorthCopyingValues(run.getSegment(), sparseFiles))) {
         return List.of(run);
       }
     }
     return List.of();
   }
 
-  /**
-   * Returns the files in which the wide values that {@code tables} refer to fill less than half.
-   */
-  static Set<DataFile> findSparseValueFiles(List<TableState> tables) {
+  /** Returns the files in which the wide values that {@code runs} refer to fill less than half. */
+  static Set<DataFile> findSparseValueFiles(List<SegmentRun> runs) {
     Map<DataFile, Long> usedBytes = new HashMap<>();
-    for (TableState table : tables) {
-      for (SegmentRun run : table.getSegmentRuns()) {
-        for (DataFile file : run.getValueFiles()) {
-          usedBytes.merge(file, run.getSegment().getWideValueBytes(file), Long::sum);
-        }
+    for (SegmentRun run : runs) {
+      for (DataFile file : run.getValueFiles()) {
+        usedBytes.merge(file, run.getSegment().getWideValueBytes(file), Long::sum);
       }
     }
     usedBytes.entrySet().removeIf(entry -> entry.getValue() >= entry.getKey().getSize() / 2);

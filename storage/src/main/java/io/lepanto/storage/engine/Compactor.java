@@ -33,6 +33,11 @@ final class Compactor {
   private @Nullable Compaction current;
   private boolean isWaitingToRetry;
 
+  /** The segments for which {@link #sparseFiles} holds. They have thousands of value files. */
+  private List<SegmentRun> examinedRuns = List.of();
+
+  private Set<DataFile> sparseFiles = Set.of();
+
   Compactor(StoreContents contents, StoreFiles files, double pauseRatio) {
     this.contents = contents;
     this.files = files;
@@ -57,7 +62,12 @@ final class Compactor {
         state.tables().values().stream()
             .filter(table -> table.dropTimestamp() == GroupDeletes.NEVER)
             .toList();
-    Set<DataFile> sparseFiles = CompactionPolicy.findSparseValueFiles(tables);
+    List<SegmentRun> runs =
+        tables.stream().flatMap(table -> table.getSegmentRuns().stream()).toList();
+    if (!runs.equals(examinedRuns)) {
+      examinedRuns = runs;
+      sparseFiles = CompactionPolicy.findSparseValueFiles(runs);
+    }
     for (TableState table : tables) {
       List<SegmentRun> inputs =
           CompactionPolicy.selectInputs(table.getSegmentRuns(), state.horizon(), sparseFiles);

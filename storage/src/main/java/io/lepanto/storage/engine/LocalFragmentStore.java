@@ -1,6 +1,7 @@
 package io.lepanto.storage.engine;
 
 import io.lepanto.common.io.EventLoop;
+import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.storage.FragmentStore;
@@ -23,6 +24,7 @@ import io.lepanto.storage.read.StoreState;
 import io.lepanto.storage.read.StoreView;
 import io.lepanto.storage.table.GroupDeletes;
 import io.lepanto.storage.table.TableState;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -47,6 +49,9 @@ final class LocalFragmentStore implements FragmentStore {
 
   private static final ReadResult NO_ROWS = new ReadResult.Rows(List.of(), 0);
   private static final int MAX_IDLE_READER_COUNT = 4;
+
+  /** The pause after verifying a file, as a multiple of the time that it took. */
+  private static final int SCRUB_PAUSE_RATIO = 4;
 
   private final StoreFiles files;
   private final StoreContents contents;
@@ -221,7 +226,6 @@ final class LocalFragmentStore implements FragmentStore {
   public CompletableFuture<Long> verifyChecksums() {
     checkOpen();
     CompletableFuture<Long> verified = new CompletableFuture<>();
-    long lease = files.acquireLease();
     Iterator<DataFile> remaining = files.getLiveFiles().iterator();
     files.runTask(
         () -> Manifest.readFile(files.getDirectory()),
@@ -230,7 +234,7 @@ final class LocalFragmentStore implements FragmentStore {
           files.getDirectory().damageListener().accept(failure);
           verified.completeExceptionally(failure);
         });
-    verified.whenComplete((_, _) -> files.releaseLease(lease));
+
     return verified;
   }
 
@@ -314,19 +318,38 @@ final class LocalFragmentStore implements FragmentStore {
     return files.getDirectory().blockCache().getCapacityBytes();
   }
 
+  /** A pass over a large store takes hours, so it holds no lease between files. */
   private void verifyNextFile(
       Iterator<DataFile> remaining, long verifiedBytes, CompletableFuture<Long> verified) {
-    if (!remaining.hasNext() || files.isClosed()) {
+    DataFile file = findLiveFile(remaining);
+    if (file == null || files.isClosed()) {
       verified.complete(verifiedBytes);
       return;
     }
-    DataFile file = remaining.next();
+    NodeEnvironment environment = files.getDirectory().environment();
+    long startNanos = environment.clock().getNanos();
     files.runTask(
         () -> {
           file.verifyContent();
           return file.getSize();
         },
-        size -> verifyNextFile(remaining, verifiedBytes + size, verified),
+        size ->
+            environment
+                .eventLoop()
+                .schedule(
+                    Duration.ofNanos(
+                        SCRUB_PAUSE_RATIO * (environment.clock().getNanos() - startNanos)),
+                    () -> verifyNextFile(remaining, verifiedBytes + size, verified)),
         verified::completeExceptionally);
+  }
+
+  private @Nullable DataFile findLiveFile(Iterator<DataFile> remaining) {
+    while (remaining.hasNext()) {
+      DataFile file = remaining.next();
+      if (files.isLive(file)) {
+        return file;
+      }
+    }
+    return null;
   }
 }

@@ -7,6 +7,7 @@ import io.lepanto.storage.StorageConfiguration;
 import io.lepanto.storage.file.BlockCache;
 import io.lepanto.storage.file.DataFile;
 import io.lepanto.storage.file.FileDescription;
+import io.lepanto.storage.file.OpenFiles;
 import io.lepanto.storage.file.StoreDirectory;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -16,10 +17,12 @@ public final class StorageEngine {
   private final NodeEnvironment environment;
   private final StorageConfiguration configuration;
   private final BlockCache blockCache;
+  private final OpenFiles openFiles;
 
   public StorageEngine(NodeEnvironment environment, StorageConfiguration configuration) {
     this.environment = environment;
     this.configuration = configuration;
+    openFiles = new OpenFiles(configuration.blockCacheBytes());
     blockCache = new BlockCache(configuration.blockCacheBytes());
   }
 
@@ -38,14 +41,16 @@ public final class StorageEngine {
         };
     FragmentStore store =
         new LocalFragmentStore(
-            new StoreDirectory(environment, directory, blockCache, listener), configuration);
+            new StoreDirectory(environment, directory, blockCache, openFiles, listener),
+            configuration);
     isOpen.set(true);
     return store;
   }
 
   /** Verifies all files of the checkpoint in {@code directory}, or fails with XX001. Blocks. */
   public void verifyStore(String directory) {
-    StoreDirectory storeDirectory = new StoreDirectory(environment, directory, blockCache, _ -> {});
+    StoreDirectory storeDirectory =
+        new StoreDirectory(environment, directory, blockCache, openFiles, _ -> {});
     for (FileDescription description : Manifest.readFile(storeDirectory).files()) {
       DataFile file = DataFile.open(storeDirectory, description);
       try {
@@ -58,7 +63,7 @@ public final class StorageEngine {
 
   /** Returns the most bytes that a bulk writer should buffer for one staged segment. */
   public long getStagedSegmentBytes() {
-    return configuration.memtableBytes();
+    return configuration.memtableBytes() / 2;
   }
 
   /** Returns the heap bytes that cached blocks take. */

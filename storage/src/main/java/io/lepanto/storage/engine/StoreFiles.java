@@ -53,6 +53,10 @@ final class StoreFiles {
     liveFiles.put(file.getFileId(), file);
   }
 
+  boolean isLive(DataFile file) {
+    return liveFiles.containsKey(file.getFileId());
+  }
+
   List<DataFile> getLiveFiles() {
     return List.copyOf(liveFiles.values());
   }
@@ -145,6 +149,8 @@ final class StoreFiles {
   CompletableFuture<Void> close() {
     if (closed == null) {
       closed = new CompletableFuture<>();
+      liveFiles.values().forEach(DataFile::markStoreClosed);
+      retiredFiles.forEach(retired -> retired.file().markStoreClosed());
     }
     CompletableFuture<Void> result = closed;
     releaseUnusedFiles();

@@ -1,8 +1,7 @@
 package io.lepanto.storage.file;
 
-import static java.util.Objects.requireNonNull;
-
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.Clock;
 import io.lepanto.common.io.DiskFile;
 import io.lepanto.common.io.IoPriority;
@@ -10,6 +9,7 @@ import io.lepanto.storage.wal.SharedLogFile;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,12 @@ public final class DataFile {
   private final ReentrantLock persistLock = new ReentrantLock();
   private volatile FileDescription description;
   private volatile byte @Nullable [] content;
-  private volatile @Nullable DiskFile handle;
+
+  /** Null until the first read, and whenever {@link OpenFiles} has closed it. */
+  private @Nullable DiskFile handle;
+
+  private int handleUseCount;
+  private volatile boolean isStoreClosed;
   private final AtomicLong metadataBytes = new AtomicLong();
 
   /** The pinned log file, until this one is linked or closed. */
@@ -61,10 +66,7 @@ public final class DataFile {
   /** Opens a file, or fails with XX001 if it is missing or has another size. */
   public static DataFile open(StoreDirectory directory, FileDescription description) {
     DataFile file = new DataFile(directory, description);
-    if (!directory.getDisk().exists(file.path)) {
-      throw FileFormat.createDamageError(file.path, "it does not exist");
-    }
-    DiskFile handle = directory.getDisk().openFile(file.path);
+    DiskFile handle = file.acquireHandle();
     try {
       long size = handle.getSize();
       FileFormat.checkEqual(
@@ -73,10 +75,10 @@ public final class DataFile {
           description.isLogFile() ? Math.min(size, description.size()) : size,
           description.size());
     } catch (DatabaseException failure) {
-      handle.close();
+      file.close();
       throw failure;
     }
-    file.handle = handle;
+    file.releaseHandle();
     return file;
   }
 
@@ -139,12 +141,10 @@ public final class DataFile {
         try (DiskFile output = directory.getDisk().createFile(path)) {
           DataFileWriter.writeDurably(output, 0, bytes, bytes.length);
         }
-        handle = directory.getDisk().openFile(path);
         content = null;
       }
       SharedLogFile source = logFile;
       if (source != null) {
-        getHandle();
         directory.getDisk().linkFile(source.getPath(), path);
         releaseLogFile();
       }
@@ -165,10 +165,15 @@ public final class DataFile {
       System.arraycopy(bytes, (int) position, output, offset, length);
       return true;
     }
-    DiskFile openHandle = handle;
-    return usesPageCache
-        && openHandle != null
-        && openHandle.tryReadCached(position, output, offset, length);
+    DiskFile openHandle = usesPageCache ? findHandle() : null;
+    if (openHandle == null) {
+      return false;
+    }
+    try {
+      return openHandle.tryReadCached(position, output, offset, length);
+    } finally {
+      releaseHandle();
+    }
   }
 
   /** Reads a range without verifying it. */
@@ -178,12 +183,7 @@ public final class DataFile {
       System.arraycopy(bytes, (int) position, output, offset, length);
       return;
     }
-    try {
-      getHandle().read(position, ByteBuffer.wrap(output, offset, length), priority);
-    } catch (DatabaseException failure) {
-      directory.damageListener().accept(failure);
-      throw failure;
-    }
+    useHandle(file -> file.read(position, ByteBuffer.wrap(output, offset, length), priority));
   }
 
   /** Reads and verifies a block into the start of {@code output}. */
@@ -225,8 +225,8 @@ public final class DataFile {
   public void close() {
     setMetadataBytes(0);
     content = null;
-    DiskFile openHandle = handle;
-    handle = null;
+    DiskFile openHandle = takeHandle();
+    directory.openFiles().removeFile(this);
     if (openHandle != null) {
       openHandle.close();
     }
@@ -254,18 +254,79 @@ public final class DataFile {
     return isDeleted;
   }
 
-  private DiskFile getHandle() {
-    if (handle == null) {
-      persistLock.lock();
+  /** From now on the directory may be deleted, which is no damage. */
+  public void markStoreClosed() {
+    isStoreClosed = true;
+  }
+
+  /** Gives the handle to the caller, unless it is in use or the file has no name of its own yet. */
+  synchronized @Nullable DiskFile takeIdleHandle() {
+    return handleUseCount == 0 && logFile == null && !isStoreClosed ? takeHandle() : null;
+  }
+
+  private synchronized @Nullable DiskFile takeHandle() {
+    DiskFile openHandle = handle;
+    handle = null;
+    return openHandle;
+  }
+
+  /** Runs {@code reader} on the open file, and reports its failure as damage. */
+  private void useHandle(Consumer<DiskFile> reader) {
+    try {
+      DiskFile openHandle = acquireHandle();
       try {
-        if (handle == null) {
-          handle = directory.getDisk().openFile(requireNonNull(logFile).getPath());
-        }
+        reader.accept(openHandle);
       } finally {
-        persistLock.unlock();
+        releaseHandle();
       }
+    } catch (DatabaseException failure) {
+      if (isStoreClosed) {
+        throw new DatabaseException(
+            SqlState.CANNOT_CONNECT_NOW, "store is closed: directory=" + directory.path(), failure);
+      }
+      directory.damageListener().accept(failure);
+      throw failure;
     }
-    return requireNonNull(handle);
+  }
+
+  /** Returns the handle if the file is open. It then stays so until {@link #releaseHandle}. */
+  private synchronized @Nullable DiskFile findHandle() {
+    handleUseCount += handle == null ? 0 : 1;
+    return handle;
+  }
+
+  private synchronized void releaseHandle() {
+    handleUseCount--;
+  }
+
+  /** Like {@link #findHandle}, but opens the file if necessary. */
+  private DiskFile acquireHandle() {
+    DiskFile openHandle = findHandle();
+    if (openHandle != null) {
+      return openHandle;
+    }
+    persistLock.lock();
+    try {
+      openHandle = findHandle();
+      return openHandle == null ? openFile() : openHandle;
+    } finally {
+      persistLock.unlock();
+    }
+  }
+
+  private DiskFile openFile() {
+    SharedLogFile pinnedFile = logFile;
+    String currentPath = pinnedFile == null ? path : pinnedFile.getPath();
+    if (!directory.getDisk().exists(currentPath)) {
+      throw FileFormat.createDamageError(currentPath, "it does not exist");
+    }
+    DiskFile opened = directory.getDisk().openFile(currentPath);
+    synchronized (this) {
+      handle = opened;
+      handleUseCount++;
+    }
+    directory.openFiles().addFile(this);
+    return opened;
   }
 
   private void releaseLogFile() {
@@ -277,13 +338,13 @@ public final class DataFile {
   }
 
   private void verifyLogFile() {
-    try {
-      if (!isTransient() && !SharedLogFile.isIntact(getHandle(), getSize())) {
-        throw FileFormat.createDamageError(path, "a log record has an invalid checksum");
-      }
-    } catch (DatabaseException failure) {
-      directory.damageListener().accept(failure);
-      throw failure;
+    if (!isTransient()) {
+      useHandle(
+          file -> {
+            if (!SharedLogFile.isIntact(file, getSize())) {
+              throw FileFormat.createDamageError(path, "a log record has an invalid checksum");
+            }
+          });
     }
   }
 

@@ -16,6 +16,7 @@ public record StoreDirectory(
     NodeEnvironment environment,
     String path,
     BlockCache blockCache,
+    OpenFiles openFiles,
     Consumer<DatabaseException> damageListener) {
 
   public Disk getDisk() {

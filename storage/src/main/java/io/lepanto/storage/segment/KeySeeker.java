@@ -40,6 +40,7 @@ public final class KeySeeker {
 
   private final SegmentReader reader;
   private final RowSelection pageRows = new RowSelection();
+  private final int[] singleRow = new int[1];
   private final BytesVector rowKey = new BytesVector();
   private final Map<List<Representation>, RowBatch> keyBatches = new HashMap<>();
   private RowBatch keyColumns = RowBatch.create(List.of());
@@ -181,6 +182,17 @@ public final class KeySeeker {
   private BytesVector encodeKey(Segment segment, int groupIndex, int row) {
     RowGroup group = segment.getGroup(groupIndex);
     KeyEncoder encoder = segment.getKeyEncoder();
+    if (reader.isPointRead() && encoder.getRepresentations().contains(Representation.BYTES)) {
+      // A binary search then loads a few chunks of a page's strings instead of all of them.
+      loadedPage = NO_PAGE;
+      keyColumns = keyBatches.computeIfAbsent(encoder.getRepresentations(), RowBatch::create);
+      singleRow[0] = row;
+      pageRows.selectRows(singleRow, 1);
+      reader.readKeyColumns(segment, groupIndex, pageRows, keyColumns);
+      rowKey.clear();
+      encoder.appendKey(group.getSlice(), keyColumns, 0, rowKey);
+      return rowKey;
+    }
     int page = row / ColumnBlock.PAGE_ROWS;
     int firstRow = page * ColumnBlock.PAGE_ROWS;
     if (group != loadedGroup || page != loadedPage) {

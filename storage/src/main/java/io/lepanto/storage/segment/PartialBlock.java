@@ -77,13 +77,17 @@ final class PartialBlock {
     source = null;
   }
 
-  /** Returns a buffer from which {@code rows}, of which there is at least one, can be decoded. */
   @SuppressWarnings("ReferenceEquality") // A block is identified by its one instance.
+  boolean holdsBlock(Block block) {
+    return source != null && source.block() == block;
+  }
+
+  /** Returns a buffer from which {@code rows}, of which there is at least one, can be decoded. */
   byte[] loadRows(
       BlockAccess newAccess, DataFile file, RowGroup group, int column, RowSelection rows) {
     access = newAccess;
     Block block = group.blocks()[column];
-    if (source == null || source.block() != block) {
+    if (!holdsBlock(block)) {
       source = new Source(file, block, group.chunkChecksums()[column]);
       loadedChunks.clear();
       if (buffer.length < block.length()) {

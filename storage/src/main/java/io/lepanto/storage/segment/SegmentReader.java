@@ -58,6 +58,10 @@ public final class SegmentReader {
     pageCacheLimitBytes = bytesRead + MAX_PAGE_CACHE_BYTES;
   }
 
+  boolean isPointRead() {
+    return access.isPointRead();
+  }
+
   private BlockAccess getAccess() {
     return access == BlockAccess.PAGE_CACHE && bytesRead > pageCacheLimitBytes
         ? BlockAccess.NON_BLOCKING
@@ -201,12 +205,15 @@ public final class SegmentReader {
         || rows.getCount() == 0) {
       return loadBlock(segment, groupIndex, column);
     }
-    byte[] data = file.getBlockCache().findBlock(file, group.blocks()[column]);
+    PartialBlock partial = partialBlocks[column];
+    byte[] data =
+        partial != null && partial.holdsBlock(group.blocks()[column])
+            ? null
+            : file.getBlockCache().findBlock(file, group.blocks()[column]);
     if (data != null) {
       loadedBlocks[column] = data;
       return data;
     }
-    PartialBlock partial = partialBlocks[column];
     if (partial == null) {
       partial = new PartialBlock();
       partialBlocks[column] = partial;

@@ -1,43 +1,61 @@
 package io.lepanto.storage.segment;
 
+import io.lepanto.common.codec.BinaryReader;
+import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.table.Partitioning;
 import io.lepanto.common.type.Representation;
-import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.RowBatch;
-import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.stream.IntStream;
 
-/** Buffers rows by slice as they arrive, while they are still in the processor's cache. */
+/**
+ * Buffers rows by slice as they arrive, packed while they are still in the processor's cache. The
+ * collector copies what waits here, and packed integers take about a tenth of growing vectors.
+ */
 final class SliceBuffer {
-  /** Integers shrink by about this factor when they are encoded, and strings do not. */
-  private static final int STRING_WEIGHT = 4;
+  /** Rows count as at least this fraction of their unpacked size, which bounds that too. */
+  private static final int MAX_PACKING_FACTOR = 4;
 
-  private final RowBatch[] slices = new RowBatch[Partitioning.SLICE_COUNT];
+  private final List<Queue<byte[]>> piecesBySlice = new ArrayList<>();
   private final int[] distributionColumns;
   private final RowBatch distributionValues;
+  private final RowBatch piece;
+  private final RowBatch sliceRows;
+  private final BinaryWriter pieceWriter = new BinaryWriter();
   private long[] hashes = new long[0];
   private int[] order = new int[0];
   private long sizeInBytes;
 
   SliceBuffer(List<Representation> representations, List<Integer> distributionColumns) {
-    Arrays.setAll(slices, _ -> RowBatch.create(representations));
+    for (int slice = 0; slice < Partitioning.SLICE_COUNT; slice++) {
+      piecesBySlice.add(new ArrayDeque<>());
+    }
+    piece = RowBatch.create(representations);
+    sliceRows = RowBatch.create(representations);
     this.distributionColumns = distributionColumns.stream().mapToInt(Integer::intValue).toArray();
     distributionValues =
         RowBatch.create(distributionColumns.stream().map(representations::get).toList());
   }
 
-  /** Returns the bytes added since the last {@link #takeRows}, with strings weighted. */
+  /** Returns about the packed bytes added since the last {@link #takeRows}; 0 only for no row. */
   long getSizeInBytes() {
     return sizeInBytes;
   }
 
-  /** Removes the rows of {@code slice}, so that their memory is free once they are encoded. */
+  /** Removes the rows of {@code slice}, and returns them in a batch that the next call reuses. */
   RowBatch takeRows(int slice) {
-    RowBatch rows = slices[slice];
-    slices[slice] = RowBatch.create(rows.getRepresentations());
+    Queue<byte[]> pieces = piecesBySlice.get(slice);
+    RowBatch unpacked = RowBatch.create(sliceRows.getRepresentations());
+    sliceRows.clear();
+    for (byte[] packed = pieces.poll(); packed != null; packed = pieces.poll()) {
+      unpacked.read(new BinaryReader(packed));
+      sliceRows.appendRange(unpacked, 0, unpacked.getRowCount());
+    }
     sizeInBytes = 0;
-    return rows;
+    return sliceRows;
   }
 
   /** Copies the rows of {@code source} at {@code indexes[start, start + count)}. */
@@ -66,16 +84,18 @@ final class SliceBuffer {
     }
     for (int slice = 0; slice < Partitioning.SLICE_COUNT; slice++) {
       int first = slice == 0 ? 0 : ends[slice - 1];
-      slices[slice].appendSelected(source, order, first, ends[slice] - first);
-    }
-    sizeInBytes += (long) count * Long.BYTES * source.getColumnCount();
-    for (int column = 0; column < source.getColumnCount(); column++) {
-      if (source.getColumn(column) instanceof BytesVector strings) {
-        for (int index = 0; index < count; index++) {
-          long length = strings.isNull(order[index]) ? 0 : strings.getLengths()[order[index]];
-          sizeInBytes += STRING_WEIGHT * length;
-        }
+      if (ends[slice] > first) {
+        addPiece(slice, source, first, ends[slice] - first);
       }
     }
+  }
+
+  private void addPiece(int slice, RowBatch source, int first, int count) {
+    piece.clear();
+    piece.appendSelected(source, order, first, count);
+    pieceWriter.truncate(0);
+    piece.write(pieceWriter);
+    piecesBySlice.get(slice).add(pieceWriter.toByteArray());
+    sizeInBytes += Math.max(pieceWriter.getSize(), piece.getSizeInBytes() / MAX_PACKING_FACTOR);
   }
 }

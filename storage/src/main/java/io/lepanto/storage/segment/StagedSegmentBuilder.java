@@ -12,12 +12,19 @@ import java.util.function.IntFunction;
 /** Sorts and encodes the bulk writes of one table and fragment on a query thread. */
 public final class StagedSegmentBuilder {
   private final TableSchema schema;
+  private final Runnable pauseAction;
   private final KeyEncoder keyEncoder;
   private final int[] keyColumns;
   private final SliceBuffer inserts;
   private final SliceBuffer deletedKeys;
 
   public StagedSegmentBuilder(TableSchema schema) {
+    this(schema, () -> {});
+  }
+
+  /** Creates a builder that calls {@code pauseAction} about once a millisecond while it encodes. */
+  public StagedSegmentBuilder(TableSchema schema, Runnable pauseAction) {
+    this.pauseAction = pauseAction;
     this.schema = schema;
     keyEncoder = new KeyEncoder(schema);
     keyColumns = schema.keyColumns().stream().mapToInt(Integer::intValue).toArray();
@@ -80,13 +87,18 @@ public final class StagedSegmentBuilder {
     boolean isUnique = true;
     for (int slice = 0; slice < Partitioning.SLICE_COUNT; slice++) {
       RowBatch rows = rowsBySlice.apply(slice);
+      pauseAction.run();
       keyEncoder.encodeKeys(slice, rows.selectColumns(keyColumns), keys);
       KeySorter sorter = new KeySorter(keys);
       isUnique &= sorter.sortKeys();
       int[] order = sorter.getOrder();
       SourceRows source =
           new SourceRows(rows, keys, null, null, new boolean[rows.getColumnCount()][]);
-      writer.appendRows(source, order, 0, order.length);
+      for (int start = 0; start < order.length; start += RowGroup.MAX_ROW_COUNT) {
+        pauseAction.run();
+        writer.appendRows(
+            source, order, start, Math.min(RowGroup.MAX_ROW_COUNT, order.length - start));
+      }
     }
     return isUnique;
   }

@@ -1,5 +1,7 @@
 package io.lepanto.transaction.replica;
 
+import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.io.Pacer;
 import io.lepanto.common.table.RowKeys;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.storage.DuplicateKey;
@@ -25,10 +27,12 @@ import org.jspecify.annotations.Nullable;
  * values of a duplicate, if there is one.
  *
  * <p>All staged segments of a fragment share one window of chunks, so that a commit never finds
- * more than that ahead of it in the log.
+ * more than that ahead of it in the log. While commits are late the window is one chunk, which is
+ * in the log only for the share of time that the admission controller gives to queries.
  */
 final class BulkWriteService {
   private static final int MAX_CHUNKS_IN_FLIGHT = 4;
+  private static final Duration MAX_CHUNK_PAUSE = Duration.ofMillis(50);
   private static final int ROWS_PER_STEP = 32;
   private static final int MAX_SHARE_DIVISOR = 32;
   private static final Duration BACK_PRESSURE_DELAY = Duration.ofMillis(5);
@@ -71,6 +75,12 @@ final class BulkWriteService {
   long computeBufferShare(long maxBytes) {
     return Math.clamp(
         2 * maxBytes / Math.max(1, writerCount), maxBytes / MAX_SHARE_DIVISOR, maxBytes);
+  }
+
+  /** May be called on any thread. */
+  Pacer createPacer() {
+    NodeEnvironment environment = term.node().environment();
+    return new Pacer(environment.clock(), environment.admission());
   }
 
   private void countWriters() {
@@ -181,7 +191,8 @@ final class BulkWriteService {
   }
 
   private void appendChunks() {
-    while (inFlightChunkCount < MAX_CHUNKS_IN_FLIGHT && !uploads.isEmpty()) {
+    int windowSize = getAdmittedShare() < 1 ? 1 : MAX_CHUNKS_IN_FLIGHT;
+    while (inFlightChunkCount < windowSize && !uploads.isEmpty()) {
       Upload upload = uploads.element();
       if (upload.participant.isEnded()) {
         uploads.remove();
@@ -206,6 +217,7 @@ final class BulkWriteService {
       uploads.remove();
     }
     inFlightChunkCount++;
+    long startNanos = term.getScheduler().getNanos();
     CompletableFuture<Long> applied =
         term.log().appendRecord(new LogRecord.StageChunk(upload.stagedId, chunk));
     participants.continueAfter(
@@ -218,9 +230,20 @@ final class BulkWriteService {
         });
     applied.whenComplete(
         (_, _) -> {
-          inFlightChunkCount--;
-          term.getScheduler().execute(this::appendChunks);
+          long busyNanos = term.getScheduler().getNanos() - startNanos;
+          long pauseNanos = (long) ((double) busyNanos * (1 / getAdmittedShare() - 1));
+          term.getScheduler()
+              .schedule(
+                  Duration.ofNanos(Math.min(pauseNanos, MAX_CHUNK_PAUSE.toNanos())),
+                  () -> {
+                    inFlightChunkCount--;
+                    appendChunks();
+                  });
         });
+  }
+
+  private double getAdmittedShare() {
+    return term.node().environment().admission().getCpuShare();
   }
 
   private void scheduleRetry() {

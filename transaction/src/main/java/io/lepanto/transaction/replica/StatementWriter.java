@@ -1,5 +1,6 @@
 package io.lepanto.transaction.replica;
 
+import io.lepanto.common.io.Pacer;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.storage.StagedChunk;
@@ -96,7 +97,7 @@ final class StatementWriter implements BulkWriter {
         }
         return null;
       }
-      current = new StagedSegmentBuilder(schema);
+      current = createBuilder();
       for (RowBatch keys : bufferedDeletes) {
         addToBuilder(current, keys, true);
       }
@@ -110,8 +111,13 @@ final class StatementWriter implements BulkWriter {
       // The holders of the permits end at an interrupt or an abort, and need no monitor.
       fullBufferPermits.acquireUninterruptibly();
     }
-    builder = isFull ? new StagedSegmentBuilder(schema) : current;
+    builder = isFull ? createBuilder() : current;
     return isFull ? current : null;
+  }
+
+  private StagedSegmentBuilder createBuilder() {
+    Pacer pacer = service.createPacer();
+    return new StagedSegmentBuilder(schema, pacer::pauseIfDue);
   }
 
   private void stageFullBuffer(@Nullable StagedSegmentBuilder fullBuilder) {
