@@ -70,9 +70,7 @@ final class SegmentPool {
       fileBytes = Math.min(maxFileBytes, GROWTH_FACTOR * fileBytes);
     }
     SegmentFile file = spareFiles.isEmpty() ? createFile() : spareFiles.removeFirst();
-    if (fullFile == null || !fullFile.holdsMostlyValues()) {
-      ensureSpareFile();
-    }
+    ensureSpareFile(fullFile == null || !fullFile.holdsMostlyValues());
     return file;
   }
 
@@ -116,13 +114,18 @@ final class SegmentPool {
   }
 
   void ensureSpareFile() {
+    ensureSpareFile(true);
+  }
+
+  /** Even an empty file is worth preparing, since its creation syncs the directory. */
+  private void ensureSpareFile(boolean fillsFile) {
     if (isFilling || !spareFiles.isEmpty()) {
       return;
     }
     isFilling = true;
     SegmentFile file = createFile();
     backgroundTasks.submitAction(
-        () -> fillFile(file),
+        fillsFile ? () -> fillFile(file) : file::getFile,
         () -> {
           isFilling = false;
           spareFiles.addLast(file);
