@@ -171,6 +171,19 @@ class TerminalClientTest extends ProxiedServerTest {
   }
 
   @Test
+  void avoidsHomeNodesThatAreUpButDoNotServe() {
+    NodeFinder finder = new NodeFinder(8);
+    SQLException bothUp =
+        new SQLException("fragment 7 is unavailable: node 7 is up, node 0 is up", "57P03");
+    SQLException oneUp =
+        new SQLException("fragment 7 is unavailable: node 7 is up, node 0 is down", "57P03");
+
+    assertThat(finder.chooseNode(bothUp, 0)).isEmpty();
+    assertThat(finder.chooseNode(oneUp, Duration.ofMillis(100).toNanos())).hasValue(0);
+    assertThat(finder.chooseNode(oneUp, Duration.ofMillis(250).toNanos())).hasValue(0);
+  }
+
+  @Test
   void reportsUnknownWhenEveryNodeIsSilent() throws Exception {
     try (TerminalClient client = TerminalClient.openClient(endpoints, 0, SHORT_DEADLINE)) {
       firstNode.pauseTraffic();

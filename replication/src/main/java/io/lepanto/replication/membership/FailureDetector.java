@@ -52,7 +52,10 @@ public final class FailureDetector {
   /** A long configured timeout needs fewer heartbeats, which matters if nodes share a core. */
   private static final int HEARTBEATS_PER_LONG_TIMEOUT = 10;
 
-  private static final int NEARBY_INTERVAL_FACTOR = 5;
+  /** A raised timeout means that machines are short of CPU, of which each packet takes some. */
+  private static final int HEARTBEATS_PER_RAISED_TIMEOUT = 4;
+
+  private static final int NEARBY_INTERVAL_FACTOR = 10;
   private static final Duration WATCHDOG_INTERVAL = TICK_INTERVAL.multipliedBy(2);
   private static final long MAX_EVENT_LOOP_DELAY_NANOS = Duration.ofMillis(500).toNanos();
   private static final long MIN_DISK_ALLOWANCE_NANOS = Duration.ofMillis(30).toNanos();
@@ -62,8 +65,8 @@ public final class FailureDetector {
   /** Shorter than the time after which hosts forget an idle peer's link-layer address. */
   private static final long MAX_DISTANT_INTERVAL_NANOS = Duration.ofSeconds(20).toNanos();
 
-  /** Above twice this node count, the total rate of heartbeats to distant nodes falls. */
-  private static final int DISTANT_RATE_NODE_COUNT = 32;
+  /** Makes a node send about 17 heartbeats a second to distant nodes in all. */
+  private static final long DISTANT_INTERVAL_NANOS_PER_NODE = 8 * TICK_NANOS;
 
   private static final int DISTANT_VISITS_PER_TICK = 4;
   private static final int NEARBY_DISTANCE = 4;
@@ -218,6 +221,7 @@ public final class FailureDetector {
   public void announceDeparture() {
     if (departureStartNanos.isEmpty()) {
       departureStartNanos = OptionalLong.of(getNanos());
+      nearbyPeers.forEach(this::sendHeartbeat);
     }
   }
 
@@ -350,11 +354,13 @@ public final class FailureDetector {
 
   private long getIntervalNanos(Peer peer) {
     if (getDistance(peer) > NEARBY_DISTANCE) {
-      int ticksPerNode = Math.max(2, peers.size() / DISTANT_RATE_NODE_COUNT);
-      return Math.min(MAX_DISTANT_INTERVAL_NANOS, TICK_NANOS * ticksPerNode * peers.size());
+      return Math.min(MAX_DISTANT_INTERVAL_NANOS, DISTANT_INTERVAL_NANOS_PER_NODE * peers.size());
     }
     return getDistance(peer) == 1 || host.isPartner(peer.nodeId)
-        ? partnerIntervalNanos
+        ? Math.clamp(
+            timeout.getNanos() / HEARTBEATS_PER_RAISED_TIMEOUT,
+            partnerIntervalNanos,
+            MAX_PARTNER_INTERVAL_NANOS)
         : NEARBY_INTERVAL_FACTOR * partnerIntervalNanos;
   }
 

@@ -3,11 +3,14 @@ package io.lepanto.rpc.netty;
 import static java.util.Objects.requireNonNull;
 
 import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.io.TrafficClass;
 import io.lepanto.rpc.netty.Handshake.Origin;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
@@ -84,6 +87,10 @@ abstract class ConnectionHandler extends ByteToMessageDecoder {
         Runnable resumeReading = () -> context.channel().config().setAutoRead(true);
         context.executor().schedule(resumeReading, waitNanos, TimeUnit.NANOSECONDS);
       }
+    }
+    if (source != null && source.trafficClass() == TrafficClass.CONTROL && Epoll.isAvailable()) {
+      // Linux otherwise answers every heartbeat with a packet. It resets this option by itself.
+      context.channel().config().setOption(EpollChannelOption.TCP_QUICKACK, false);
     }
     super.channelRead(context, bytes);
   }
