@@ -41,6 +41,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterAccess {
   private static final int METRICS_TIMEOUT_MILLIS = 30_000;
+
+  /** With more TLS handshakes at once, a small client would be too late for its nodes' timeouts. */
+  private static final int MAX_CONCURRENT_PROBES = 64;
+
   private static final int STATUS_TIMEOUT_MILLIS = 2000;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -148,9 +152,10 @@ public final class ClusterAccess {
     }
   }
 
-  /** Probes all nodes at once, and returns their answers by node id. */
+  /** Probes many nodes at once, and returns all answers by node id. */
   public List<Probe> probeNodes() {
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (ExecutorService executor =
+        Executors.newFixedThreadPool(MAX_CONCURRENT_PROBES, Thread.ofVirtual().factory())) {
       List<CompletableFuture<Probe>> probes =
           IntStream.range(0, getNodeCount())
               .mapToObj(nodeId -> CompletableFuture.supplyAsync(() -> probeNode(nodeId), executor))

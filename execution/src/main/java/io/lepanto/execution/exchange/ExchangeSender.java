@@ -32,6 +32,9 @@ final class ExchangeSender {
   /** Enough to keep a single flow busy. */
   private static final int MAX_OFFERS_PER_RECEIVER = 4;
 
+  /** After more chunks than this, one more adds little to a stream's messages. */
+  private static final int MAX_SHORT_STREAM_CHUNKS = 2;
+
   /** The pages for one receiver that did not fill a chunk. */
   record Remainder(int receiverId, int rowCount, List<byte[]> pages) {}
 
@@ -43,6 +46,7 @@ final class ExchangeSender {
     final List<Chunk> chunks = new ArrayList<>();
 
     int offerCount;
+    int chunkCount;
     List<byte[]> openPages = new ArrayList<>();
     int openBytes;
     int openRowCount;
@@ -148,15 +152,18 @@ final class ExchangeSender {
     }
   }
 
-  /** Takes back the unsent pages of the chosen receivers that have up to {@code maxBytes}. */
+  /**
+   * Takes back the unsent pages of the chosen receivers, if they are up to {@code maxBytes} and end
+   * a short stream. It queues the last chunk of every longer stream.
+   */
   List<Remainder> takeRemainders(IntPredicate isChosen, int maxBytes) {
     List<Remainder> remainders = new ArrayList<>();
     lock.lock();
     try {
       for (Outflow outflow : outflows.values()) {
-        if (!outflow.openPages.isEmpty()
-            && outflow.openBytes <= maxBytes
-            && isChosen.test(outflow.receiverId)) {
+        if (outflow.openBytes > maxBytes || outflow.chunkCount > MAX_SHORT_STREAM_CHUNKS) {
+          closeChunk(outflow);
+        } else if (!outflow.openPages.isEmpty() && isChosen.test(outflow.receiverId)) {
           remainders.add(
               new Remainder(outflow.receiverId, outflow.openRowCount, outflow.openPages));
           outflow.rowCount -= outflow.openRowCount;
@@ -272,6 +279,7 @@ final class ExchangeSender {
     }
     outflow.clearOpenPages();
     outflow.chunkScale = 1;
+    outflow.chunkCount++;
   }
 
   private void sendEndIfDue(Outflow outflow) {

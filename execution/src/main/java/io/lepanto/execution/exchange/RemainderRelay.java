@@ -39,14 +39,15 @@ final class RemainderRelay {
    */
   long relayRemainders(ExchangeSender sender, ExchangeReceiver receiver) {
     int localNodeId = channels.getTree().localNodeId();
+    List<Remainder> ownRemainders =
+        sender.takeRemainders(nodeId -> grid.findRelay(nodeId) != localNodeId, MAX_RELAYED_BYTES);
     // One sender at a time has offers open, which keeps the queue of this node's link short.
     sender.awaitEmptyQueue();
     List<Integer> relayIds = grid.listRelays();
     ExchangeSender firstHop = channels.openSender(id, relayIds, 2 * relayIds.size());
     // A wait here could deadlock, because a relay grants credit only once it has got past this
     // loop.
-    for (Remainder remainder :
-        sender.takeRemainders(nodeId -> grid.findRelay(nodeId) != localNodeId, MAX_RELAYED_BYTES)) {
+    for (Remainder remainder : ownRemainders) {
       firstHop.addPagesWithoutWait(
           grid.findRelay(remainder.receiverId()),
           remainder.rowCount(),

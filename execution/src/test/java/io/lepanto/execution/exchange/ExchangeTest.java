@@ -295,7 +295,7 @@ class ExchangeTest {
     return TestContext.collectRows(rows).stream().map(row -> (Long) row.getFirst()).toList();
   }
 
-  private static long countRows(RowSource rows) {
+  static long countRows(RowSource rows) {
     LongAdder rowCount = new LongAdder();
     rows.produce(() -> new BatchSink(batch -> rowCount.add(batch.getRowCount())));
     return rowCount.sum();

@@ -23,6 +23,7 @@ final class InMemoryNetwork implements AutoCloseable {
   /** What one node has sent. */
   static final class Traffic {
     final Set<Integer> peerIds = ConcurrentHashMap.newKeySet();
+    final AtomicLong messageCount = new AtomicLong();
     final AtomicLong pageBytes = new AtomicLong();
     final AtomicLong rowCount = new AtomicLong();
     final Queue<Integer> chunkSizes = new ConcurrentLinkedQueue<>();
@@ -62,6 +63,7 @@ final class InMemoryNetwork implements AutoCloseable {
       public <M> void sendMessage(int destinationNodeId, MessageType<M> type, M message) {
         Traffic traffic = getTraffic(nodeId);
         traffic.peerIds.add(destinationNodeId);
+        traffic.messageCount.incrementAndGet();
         if (message instanceof Grant) {
           traffic.peakGrantCount.accumulateAndGet(traffic.grantCount.incrementAndGet(), Math::max);
         } else if (message instanceof ExchangeMessage.Offer) {

@@ -21,6 +21,7 @@ public record ExchangeBenchmark(QueryMeter meter) {
   /** Wide rows let a link, and not the CPU, be the limit. */
   private static final int PAYLOAD_BYTES = 512;
 
+  private static final int MAX_RECOVERY_ATTEMPT_COUNT = 10;
   private static final int DIGEST_LENGTH = 32;
   private static final double BYTES_PER_MEGABYTE = 1e6;
 
@@ -97,22 +98,40 @@ public record ExchangeBenchmark(QueryMeter meter) {
             .max()
             .orElseThrow();
     flows.forEach(series -> printSeries(oneFlow, series, flowRate, output));
-    for (Traffic traffic :
+    List<Traffic> patterns =
         List.of(
             new Traffic(
                 "all to one",
                 constantKey,
                 oneShare,
                 measurePayload(oneShare + " AND fragment <> 0")),
-            new Traffic(
-                "all to all", "id", "true", shareMegabytes * (nodeCount - 1) / nodeCount))) {
+            new Traffic("all to all", "id", "true", shareMegabytes * (nodeCount - 1) / nodeCount));
+    for (Traffic traffic : patterns) {
       List<Series> allSeries = credits.stream().map(Series::new).toList();
       measureTraffic(traffic, allSeries);
       allSeries.forEach(series -> printSeries(traffic, series, flowRate, output));
-      // Last, because it can break connections, which would slow the next run.
+    }
+    // Last, because it can break connections and fill queues, which would slow the next run.
+    for (Traffic traffic : patterns.reversed()) {
       Series unshared = new Series(null);
       measureTraffic(traffic, List.of(unshared));
       printSeries(traffic, unshared, flowRate, output);
+      awaitRecovery();
+    }
+  }
+
+  /** Waits until a repartition of a few rows of every node succeeds again. */
+  private void awaitRecovery() throws SQLException {
+    Variant probe = createVariant(new Traffic("probe", "id", "id % 100 = 0", 0), "0");
+    for (int attempt = 1; ; attempt++) {
+      try {
+        meter.analyzeVariant(probe);
+        return;
+      } catch (SQLException failure) {
+        if (attempt == MAX_RECOVERY_ATTEMPT_COUNT) {
+          throw failure;
+        }
+      }
     }
   }
 
