@@ -53,7 +53,7 @@ final class CheckpointSource {
   void verifyState() {
     replaceOffer(null);
     if (store.hasState()) {
-      store.getDriver().getStateMachine().verifyFiles();
+      store.getDriver().getStateMachine().verifyFiles(Duration.ZERO);
     }
   }
 

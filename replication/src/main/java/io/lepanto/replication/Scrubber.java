@@ -27,6 +27,9 @@ final class Scrubber {
 
   private static final int RATE_DIVISOR = 4;
 
+  /** The node's two states then take half of the interval. */
+  private static final int STATE_DURATION_DIVISOR = 4;
+
   private final NodeEnvironment environment;
   private final Duration interval;
   private final AcceptorStore acceptors;
@@ -102,7 +105,7 @@ final class Scrubber {
       store
           .getDriver()
           .getStateMachine()
-          .verifyFiles()
+          .verifyFiles(interval.dividedBy(STATE_DURATION_DIVISOR))
           .whenComplete((_, _) -> environment.eventLoop().execute(next));
     } else {
       next.run();

@@ -1,5 +1,6 @@
 package io.lepanto.replication;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -75,8 +76,10 @@ public interface StateMachine {
   /**
    * Checks the checksums of all files in the background, and reports any damage to {@link
    * ReplicatedLog#reportDamage}. The future may complete on any thread.
+   *
+   * @param duration the time over which to spread the work, or zero for full speed
    */
-  CompletableFuture<?> verifyFiles();
+  CompletableFuture<?> verifyFiles(Duration duration);
 
   /**
    * Captures the state during this call and makes it durable in the background, so that a restart

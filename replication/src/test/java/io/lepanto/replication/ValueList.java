@@ -8,6 +8,7 @@ import io.lepanto.common.io.Disk;
 import io.lepanto.common.io.IoPriority;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.replication.register.ChecksummedRecord;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -139,7 +140,7 @@ final class ValueList implements StateMachine {
   }
 
   @Override
-  public CompletableFuture<?> verifyFiles() {
+  public CompletableFuture<?> verifyFiles(Duration duration) {
     try {
       Stored.read(environment.disk(), directory);
     } catch (DatabaseException damage) {

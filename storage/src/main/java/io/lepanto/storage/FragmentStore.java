@@ -3,6 +3,7 @@ package io.lepanto.storage;
 import io.lepanto.common.table.RowKeys;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +96,7 @@ public interface FragmentStore {
   CompletableFuture<StoreCheckpoint> createCheckpoint(long logIndex, byte[] attachment);
 
   /** Verifies every checksum in the background; yields the bytes read, or fails with XX001. */
-  CompletableFuture<Long> verifyChecksums();
+  CompletableFuture<Long> verifyChecksums(Duration duration);
 
   StoreMetrics getMetrics();
 

@@ -169,7 +169,7 @@ final class FragmentStoreTest {
     fixture.commit(writes, 2);
     fixture.checkpoint();
     assertThat(fixture.scanRows(TABLE_ID, 2)).hasSize(505).containsAll(rows);
-    assertThat(fixture.await(fixture.store.verifyChecksums())).isGreaterThan(500_000);
+    assertThat(fixture.await(fixture.store.verifyChecksums(Duration.ZERO))).isGreaterThan(500_000);
   }
 
   @Test
@@ -421,8 +421,19 @@ final class FragmentStoreTest {
       }
     }
     assertThat(rowCount).isEqualTo(51 * Partitioning.SLICE_COUNT);
-    assertThat(small.await(small.store.verifyChecksums())).isGreaterThan(4000 * 2000);
+    assertThat(small.await(small.store.verifyChecksums(Duration.ZERO))).isGreaterThan(4_000_000);
     assertThat(small.reportedDamage).isEmpty();
+  }
+
+  @Test
+  void pacesAVerificationThatHasTime() {
+    fixture.loadRows(SCHEMA, createRows(0, 8000, 1, 2000), 2);
+    fixture.checkpoint();
+    CompletableFuture<Long> paced = fixture.store.verifyChecksums(Duration.ofHours(1));
+    long byteCount = fixture.await(fixture.store.verifyChecksums(Duration.ZERO));
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(paced).isNotDone();
+    assertThat(fixture.await(paced)).isEqualTo(byteCount);
   }
 
   @Test

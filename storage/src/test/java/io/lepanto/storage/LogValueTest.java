@@ -63,7 +63,7 @@ final class LogValueTest {
     discardLog();
     restart();
     assertRows(ROW_COUNT);
-    fixture.await(fixture.store.verifyChecksums());
+    fixture.await(fixture.store.verifyChecksums(Duration.ZERO));
   }
 
   @ParameterizedTest(name = "restarts={0}")

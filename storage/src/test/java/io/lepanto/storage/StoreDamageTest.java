@@ -102,7 +102,8 @@ final class StoreDamageTest {
         damaged[offset] ^= (byte) (1 << (offset % 8));
         writeFile(path, damaged);
         StoreFixture.assertFails(
-            SqlState.DATA_CORRUPTED, () -> fixture.await(fixture.store.verifyChecksums()));
+            SqlState.DATA_CORRUPTED,
+            () -> fixture.await(fixture.store.verifyChecksums(Duration.ZERO)));
         StoreFixture.assertFails(
             SqlState.DATA_CORRUPTED, () -> fixture.engine.verifyStore(StoreFixture.DIRECTORY));
         try {

@@ -23,6 +23,11 @@ public interface Disk {
   /** Returns whether a file or directory exists at {@code path}. */
   boolean exists(String path);
 
+  /** Returns whether the file is known to have a hard link besides {@code path}. */
+  default boolean hasOtherLinks(String path) {
+    return false;
+  }
+
   /** Returns the sorted names of the children of {@code path}, or none if it does not exist. */
   List<String> listDirectory(String path);
 

@@ -56,6 +56,15 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public boolean hasOtherLinks(String path) {
+    try {
+      return (Integer) Files.getAttribute(root.resolve(path), "unix:nlink") > 1;
+    } catch (IOException failure) {
+      throw createIoError("stat", root.resolve(path), failure);
+    }
+  }
+
+  @Override
   public List<String> listDirectory(String path) {
     Path directory = root.resolve(path);
     if (!Files.isDirectory(directory)) {

@@ -60,6 +60,14 @@ class LocalDiskTest {
   }
 
   @Test
+  void detectsHardLinks() {
+    disk.replaceFile("file", new byte[] {7}, IoPriority.LOG);
+    assertThat(disk.hasOtherLinks("file")).isFalse();
+    disk.linkFile("file", "link");
+    assertThat(disk.hasOtherLinks("file")).isTrue();
+  }
+
+  @Test
   void reportsReadPastEndAsCorruption() {
     try (DiskFile file = disk.createFile("file")) {
       assertThatExceptionOfType(DatabaseException.class)

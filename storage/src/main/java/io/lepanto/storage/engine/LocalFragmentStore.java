@@ -1,7 +1,6 @@
 package io.lepanto.storage.engine;
 
 import io.lepanto.common.io.EventLoop;
-import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.storage.FragmentStore;
@@ -17,7 +16,6 @@ import io.lepanto.storage.TableWrites;
 import io.lepanto.storage.WriteSet;
 import io.lepanto.storage.file.BlockAccess;
 import io.lepanto.storage.file.ColdBlockException;
-import io.lepanto.storage.file.DataFile;
 import io.lepanto.storage.file.StoreDirectory;
 import io.lepanto.storage.read.PointReader;
 import io.lepanto.storage.read.StoreState;
@@ -25,7 +23,6 @@ import io.lepanto.storage.read.StoreView;
 import io.lepanto.storage.table.GroupDeletes;
 import io.lepanto.storage.table.TableState;
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -49,9 +46,6 @@ final class LocalFragmentStore implements FragmentStore {
 
   private static final ReadResult NO_ROWS = new ReadResult.Rows(List.of(), 0);
   private static final int MAX_IDLE_READER_COUNT = 4;
-
-  /** The pause after verifying a file, as a multiple of the time that it took. */
-  private static final int SCRUB_PAUSE_RATIO = 4;
 
   private final StoreFiles files;
   private final StoreContents contents;
@@ -223,19 +217,9 @@ final class LocalFragmentStore implements FragmentStore {
   }
 
   @Override
-  public CompletableFuture<Long> verifyChecksums() {
+  public CompletableFuture<Long> verifyChecksums(Duration duration) {
     checkOpen();
-    CompletableFuture<Long> verified = new CompletableFuture<>();
-    Iterator<DataFile> remaining = files.getLiveFiles().iterator();
-    files.runTask(
-        () -> Manifest.readFile(files.getDirectory()),
-        _ -> verifyNextFile(remaining, 0, verified),
-        failure -> {
-          files.getDirectory().damageListener().accept(failure);
-          verified.completeExceptionally(failure);
-        });
-
-    return verified;
+    return new StoreVerifier(files, duration).verifyFiles();
   }
 
   @Override
@@ -316,40 +300,5 @@ final class LocalFragmentStore implements FragmentStore {
 
   private long getResultLimitBytes() {
     return files.getDirectory().blockCache().getCapacityBytes();
-  }
-
-  /** A pass over a large store takes hours, so it holds no lease between files. */
-  private void verifyNextFile(
-      Iterator<DataFile> remaining, long verifiedBytes, CompletableFuture<Long> verified) {
-    DataFile file = findLiveFile(remaining);
-    if (file == null || files.isClosed()) {
-      verified.complete(verifiedBytes);
-      return;
-    }
-    NodeEnvironment environment = files.getDirectory().environment();
-    long startNanos = environment.clock().getNanos();
-    files.runTask(
-        () -> {
-          file.verifyContent();
-          return file.getSize();
-        },
-        size ->
-            environment
-                .eventLoop()
-                .schedule(
-                    Duration.ofNanos(
-                        SCRUB_PAUSE_RATIO * (environment.clock().getNanos() - startNanos)),
-                    () -> verifyNextFile(remaining, verifiedBytes + size, verified)),
-        verified::completeExceptionally);
-  }
-
-  private @Nullable DataFile findLiveFile(Iterator<DataFile> remaining) {
-    while (remaining.hasNext()) {
-      DataFile file = remaining.next();
-      if (files.isLive(file)) {
-        return file;
-      }
-    }
-    return null;
   }
 }

@@ -207,18 +207,29 @@ public final class DataFile {
 
   /** Reads the whole file, and fails with XX001 unless it has the expected checksum. */
   public void verifyContent() {
+    CRC32C checksum = new CRC32C();
+    long position = 0;
+    do {
+      position += verifyPart(position, checksum);
+    } while (position < getSize());
+  }
+
+  /**
+   * Adds the next part of the file to {@code checksum}, which covers all before {@code position},
+   * and returns its length. After the last part it fails with XX001 unless the file is intact.
+   */
+  public long verifyPart(long position, CRC32C checksum) {
     if (description.isLogFile()) {
       verifyLogFile();
-      return;
+      return getSize();
     }
-    CRC32C checksum = new CRC32C();
-    byte[] buffer = new byte[(int) Math.min(getSize(), VERIFY_BUFFER_BYTES)];
-    for (long position = 0; position < getSize(); position += buffer.length) {
-      int length = (int) Math.min(buffer.length, getSize() - position);
-      readBytes(position, buffer, 0, length, IoPriority.BACKGROUND);
-      checksum.update(buffer, 0, length);
+    byte[] buffer = new byte[(int) Math.min(getSize() - position, VERIFY_BUFFER_BYTES)];
+    readBytes(position, buffer, 0, buffer.length, IoPriority.BACKGROUND);
+    checksum.update(buffer);
+    if (position + buffer.length == getSize()) {
+      checkChecksum(0, (int) checksum.getValue(), description.checksum());
     }
-    checkChecksum(0, (int) checksum.getValue(), description.checksum());
+    return buffer.length;
   }
 
   /** Releases the handle and any content. No reader may remain. */
@@ -241,8 +252,12 @@ public final class DataFile {
 
   /** Shortens a file without readers, or deletes it and returns true if nothing would remain. */
   public boolean shortenOrDelete(long newSize) {
-    // The log may still read the same blocks under its own name.
-    boolean isDeleted = newSize == 0 || isInMemory() || description.isLogFile();
+    // The log, or an operator's copy, may still read the same blocks under another name.
+    boolean isDeleted =
+        newSize == 0
+            || isInMemory()
+            || description.isLogFile()
+            || directory.getDisk().hasOtherLinks(path);
     if (isDeleted) {
       delete();
     } else {

@@ -106,8 +106,8 @@ final class FragmentReplica implements StateMachine {
   }
 
   @Override
-  public CompletableFuture<?> verifyFiles() {
-    return store.verifyChecksums();
+  public CompletableFuture<?> verifyFiles(Duration duration) {
+    return store.verifyChecksums(duration);
   }
 
   @Override
