@@ -3,6 +3,7 @@ package io.lepanto.cli;
 import io.lepanto.cli.cluster.ClusterAccess;
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.client.RetryPolicy;
+import io.lepanto.common.io.InterruptAvoidance;
 import io.lepanto.workload.DrawNight;
 import io.lepanto.workload.Fault;
 import io.lepanto.workload.Json;
@@ -189,6 +190,8 @@ final class DrawNightCommand implements Callable<Integer> {
     }
     try (LocalCluster cluster = target.openCluster();
         Database database = target.openDatabase(cluster)) {
+      // A delay of the terminals' threads would be measured as purchase latency.
+      InterruptAvoidance.avoidInterruptCpu();
       boolean isSuccessful = false;
       try {
         Optional<RunResult> result =

@@ -13,11 +13,11 @@ import java.time.Duration;
 public record RetryPolicy(
     boolean hasStandby, Duration hedgeDelay, Duration attemptTimeout, Duration transactionTimeout) {
   /**
-   * Hedges after two missing progress messages and a collector pause, which is about when the other
-   * nodes suspect a silent one (journal/failover-latency.md).
+   * Hedges after two missing progress messages, which is about when the other nodes suspect a
+   * silent one (journal/failover-latency.md).
    */
   public static final RetryPolicy DEFAULT =
-      new RetryPolicy(true, Duration.ofMillis(70), Duration.ofSeconds(5), Duration.ofSeconds(30));
+      new RetryPolicy(true, Duration.ofMillis(80), Duration.ofSeconds(5), Duration.ofSeconds(30));
 
   public RetryPolicy {
     if (!hedgeDelay.isPositive()

@@ -1,6 +1,7 @@
 package io.lepanto.server;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.io.InterruptAvoidance;
 import io.lepanto.common.io.ThreadPriority;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -21,11 +22,22 @@ public final class NodeMain {
   private static final int EXIT_USAGE = 2;
   private static final int EXIT_FATAL_ERROR = 3;
 
+  /** About what 5,000 transactions and their compilation take, over all cores. */
+  private static final long WARM_UP_CPU_MILLIS = 12_000;
+
+  /** Leaves time for two failovers and their fail-backs. */
+  private static final long MIN_WARM_UP_MILLIS = 4_000;
+
   /**
    * The JVM option {@code -Dlepanto.warmUpMillis=0} trades first-request latency for a quick start.
    */
   private static final Duration WARM_UP_DURATION =
-      Duration.ofMillis(Long.getLong("lepanto.warmUpMillis", 4_000));
+      Duration.ofMillis(
+          Long.getLong(
+              "lepanto.warmUpMillis",
+              Math.max(
+                  MIN_WARM_UP_MILLIS,
+                  WARM_UP_CPU_MILLIS / Runtime.getRuntime().availableProcessors())));
 
   /** A smaller heap has no room for the scratch cluster, and suggests many nodes on one machine. */
   private static final long MIN_WARM_UP_HEAP_BYTES = 500 << 20;
@@ -53,6 +65,11 @@ public final class NodeMain {
     NodeConfiguration configuration = NodeConfiguration.readFile(configurationFile);
     StartupChecks.checkNode(configuration);
     warmUp(configuration);
+    InterruptAvoidance.avoidInterruptCpu()
+        .ifPresent(
+            cpuId ->
+                LoggerFactory.getLogger(NodeMain.class)
+                    .info("Avoiding the CPU that handles most interrupts: cpuId={}", cpuId));
     // Compilation comes in bursts when the load changes, which is when commits need the CPU most.
     ThreadPriority.COMPILER.applyToNamedThreads("C2 Compiler");
     Node node = Node.startNode(configuration, NodeMain::haltProcess);

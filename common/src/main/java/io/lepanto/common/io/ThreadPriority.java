@@ -14,6 +14,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
@@ -67,16 +69,23 @@ public enum ThreadPriority {
 
   /** Applies to this process's present threads whose native name starts with {@code prefix}. */
   public void applyToNamedThreads(String prefix) {
+    listThreadIds(prefix).forEach(this::applyToThread);
+  }
+
+  /** Returns the native ids of this process's threads whose name starts with {@code prefix}. */
+  static List<Integer> listThreadIds(String prefix) {
+    List<Integer> threadIds = new ArrayList<>();
     File[] directories = new File("/proc/self/task").listFiles();
     for (File directory : directories == null ? new File[0] : directories) {
       try {
         if (Files.readString(directory.toPath().resolve("comm"), ISO_8859_1).startsWith(prefix)) {
-          applyToThread(Long.parseLong(directory.getName()));
+          threadIds.add(Integer.valueOf(directory.getName()));
         }
       } catch (IOException _) {
         // The thread has ended.
       }
     }
+    return threadIds;
   }
 
   private void applyToThread(long threadId) {

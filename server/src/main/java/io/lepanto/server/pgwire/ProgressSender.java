@@ -14,8 +14,8 @@ import java.util.concurrent.TimeUnit;
  * the event loop. See journal/failover-latency.md.
  */
 final class ProgressSender {
-  static final Duration INTERVAL = Duration.ofMillis(25);
-  static final int MAX_MESSAGE_COUNT = 16;
+  static final Duration INTERVAL = Duration.ofMillis(40);
+  static final int MAX_MESSAGE_COUNT = 10;
 
   /** A connection that can send a progress message. */
   @FunctionalInterface
