@@ -304,7 +304,12 @@ public final class FailureDetector {
     List.copyOf(lostPeers).forEach(peer -> visitPeer(peer, nowNanos));
     for (int count = Math.min(DISTANT_VISITS_PER_TICK, distantPeers.size()); count > 0; count--) {
       distantPeers.addLast(distantPeers.removeFirst());
-      visitPeer(distantPeers.getLast(), nowNanos);
+      Peer peer = distantPeers.getLast();
+      boolean isFirstContact = peer.sentHeartbeat == null;
+      visitPeer(peer, nowNanos);
+      if (isFirstContact) {
+        break; // Its TLS handshakes take milliseconds in a process that has just started.
+      }
     }
     host.onTick();
   }

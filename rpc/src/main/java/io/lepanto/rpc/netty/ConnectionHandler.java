@@ -118,7 +118,10 @@ abstract class ConnectionHandler extends ByteToMessageDecoder {
         };
     context
         .executor()
-        .schedule(closeUnlessAuthenticated, Handshake.TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        .schedule(
+            closeUnlessAuthenticated,
+            network.getHandshake().getTimeout().toNanos(),
+            TimeUnit.NANOSECONDS);
   }
 
   @Override

@@ -20,7 +20,7 @@ import javax.crypto.spec.SecretKeySpec;
  * </pre>
  */
 final class Handshake {
-  static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /** A starting node has a handshake with every peer to do, and giving up would only add more. */
   private static final Duration TIMEOUT_PER_NODE = Duration.ofMillis(50);
