@@ -1,5 +1,6 @@
 package io.lepanto.server;
 
+import io.lepanto.execution.session.SessionManager;
 import io.lepanto.server.pgwire.LoopbackClient;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,7 +24,7 @@ final class WarmUp implements AutoCloseable {
   private static final int PAUSED_NODE_ID = 1;
   private static final int RESTARTED_NODE_ID = 2;
   private static final int REQUESTS_PER_SCAN = 500;
-  private static final int ROUNDS_PER_LOGIN = 20;
+  private static final int ROUNDS_PER_LOGIN = 8;
   private static final int BUDGET_COUNT = 64;
   private static final int NODE_MEMORY_MEGABYTES = 48;
 
@@ -101,8 +102,11 @@ final class WarmUp implements AutoCloseable {
 
   private LoopbackClient connectClient(int nodeId) throws IOException {
     LoopbackClient client = new LoopbackClient(cluster.getClientPort(nodeId));
-    client.logIn(cluster.getPassword());
-    if (clients.isEmpty() && !client.runQuery(SCHEMA)) {
+    // Only the login of an ordinary role reads the catalog, and only its statements need grants.
+    client.logIn(
+        !clients.isEmpty() && random.nextBoolean() ? "clerk" : SessionManager.USER_NAME,
+        cluster.getPassword());
+    if (clients.isEmpty() && !(client.runQuery(SCHEMA) && createRole(client))) {
       throw new IOException("could not create the scratch tables");
     }
     client.runQuery("SET lepanto.progress_messages = on");
@@ -112,6 +116,12 @@ final class WarmUp implements AutoCloseable {
     client.addParse("unused", STATEMENTS.getFirst());
     client.addDescribeAndClose("unused");
     return client;
+  }
+
+  private boolean createRole(LoopbackClient client) throws IOException {
+    return client.runQuery(
+        "CREATE ROLE clerk LOGIN PASSWORD '%s'; GRANT ALL ON ALL TABLES IN SCHEMA public TO clerk"
+            .formatted(cluster.getPassword()));
   }
 
   /** Pauses one node and later restarts another, each with transactions in flight. */
@@ -141,10 +151,19 @@ final class WarmUp implements AutoCloseable {
       sendRound();
       readRound();
       if (++roundCount % ROUNDS_PER_LOGIN == 0) {
-        clients.set(0, connectClient(0)).close();
+        reconnectClient(random.nextInt(MAIN_GATEWAY_CLIENT_COUNT));
       }
     } while (System.nanoTime() - startNanos
         < (isSettled.getAsBoolean() ? 1 : 2) * duration.toNanos());
+  }
+
+  /** The first disconnections of a real client would otherwise discard the compiled socket code. */
+  private void reconnectClient(int index) throws IOException {
+    try (LoopbackClient previous = clients.set(index, connectClient(0))) {
+      if (random.nextBoolean()) {
+        previous.sendTerminate();
+      }
+    }
   }
 
   private void sendRound() throws IOException {

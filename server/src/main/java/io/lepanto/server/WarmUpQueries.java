@@ -1,5 +1,6 @@
 package io.lepanto.server;
 
+import io.lepanto.execution.session.SessionManager;
 import io.lepanto.server.pgwire.LoopbackClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -122,7 +123,7 @@ final class WarmUpQueries {
     }
     long deadlineNanos = System.nanoTime() + duration.toNanos();
     try (LoopbackClient client = new LoopbackClient(port)) {
-      client.logIn(password);
+      client.logIn(SessionManager.USER_NAME, password);
       boolean hasSucceeded = client.runQuery(SCHEMA) && client.runQuery(CHANGES);
       int roundCount = 0;
       do {

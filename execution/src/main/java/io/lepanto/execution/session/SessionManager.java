@@ -118,6 +118,10 @@ public final class SessionManager {
     return sessionsByProcessId.size();
   }
 
+  public int getMaxSessionCount() {
+    return maxSessionCount;
+  }
+
   public CatalogCache getCatalogCache() {
     return services.catalogCache();
   }

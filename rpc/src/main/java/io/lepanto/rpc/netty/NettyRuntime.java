@@ -129,8 +129,10 @@ public final class NettyRuntime implements AutoCloseable {
   }
 
   /** Returns the one-thread group for the socket of a new client, which may be the event loop. */
-  public EventLoopGroup chooseClientGroup(int sessionCount) {
-    return clientGroups.isEmpty() || sessionCount < EVENT_LOOP_CLIENT_COUNT
+  public EventLoopGroup chooseClientGroup(int sessionCount, int maxSessionCount) {
+    // A node with a low limit, such as one of the warm-up, still uses both kinds of thread.
+    return clientGroups.isEmpty()
+            || sessionCount < Math.min(EVENT_LOOP_CLIENT_COUNT, maxSessionCount / 4)
         ? mainGroup
         : clientGroups.get(Math.floorMod(clientCount.getAndIncrement(), clientGroups.size()));
   }

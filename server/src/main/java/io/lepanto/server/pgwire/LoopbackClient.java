@@ -8,7 +8,6 @@ import com.ongres.scram.common.ServerFirstMessage;
 import com.ongres.scram.common.StringPreparation;
 import com.ongres.scram.common.exception.ScramParseException;
 import io.lepanto.execution.security.ScramVerifier;
-import io.lepanto.execution.session.SessionManager;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
@@ -44,9 +43,9 @@ public final class LoopbackClient implements AutoCloseable {
     output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
   }
 
-  public void logIn(String password) throws IOException {
+  public void logIn(String userName, String password) throws IOException {
     body.writeInt(PROTOCOL_VERSION);
-    writeStrings("user", SessionManager.USER_NAME, "");
+    writeStrings("user", userName, "");
     writeBody();
     readAuthentication();
     String clientFirst = "n=,r=loopback";
@@ -111,6 +110,12 @@ public final class LoopbackClient implements AutoCloseable {
       writeStrings("S" + statementName);
       writeMessage(type);
     }
+  }
+
+  /** Ends the session as a driver does, and leaves the socket open. */
+  public void sendTerminate() throws IOException {
+    writeMessage('X');
+    output.flush();
   }
 
   public void sendSync() throws IOException {

@@ -1,5 +1,6 @@
 package io.lepanto.server.pgwire;
 
+import io.lepanto.common.io.ThreadPriority;
 import io.lepanto.execution.session.SessionManager;
 import io.lepanto.rpc.netty.NettyRuntime;
 import io.lepanto.rpc.security.LoginGate;
@@ -25,8 +26,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Accepts clients of the PostgreSQL protocol, version 3.0. Their sessions share the node's event
  * loop with transactions and replication, and so do their sockets on a node with few cores.
- * Accepts, TLS handshakes and authentication run on a thread of their own, so a burst of them
- * delays no commit.
+ * Accepts, TLS handshakes and authentication run on a thread of their own with a low priority, so a
+ * burst of them delays no commit.
  */
 public final class PgWireServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PgWireServer.class);
@@ -42,7 +43,8 @@ public final class PgWireServer implements AutoCloseable {
   private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(60);
 
   private final EventLoopGroup loginGroup =
-      NettyRuntime.createGroup(new DefaultThreadFactory("login", true));
+      NettyRuntime.createGroup(
+          ThreadPriority.BACKGROUND.wrapFactory(new DefaultThreadFactory("login", true)));
   private final Channel listener;
 
   /** Starts listening. {@code bufferBytes} bounds the large messages in transit to this node. */
@@ -64,7 +66,9 @@ public final class PgWireServer implements AutoCloseable {
             runtime.getEventLoopGroup(),
             new ClientEventQueue(runtime.getEventLoopGroup().next()),
             new ProgressSender(runtime.getEventLoopGroup().next()),
-            () -> runtime.chooseClientGroup(sessionManager.getSessionCount()),
+            () ->
+                runtime.chooseClientGroup(
+                    sessionManager.getSessionCount(), sessionManager.getMaxSessionCount()),
             sessionManager,
             limits);
     ChannelFuture binding =
