@@ -1,6 +1,7 @@
 package io.lepanto.storage.wal;
 
 import io.lepanto.common.io.BlockingTasks;
+import io.lepanto.common.io.Clock;
 import io.lepanto.common.io.Disk;
 import io.lepanto.common.io.DiskFile;
 import io.lepanto.common.io.EventLoop;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * Supplies a log with files whose blocks are already written, so that a sync never waits for the
  * file system's journal. Files start small and grow while the log is busy. While stores keep the
  * files for their wide values, new ones are not filled first, since that would write every byte
- * twice. Runs on the event loop.
+ * twice, unless the log is so slow that this costs nothing. Runs on the event loop.
  */
 final class SegmentPool {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentPool.class);
@@ -42,6 +43,10 @@ final class SegmentPool {
   /** The pause after a deletion, since freeing many blocks at once delays the log's syncs. */
   private static final long DELETION_NANOS_PER_BYTE = 8;
 
+  /** A log that takes longer for each byte, so below 5 MB/s, has all its files filled. */
+  private static final long SLOW_LOG_NANOS_PER_BYTE = 200;
+
+  private final Clock clock;
   private final Disk disk;
   private final EventLoop eventLoop;
   private final RandomGenerator random;
@@ -53,8 +58,11 @@ final class SegmentPool {
   private final Deque<SegmentFile> unusedFiles = new ArrayDeque<>();
   private int fileBytes;
   private boolean isFilling;
+  private long lastTakeNanos;
 
   SegmentPool(NodeEnvironment environment, String directory, int maxFileBytes) {
+    clock = environment.clock();
+    lastTakeNanos = clock.getNanos();
     disk = environment.disk();
     eventLoop = environment.eventLoop();
     random = environment.random();
@@ -70,7 +78,12 @@ final class SegmentPool {
       fileBytes = Math.min(maxFileBytes, GROWTH_FACTOR * fileBytes);
     }
     SegmentFile file = spareFiles.isEmpty() ? createFile() : spareFiles.removeFirst();
-    ensureSpareFile(fullFile == null || !fullFile.holdsMostlyValues());
+    long elapsedNanos = clock.getNanos() - lastTakeNanos;
+    lastTakeNanos += elapsedNanos;
+    ensureSpareFile(
+        fullFile == null
+            || !fullFile.holdsMostlyValues()
+            || elapsedNanos > SLOW_LOG_NANOS_PER_BYTE * fullFile.getFile().getCapacityBytes());
     return file;
   }
 
