@@ -9,12 +9,15 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.IntToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which copy reads each slice of a scan. Every slice starts at its fragment's first reader.
  * While a node has more than its share, one slice moves along each link of the shortest chain of
  * fragments that ends at a less loaded node. So a healthy cluster reads only primaries, and after a
- * failure the load is even over each run of live nodes, to within one slice.
+ * failure the load is even over each run of live nodes, to within one slice. A slice on a slow node
+ * counts for more, so that node reads fewer.
  */
 public final class SliceAssignment {
   /**
@@ -24,33 +27,76 @@ public final class SliceAssignment {
    */
   public record Share(int fragmentId, int nodeId, int sliceMask) {}
 
-  /** The slices of one fragment that one node reads, and the copy that reads the rest. */
-  private static final class Copy {
-    final int fragmentId;
-    final int nodeId;
-    int sliceCount;
-    Copy otherCopy = this;
+  /** Bounds the work of one search, and with it the length of a chain. */
+  private static final int MAX_SEARCHED_NODE_COUNT = 128;
 
-    Copy(int fragmentId, int nodeId) {
-      this.fragmentId = fragmentId;
+  /** A node that can read slices. */
+  private static final class Reader {
+    final int nodeId;
+    final double sliceCost;
+    final List<Copy> copies = new ArrayList<>();
+    int sliceCount;
+
+    /** The last search that reached this node, and the copy through which it did. */
+    int searchNumber;
+
+    @Nullable Copy donor;
+
+    Reader(int nodeId, double sliceCost) {
       this.nodeId = nodeId;
+      this.sliceCost = sliceCost;
+    }
+
+    double getLoad() {
+      return sliceCount * sliceCost;
     }
   }
 
-  private final List<Copy> firstCopies = new ArrayList<>();
-  private final Map<Integer, List<Copy>> copiesByNodeId = new TreeMap<>();
+  /** The slices of one fragment that one node reads, and the copy that reads the rest. */
+  private static final class Copy {
+    final int fragmentId;
+    final Reader reader;
+    int sliceCount;
+    Copy otherCopy = this;
 
-  private SliceAssignment() {}
+    Copy(int fragmentId, Reader reader) {
+      this.fragmentId = fragmentId;
+      this.reader = reader;
+    }
+
+    void addSlices(int count) {
+      sliceCount += count;
+      reader.sliceCount += count;
+    }
+  }
+
+  private final IntToDoubleFunction sliceCosts;
+  private final List<Copy> firstCopies = new ArrayList<>();
+  private final Map<Integer, Reader> readersByNodeId = new TreeMap<>();
+  private int searchCount;
+
+  private SliceAssignment(IntToDoubleFunction sliceCosts) {
+    this.sliceCosts = sliceCosts;
+  }
+
+  /** Assigns slices to nodes that are equally fast. */
+  public static List<Share> assignSlices(
+      Collection<Integer> fragmentIds, IntFunction<List<Integer>> readers) {
+    return assignSlices(fragmentIds, readers, _ -> 1);
+  }
 
   /**
    * Returns shares that cover each slice of {@code fragmentIds} exactly once. The result depends
    * only on the arguments.
    *
    * @param readers gives the one or two nodes that can read a fragment, the preferred one first
+   * @param sliceCosts gives a node's time for one slice, which is 1 for a typical node
    */
   public static List<Share> assignSlices(
-      Collection<Integer> fragmentIds, IntFunction<List<Integer>> readers) {
-    SliceAssignment assignment = new SliceAssignment();
+      Collection<Integer> fragmentIds,
+      IntFunction<List<Integer>> readers,
+      IntToDoubleFunction sliceCosts) {
+    SliceAssignment assignment = new SliceAssignment(sliceCosts);
     fragmentIds.forEach(
         fragmentId -> assignment.addFragment(fragmentId, readers.apply(fragmentId)));
     assignment.balanceLoad();
@@ -59,7 +105,7 @@ public final class SliceAssignment {
 
   private void addFragment(int fragmentId, List<Integer> readerNodeIds) {
     Copy first = addCopy(fragmentId, readerNodeIds.getFirst());
-    first.sliceCount = Partitioning.SLICE_COUNT;
+    first.addSlices(Partitioning.SLICE_COUNT);
     firstCopies.add(first);
     if (readerNodeIds.size() > 1) {
       first.otherCopy = addCopy(fragmentId, readerNodeIds.get(1));
@@ -68,51 +114,51 @@ public final class SliceAssignment {
   }
 
   private Copy addCopy(int fragmentId, int nodeId) {
-    Copy copy = new Copy(fragmentId, nodeId);
-    copiesByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(copy);
+    Reader reader =
+        readersByNodeId.computeIfAbsent(
+            nodeId, _ -> new Reader(nodeId, sliceCosts.applyAsDouble(nodeId)));
+    Copy copy = new Copy(fragmentId, reader);
+    reader.copies.add(copy);
     return copy;
   }
 
-  private List<Copy> getCopies(int nodeId) {
-    return copiesByNodeId.getOrDefault(nodeId, List.of());
-  }
-
-  private int getLoad(int nodeId) {
-    return getCopies(nodeId).stream().mapToInt(copy -> copy.sliceCount).sum();
-  }
-
-  /** A node that reads no more than one fragment's worth is never relieved. */
+  /** A node whose load is no more than one fragment's worth is never relieved. */
   private void balanceLoad() {
     boolean hasMoved = true;
     while (hasMoved) {
       hasMoved = false;
-      for (int nodeId : copiesByNodeId.keySet()) {
-        hasMoved |= getLoad(nodeId) > Partitioning.SLICE_COUNT + 1 && relieveNode(nodeId);
+      for (Reader reader : readersByNodeId.values()) {
+        hasMoved |= reader.getLoad() > Partitioning.SLICE_COUNT + 1 && relieveNode(reader);
       }
     }
   }
 
-  /** Searches breadth first for a node with at least two slices less, and shifts one towards it. */
-  private boolean relieveNode(int overloadedNodeId) {
-    int loadLimit = getLoad(overloadedNodeId) - 2;
-    Map<Integer, Copy> donorsByNodeId = new TreeMap<>();
-    Queue<Copy> donors = new ArrayDeque<>(getCopies(overloadedNodeId));
-    while (!donors.isEmpty()) {
+  /**
+   * Searches breadth first for a node that would have less load even with another slice, and shifts
+   * one towards it.
+   */
+  private boolean relieveNode(Reader overloaded) {
+    overloaded.searchNumber = ++searchCount;
+    overloaded.donor = null;
+    Queue<Copy> donors = new ArrayDeque<>(overloaded.copies);
+    int searchedCount = 0;
+    while (!donors.isEmpty() && searchedCount < MAX_SEARCHED_NODE_COUNT) {
       Copy donor = donors.remove();
-      int nodeId = donor.otherCopy.nodeId;
-      if (donor.sliceCount == 0
-          || nodeId == overloadedNodeId
-          || donorsByNodeId.putIfAbsent(nodeId, donor) != null) {
+      Reader reader = donor.otherCopy.reader;
+      if (donor.sliceCount == 0 || reader.searchNumber == searchCount) {
         continue;
       }
-      if (getLoad(nodeId) <= loadLimit) {
-        for (Copy link = donor; link != null; link = donorsByNodeId.get(link.nodeId)) {
-          link.sliceCount--;
-          link.otherCopy.sliceCount++;
+      searchedCount++;
+      reader.searchNumber = searchCount;
+      reader.donor = donor;
+      if ((reader.sliceCount + 1) * reader.sliceCost < overloaded.getLoad()) {
+        for (Copy link = donor; link != null; link = link.reader.donor) {
+          link.addSlices(-1);
+          link.otherCopy.addSlices(1);
         }
         return true;
       }
-      donors.addAll(getCopies(nodeId));
+      donors.addAll(reader.copies);
     }
     return false;
   }
@@ -123,10 +169,10 @@ public final class SliceAssignment {
       int firstMask = (1 << first.sliceCount) - 1;
       int otherMask = Partitioning.ALL_SLICES & ~firstMask;
       if (firstMask != 0) {
-        shares.add(new Share(first.fragmentId, first.nodeId, firstMask));
+        shares.add(new Share(first.fragmentId, first.reader.nodeId, firstMask));
       }
       if (otherMask != 0) {
-        shares.add(new Share(first.fragmentId, first.otherCopy.nodeId, otherMask));
+        shares.add(new Share(first.fragmentId, first.otherCopy.reader.nodeId, otherMask));
       }
     }
     return shares;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Knows which plan node each driver of a task is working for, and charges that node with the
  * driver's time and exchanges. Pipelines push, so a driver works for a node's parent while that
- * consumes a batch. The clock is read only for EXPLAIN ANALYZE. Thread-safe.
+ * consumes a batch. Operators are timed only for EXPLAIN ANALYZE. Thread-safe.
  */
 final class OperatorProfiler implements ExchangeMonitor {
   /** What one driver is doing. */
@@ -33,10 +33,16 @@ final class OperatorProfiler implements ExchangeMonitor {
   /** Takes the costs of threads that are no drivers, and of work outside any plan node. */
   private final NodeStatistics defaultOperator;
 
-  /** Creates a profiler that measures no time if {@code clock} is null. */
-  OperatorProfiler(@Nullable Clock clock, NodeStatistics defaultOperator) {
-    this.clock = clock;
+  private final BusyTimer busyTimer;
+
+  OperatorProfiler(Clock clock, boolean timesOperators, NodeStatistics defaultOperator) {
+    this.clock = timesOperators ? clock : null;
+    busyTimer = new BusyTimer(clock);
     this.defaultOperator = defaultOperator;
+  }
+
+  long getBusyNanos() {
+    return busyTimer.getTotalNanos();
   }
 
   NodeStatistics getCurrentOperator() {
@@ -47,7 +53,9 @@ final class OperatorProfiler implements ExchangeMonitor {
   void runAsDriver(NodeStatistics operator, Runnable body) {
     Driver driver = new Driver(operator);
     driver.startNanos = readClock();
+    busyTimer.startWork();
     ScopedValue.where(DRIVER, driver).run(body);
+    busyTimer.stopWork();
     switchOperator(driver, operator);
   }
 
@@ -89,6 +97,20 @@ final class OperatorProfiler implements ExchangeMonitor {
 
   @Override
   public void runWait(Runnable wait) {
+    if (!DRIVER.isBound()) {
+      wait.run();
+      return;
+    }
+    busyTimer.stopWork();
+    try {
+      runPause(wait);
+    } finally {
+      busyTimer.startWork();
+    }
+  }
+
+  /** Runs a wait that this node imposes. It counts as busy time, but for no operator. */
+  void runPause(Runnable wait) {
     if (clock == null) {
       wait.run();
       return;

@@ -22,7 +22,8 @@ final class PlanStatistics {
   }
 
   /** Returns the values so far, as the summary of the task on {@code nodeId}. */
-  TaskSummary summarize(int nodeId, long writtenRowCount, long peakMemoryBytes, boolean hasEnded) {
+  TaskSummary summarize(
+      int nodeId, long writtenRowCount, long peakMemoryBytes, long busyNanos, boolean hasEnded) {
     List<NodeStatistics> statistics = nodes.stream().map(this::getStatistics).toList();
     List<Summary> summaries = statistics.stream().map(NodeStatistics::summarize).toList();
     long completeCount = statistics.stream().filter(NodeStatistics::isComplete).count();
@@ -34,7 +35,8 @@ final class PlanStatistics {
             sumCounter(summaries, Counter.READ_BYTES),
             sumCounter(summaries, Counter.EXCHANGED_BYTES),
             sumCounter(summaries, Counter.SPILLED_BYTES),
-            peakMemoryBytes);
+            peakMemoryBytes,
+            busyNanos);
     return new TaskSummary(writtenRowCount, summaries, List.of(load));
   }
 

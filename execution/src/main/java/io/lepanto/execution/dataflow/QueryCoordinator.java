@@ -16,10 +16,12 @@ import io.lepanto.transaction.FragmentAccess;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionHandle;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -50,12 +52,14 @@ public final class QueryCoordinator {
   private final PlacementMap placementMap;
   private final TaskManager taskManager;
   private final DeposedNodeWatch deposedNodes;
+  private final StragglerDetector stragglers;
 
   private QueryCoordinator(
       NodeEnvironment environment, Rpc rpc, PlacementMap placementMap, TaskManager taskManager) {
     this.environment = environment;
     this.placementMap = placementMap;
     this.taskManager = taskManager;
+    stragglers = new StragglerDetector(environment.clock(), environment.nodeId());
     deposedNodes = new DeposedNodeWatch(environment.clock(), rpc, placementMap);
   }
 
@@ -104,20 +108,32 @@ public final class QueryCoordinator {
     @Nullable Long deadlineNanos = null;
     while (true) {
       Placement placement = placementMap.getPlacement();
+      boolean avoidsStragglers =
+          usage == TableUsage.READS_DISTRIBUTED && request.options().avoidsStragglers();
+      SortedMap<Integer, Double> sliceCosts =
+          avoidsStragglers ? stragglers.getSliceCosts() : Collections.emptySortedMap();
       WorkAssignment assignment =
-          usage.assignWork(environment.nodeId(), placement, handle, request.options());
+          usage.assignWork(environment.nodeId(), placement, handle, request.options(), sliceCosts);
       long queryId = environment.random().nextLong();
       long attemptStartNanos = environment.clock().getNanos();
       GatewayLink link = new GatewayLink(origin, transaction, inputs, assignment.nodeIds());
       deposedNodes.addAttempt(link, isRepeatable);
       try {
-        return runAttempt(
-            new TaskDescriptor(queryId, startMicros, request, handle, assignment),
-            link,
-            batch -> {
-              hasDeliveredRows.set(true);
-              results.accept(batch);
-            });
+        TaskSummary summary =
+            runAttempt(
+                new TaskDescriptor(queryId, startMicros, request, handle, assignment),
+                link,
+                batch -> {
+                  hasDeliveredRows.set(true);
+                  results.accept(batch);
+                });
+        // Without skew handling, a hot key would make its owner look slow.
+        if (avoidsStragglers && request.options().handlesSkew()) {
+          stragglers.recordQuery(assignment, summary.loads());
+        }
+        QueryProfile profile = new QueryProfile(request.plan(), summary);
+        profile.addSlowNodes(sliceCosts.keySet(), assignment);
+        return new QueryResult(summary.writtenRowCount(), profile);
       } catch (DatabaseException failure) {
         if (!isNodeFailure(failure, usage, placement)) {
           throw failure;
@@ -200,7 +216,7 @@ public final class QueryCoordinator {
                 .noneMatch(fragmentId -> placement.getReaderNodeIds(fragmentId).isEmpty()));
   }
 
-  private QueryResult runAttempt(
+  private TaskSummary runAttempt(
       TaskDescriptor descriptor, GatewayLink link, Consumer<RowBatch> results) {
     try {
       taskManager.startQuery(descriptor, link);
@@ -211,9 +227,7 @@ public final class QueryCoordinator {
       taskManager.cancelTask(descriptor.queryId());
       throw failure;
     }
-    TaskSummary summary = link.getSummary();
-    return new QueryResult(
-        summary.writtenRowCount(), new QueryProfile(descriptor.request().plan(), summary));
+    return link.getSummary();
   }
 
   private RunningQuery describeQuery(Task task, TaskSummary summary) {

@@ -10,6 +10,7 @@ import io.lepanto.execution.exchange.ExchangeOptions;
  * @param creditBytes see {@link ExchangeOptions#creditBytes}; 0 for the node's adaptive budget
  * @param relayFanOut the children of a node in the query's tree, or 0 for neither tree nor relays
  * @param spreadsLoad whether backups take over scans to even out the load after a failure
+ * @param avoidsStragglers whether nodes that were slow in earlier queries get fewer slices
  * @param memoryLimitBytes the most that the query may use on one node, or 0 for the node's default
  * @param measuresTime whether to time each operator, for EXPLAIN ANALYZE
  */
@@ -21,6 +22,7 @@ public record QueryOptions(
     long creditBytes,
     int relayFanOut,
     boolean spreadsLoad,
+    boolean avoidsStragglers,
     long memoryLimitBytes,
     boolean measuresTime) {
   /** How the inputs of a join meet if they are not co-located. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,8 @@ enum TableUsage {
       int gatewayNodeId,
       Placement placement,
       @Nullable TransactionHandle handle,
-      QueryOptions options) {
+      QueryOptions options,
+      Map<Integer, Double> sliceCosts) {
     int fragmentCount = placement.getNodeCount();
     List<List<Integer>> readers = new ArrayList<>(Collections.nCopies(fragmentCount, List.of()));
     if (handle == null) {
@@ -54,7 +56,7 @@ enum TableUsage {
             .mapToObj(fragmentId -> findReaders(fragmentId, placement, handle, options))
             .toList();
     if (this != READS_REPLICATED) {
-      return WorkAssignment.assignSlices(gatewayNodeId, candidates);
+      return WorkAssignment.assignSlices(gatewayNodeId, candidates, sliceCosts);
     }
     // The gateway's own fragment comes first, then the following ones.
     IntStream.range(0, fragmentCount)

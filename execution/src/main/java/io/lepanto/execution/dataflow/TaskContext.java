@@ -113,7 +113,7 @@ final class TaskContext implements OperatorContext, AutoCloseable {
   @Override
   public void checkpoint() {
     throwIfAborted();
-    profiler.runWait(pauseAction);
+    profiler.runPause(pauseAction);
   }
 
   @Override

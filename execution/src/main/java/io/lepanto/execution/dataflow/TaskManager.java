@@ -165,7 +165,8 @@ final class TaskManager {
     PlanStatistics statistics = new PlanStatistics(descriptor.request().plan());
     OperatorProfiler profiler =
         new OperatorProfiler(
-            options.measuresTime() ? environment.clock() : null,
+            environment.clock(),
+            options.measuresTime(),
             statistics.getStatistics(descriptor.request().plan().root()));
     QueryChannels channels =
         exchanges.openChannels(queryId, tree, createExchangeOptions(options), profiler);

@@ -134,6 +134,10 @@ final class TaskState {
   /** Returns what this task has done so far. Any thread may call it. */
   TaskSummary summarize(long writtenRowCount, boolean hasEnded) {
     return statistics.summarize(
-        nodeId, writtenRowCount, context.getMemoryAccount().getPeakBytes(), hasEnded);
+        nodeId,
+        writtenRowCount,
+        context.getMemoryAccount().getPeakBytes(),
+        context.getProfiler().getBusyNanos(),
+        hasEnded);
   }
 }

@@ -6,6 +6,7 @@ import io.lepanto.replication.SliceAssignment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 
 /**
@@ -23,8 +24,18 @@ record WorkAssignment(
     int[] sliceOwners,
     List<Integer> unavailableFragmentIds) {
 
-  /** Spreads the slices over the nodes that can read each fragment, the preferred one first. */
+  /** Spreads the slices over nodes that are equally fast. */
   static WorkAssignment assignSlices(int gatewayNodeId, List<List<Integer>> readers) {
+    return assignSlices(gatewayNodeId, readers, Map.of());
+  }
+
+  /**
+   * Spreads the slices over the nodes that can read each fragment, the preferred one first.
+   *
+   * @param sliceCosts see {@link StragglerDetector#getSliceCosts}
+   */
+  static WorkAssignment assignSlices(
+      int gatewayNodeId, List<List<Integer>> readers, Map<Integer, Double> sliceCosts) {
     List<Integer> availableIds = new ArrayList<>();
     List<Integer> unavailableIds = new ArrayList<>();
     for (int fragmentId = 0; fragmentId < readers.size(); fragmentId++) {
@@ -33,7 +44,9 @@ record WorkAssignment(
     int[] sliceOwners = new int[readers.size() * SLICE_COUNT];
     Arrays.fill(sliceOwners, gatewayNodeId);
     TreeSet<Integer> nodeIds = new TreeSet<>(List.of(gatewayNodeId));
-    for (SliceAssignment.Share share : SliceAssignment.assignSlices(availableIds, readers::get)) {
+    for (SliceAssignment.Share share :
+        SliceAssignment.assignSlices(
+            availableIds, readers::get, nodeId -> sliceCosts.getOrDefault(nodeId, 1.0))) {
       nodeIds.add(share.nodeId());
       for (int slice = 0; slice < SLICE_COUNT; slice++) {
         if ((share.sliceMask() & (1 << slice)) != 0) {
@@ -46,6 +59,15 @@ record WorkAssignment(
 
   int getFragmentCount() {
     return sliceOwners.length / SLICE_COUNT;
+  }
+
+  /** Returns the number of slices that each node owns, indexed by node id. */
+  int[] countSlicesByNode() {
+    int[] sliceCounts = new int[getFragmentCount()];
+    for (int nodeId : sliceOwners) {
+      sliceCounts[nodeId]++;
+    }
+    return sliceCounts;
   }
 
   /** Returns the bit mask of the slices of a fragment that {@code nodeId} scans. */

@@ -113,6 +113,7 @@ final class Settings {
         parseBytes(Setting.EXCHANGE_CREDIT),
         Integer.parseInt(getValue(Setting.RELAY_FAN_OUT)),
         isOn(Setting.LOAD_SPREADING),
+        isOn(Setting.STRAGGLER_AVOIDANCE),
         parseBytes(Setting.QUERY_MEMORY_LIMIT),
         collectsStatistics);
   }

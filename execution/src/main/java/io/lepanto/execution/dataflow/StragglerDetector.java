@@ -1,0 +1,133 @@
+package io.lepanto.execution.dataflow;
+
+import static io.lepanto.common.table.Partitioning.SLICE_COUNT;
+
+import io.lepanto.common.io.Clock;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Learns from a gateway's queries which nodes are slow, so that later queries give them fewer
+ * slices. Tasks run in lockstep, so the slowest node decides a query's time. Thread-safe.
+ *
+ * <p>A node's cost is its busy time for each slice, relative to the median node's. An estimate
+ * follows long queries more than short ones, and returns towards 1 while nothing is measured, so a
+ * node without slices is tried again. See journal/stragglers.md.
+ */
+final class StragglerDetector {
+  /** The median of fewer nodes says little, and their neighbours have little room for more. */
+  private static final int MIN_NODE_COUNT = 6;
+
+  private static final Duration MIN_MEDIAN_BUSY_TIME = Duration.ofMillis(10);
+
+  /** A sample of this length counts as much as all earlier ones. */
+  private static final Duration HALF_WEIGHT_BUSY_TIME = Duration.ofMillis(250);
+
+  private static final double MAX_SAMPLE_WEIGHT = 0.75;
+  private static final double MAX_SAMPLE_COST = 16;
+  private static final Duration HALF_LIFE = Duration.ofMinutes(2);
+
+  /** Moved slices are not in their new reader's cache, so small changes move none. */
+  private static final double MIN_STRAGGLER_COST = 1.6;
+
+  private static final double MAX_RECOVERED_COST = 1.25;
+  private static final double MIN_COST_CHANGE_FACTOR = 1.3;
+
+  /**
+   * From this cost on, a node should leave the query, because it would still delay every exchange.
+   * Its cost is then reported so much higher that it keeps only slices without a faster reader.
+   */
+  private static final double MIN_EXCLUDED_COST = 3;
+
+  private static final double EXCLUSION_FACTOR = 16;
+
+  /** Leaves the gateway a slice, without which its replicated tables would have to be sent. */
+  private static final double MAX_GATEWAY_COST = 16;
+
+  private static final class Estimate {
+    double logCost;
+    long updateNanos;
+
+    /** The cost on which assignments are based. */
+    double adoptedCost = 1;
+  }
+
+  private final Clock clock;
+  private final int gatewayNodeId;
+  private final Map<Integer, Estimate> estimates = new HashMap<>();
+
+  StragglerDetector(Clock clock, int gatewayNodeId) {
+    this.clock = clock;
+    this.gatewayNodeId = gatewayNodeId;
+  }
+
+  /** Learns from the {@code loads} of a query that has scanned distributed tables. */
+  synchronized void recordQuery(WorkAssignment assignment, List<NodeLoad> loads) {
+    int[] sliceCounts = assignment.countSlicesByNode();
+    List<NodeLoad> samples = loads.stream().filter(load -> sliceCounts[load.nodeId()] > 0).toList();
+    double[] sliceNanos =
+        samples.stream()
+            .mapToDouble(load -> (double) load.busyNanos() / sliceCounts[load.nodeId()])
+            .sorted()
+            .toArray();
+    if (samples.size() < MIN_NODE_COUNT) {
+      return;
+    }
+    double medianSliceNanos = sliceNanos[sliceNanos.length / 2];
+    if (medianSliceNanos * SLICE_COUNT < (double) MIN_MEDIAN_BUSY_TIME.toNanos()) {
+      return;
+    }
+    for (NodeLoad load : samples) {
+      double expectedNanos = medianSliceNanos * sliceCounts[load.nodeId()];
+      double cost = Math.clamp((double) load.busyNanos() / expectedNanos, 1, MAX_SAMPLE_COST);
+      double nanos = expectedNanos * cost;
+      double weight =
+          Math.min(MAX_SAMPLE_WEIGHT, nanos / (nanos + (double) HALF_WEIGHT_BUSY_TIME.toNanos()));
+      Estimate estimate = estimates.computeIfAbsent(load.nodeId(), _ -> new Estimate());
+      decayEstimate(estimate);
+      estimate.logCost += weight * (Math.log(cost) - estimate.logCost);
+    }
+  }
+
+  /** Returns the cost of a slice on each slow node, by node id. It is 1 on all others. */
+  synchronized SortedMap<Integer, Double> getSliceCosts() {
+    SortedMap<Integer, Double> costs = new TreeMap<>();
+    estimates.forEach(
+        (nodeId, estimate) -> {
+          decayEstimate(estimate);
+          double cost = adoptCost(estimate);
+          if (cost > 1) {
+            double scaledCost = cost >= MIN_EXCLUDED_COST ? cost * EXCLUSION_FACTOR : cost;
+            costs.put(
+                nodeId,
+                nodeId == gatewayNodeId ? Math.min(scaledCost, MAX_GATEWAY_COST) : scaledCost);
+          }
+        });
+    return costs;
+  }
+
+  private void decayEstimate(Estimate estimate) {
+    long nowNanos = clock.getNanos();
+    if (estimate.logCost > 0) {
+      estimate.logCost *=
+          Math.pow(0.5, (double) (nowNanos - estimate.updateNanos) / (double) HALF_LIFE.toNanos());
+    }
+    estimate.updateNanos = nowNanos;
+  }
+
+  private static double adoptCost(Estimate estimate) {
+    double cost = Math.exp(estimate.logCost);
+    double changeFactor = Math.max(cost / estimate.adoptedCost, estimate.adoptedCost / cost);
+    if (cost <= MAX_RECOVERED_COST) {
+      estimate.adoptedCost = 1;
+    } else if (changeFactor
+        >= (estimate.adoptedCost > 1 ? MIN_COST_CHANGE_FACTOR : MIN_STRAGGLER_COST)) {
+      estimate.adoptedCost = cost;
+    }
+    return estimate.adoptedCost;
+  }
+}
