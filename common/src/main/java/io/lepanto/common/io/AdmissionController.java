@@ -3,6 +3,7 @@ package io.lepanto.common.io;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Keeps short transactions ahead of all other work on a node, in a closed loop. Its signal is the
@@ -38,8 +39,7 @@ public final class AdmissionController {
 
   private final Clock clock;
 
-  /** Keeps nodes that share a machine, and so a clock, from running their queries in unison. */
-  private final long offsetNanos;
+  private final AtomicLong periodStartNanos;
 
   private final List<RateLimiter> limiters = new CopyOnWriteArrayList<>();
   private volatile double cpuShare = 1;
@@ -55,7 +55,7 @@ public final class AdmissionController {
   public AdmissionController(Clock clock) {
     this.clock = clock;
     windowStartNanos = clock.getNanos();
-    offsetNanos = windowStartNanos;
+    periodStartNanos = new AtomicLong(windowStartNanos);
     failoverPauseEndNanos = windowStartNanos - FAILOVER_PAUSE_INTERVAL_NANOS;
   }
 
@@ -117,14 +117,20 @@ public final class AdmissionController {
 
   /**
    * Returns how long a thread must pause before its next batch. All threads pause together, or
-   * enough of them would fill every core at any share.
+   * enough of them would fill every core at any share. A period starts with the first call after
+   * the previous one, so that a thread which a busy core wakes late still gets its share.
    */
   public long getPauseNanos() {
     long nowNanos = clock.getNanos();
     if (failoverPauseEndNanos - nowNanos > 0) {
       return failoverPauseEndNanos - nowNanos;
     }
-    long phaseNanos = Math.floorMod(nowNanos + offsetNanos, DUTY_PERIOD_NANOS);
+    long startNanos = periodStartNanos.get();
+    long phaseNanos = nowNanos - startNanos;
+    if (phaseNanos >= DUTY_PERIOD_NANOS) {
+      periodStartNanos.compareAndSet(startNanos, nowNanos);
+      return 0;
+    }
     return (double) phaseNanos < cpuShare * (double) DUTY_PERIOD_NANOS
         ? 0
         : DUTY_PERIOD_NANOS - phaseNanos;

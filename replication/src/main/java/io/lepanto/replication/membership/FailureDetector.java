@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  *   <li>A node is <em>healthy</em> unless its connection closed, or its heartbeat or its log write
  *       is later than the {@link SuspicionTimeout}. An unhealthy node loses its roles.
  *   <li>It is <em>stable</em> after a period of healthy two-way contact, and then regains them. The
- *       period doubles with each recent suspicion, so that a node that keeps stalling stays out.
+ *       period grows with each recent suspicion, so that a node that keeps stalling stays out.
  *   <li>It is <em>live</em> unless its connection closed or it has been silent several times as
  *       long. Queries use live nodes, because rerunning one costs more than a failover.
  * </ul>
@@ -68,6 +68,7 @@ public final class FailureDetector {
   /** Makes a node send about 17 heartbeats a second to distant nodes in all. */
   private static final long DISTANT_INTERVAL_NANOS_PER_NODE = 8 * TICK_NANOS;
 
+  private static final int RECONTACT_BACKOFF_DIVISOR = 5;
   private static final int DISTANT_VISITS_PER_TICK = 4;
   private static final int NEARBY_DISTANCE = 4;
   private static final int LIVENESS_TIMEOUT_FACTOR = 7;
@@ -79,7 +80,8 @@ public final class FailureDetector {
   /** The further delay that a log write or an event loop may have during long transactions. */
   private static final long LONG_WORK_ALLOWANCE_NANOS = Duration.ofMillis(1_500).toNanos();
 
-  private static final int MAX_STABILITY_DOUBLINGS = 3;
+  private static final int STABILITY_DOUBLINGS_PER_SUSPICION = 2;
+  private static final int MAX_STABILITY_DOUBLINGS = 5;
   private static final long SUSPICION_MEMORY_NANOS = Duration.ofSeconds(20).toNanos();
 
   /** Lets nodes that stop together learn of each other, so that none of them is given a role. */
@@ -261,9 +263,14 @@ public final class FailureDetector {
 
   public boolean isStable(int nodeId) {
     Peer peer = peers.get(nodeId);
-    int doublingCount = Math.clamp(peer.recentSuspicionCount - 1L, 0, MAX_STABILITY_DOUBLINGS);
     return findReachableIdentity(nodeId) != null
-        && getNanos() - peer.contactStartNanos >= stabilityNanos << doublingCount;
+        && getNanos() - peer.contactStartNanos >= getStabilityNanos(peer);
+  }
+
+  /** Each failover aborts open transactions, so they need a long interval without one. */
+  private long getStabilityNanos(Peer peer) {
+    long doublingCount = STABILITY_DOUBLINGS_PER_SUSPICION * (peer.recentSuspicionCount - 1L);
+    return stabilityNanos << Math.clamp(doublingCount, 0, MAX_STABILITY_DOUBLINGS);
   }
 
   private long getDepartureNanos() {
@@ -325,7 +332,9 @@ public final class FailureDetector {
       if (peer.hasBeenLive) {
         delayNanos = Math.min(delayNanos, (nowNanos - peer.healthChangeNanos) / 2);
       }
-      intervalNanos = Math.min(intervalNanos, delayNanos);
+      // Each attempt to reach a dead partner opens a connection.
+      long backoffNanos = peer.hasBeenLive ? delayNanos / RECONTACT_BACKOFF_DIVISOR : 0;
+      intervalNanos = Math.clamp(intervalNanos, backoffNanos, Math.max(0, delayNanos));
     }
     if (nowNanos - peer.sentNanos > intervalNanos - TICK_NANOS / 2 || intervalNanos == 0) {
       sendHeartbeat(peer);
@@ -482,7 +491,8 @@ public final class FailureDetector {
     peer.isSuspectedOfStall = false;
     if (!isHealthy && heartbeat != null && host.isPartner(peer.nodeId)) {
       peer.isSuspectedOfStall = true;
-      boolean isRepeated = getNanos() - peer.healthChangeNanos < SUSPICION_MEMORY_NANOS;
+      boolean isRepeated =
+          getNanos() - peer.healthChangeNanos < SUSPICION_MEMORY_NANOS + getStabilityNanos(peer);
       peer.recentSuspicionCount = isRepeated ? peer.recentSuspicionCount + 1 : 1;
       LOGGER.warn(
           "Suspecting node {}: heartbeatDelayMillis={}, diskStallMillis={}, timeoutMillis={}",
