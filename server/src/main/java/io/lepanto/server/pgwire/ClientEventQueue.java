@@ -23,6 +23,8 @@ final class ClientEventQueue {
   static final int LATE_EVENTS_PER_TURN = 4 * EVENTS_PER_TURN;
   private static final int OVERLOAD_QUEUE_LENGTH = 2 * EVENTS_PER_TURN;
 
+  static final int CLOSES_PER_MILLISECOND = 4;
+
   /** Work for one session. It must not throw. */
   @FunctionalInterface
   interface Event {
@@ -41,6 +43,8 @@ final class ClientEventQueue {
   private final Queue<Entry> entries = new ArrayDeque<>();
 
   private final List<Channel> unflushedChannels = new ArrayList<>();
+  private final Queue<Channel> endedChannels = new ArrayDeque<>();
+  private boolean isClosingScheduled;
   private int turnEventCount;
 
   ClientEventQueue(EventExecutor loop) {
@@ -62,6 +66,22 @@ final class ClientEventQueue {
   boolean shouldRefuseArrival() {
     return pendingCount.get() >= OVERLOAD_QUEUE_LENGTH
         && detector.tryExtendOverload(loop.ticker().nanoTime());
+  }
+
+  /** Runs {@code event}, which must be short, ahead of the queue. Any thread may call it. */
+  void submitUrgentEvent(Event event) {
+    loop.execute(() -> event.runEvent(false));
+  }
+
+  /**
+   * Closes the channel of an ended session. The system calls for thousands of clients that leave at
+   * once would otherwise delay the others (journal/reconnect-storm.md).
+   */
+  void scheduleClose(Channel channel) {
+    endedChannels.add(channel);
+    if (!isClosingScheduled) {
+      closeChannels();
+    }
   }
 
   boolean isInEventLoop() {
@@ -93,6 +113,16 @@ final class ClientEventQueue {
   private void runEvent(Event event, boolean isLate) {
     pendingCount.decrementAndGet();
     event.runEvent(isLate);
+  }
+
+  private void closeChannels() {
+    isClosingScheduled = !endedChannels.isEmpty();
+    for (int count = 0; count < CLOSES_PER_MILLISECOND && !endedChannels.isEmpty(); count++) {
+      endedChannels.remove().flush().close();
+    }
+    if (isClosingScheduled) {
+      loop.schedule(this::closeChannels, 1, TimeUnit.MILLISECONDS);
+    }
   }
 
   private void flushChannels() {

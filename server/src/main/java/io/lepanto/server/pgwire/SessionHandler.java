@@ -8,6 +8,7 @@ import io.lepanto.execution.session.Request;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.Future;
 import java.util.ArrayList;
@@ -160,6 +161,13 @@ final class SessionHandler extends ByteToMessageDecoder {
   }
 
   @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      link.endConnection(null);
+    }
+  }
+
+  @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (channel.isWritable()) {
       link.reportWritable();
@@ -172,7 +180,7 @@ final class SessionHandler extends ByteToMessageDecoder {
       stallCheck.cancel(false);
     }
     releaseBuffer();
-    link.closeSession();
+    link.endConnection(null);
   }
 
   @Override

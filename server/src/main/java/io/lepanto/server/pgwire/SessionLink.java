@@ -40,6 +40,8 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
   private final AtomicLong queuedBytes = new AtomicLong();
 
   private volatile boolean isReadingPaused;
+  private volatile boolean isOpened;
+  private boolean isEnding;
 
   /** The requests that the socket's thread has submitted, and the event loop has passed on. */
   private long submittedCount;
@@ -71,6 +73,7 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
         () -> {
           try {
             session = opener.apply(this);
+            isOpened = true;
           } catch (DatabaseException e) {
             MessageWriter.sendFatalError(channel, e);
           }
@@ -78,6 +81,9 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
   }
 
   void submitRequests(List<Request> requests) {
+    if (isEnding) {
+      return;
+    }
     if (hasLostUnnamedStatement) {
       hasLostUnnamedStatement = false;
       runOnSessionLoop(() -> Optional.ofNullable(session).ifPresent(Session::dropUnnamedStatement));
@@ -92,7 +98,8 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
           } finally {
             changeQueuedBytes(-byteCount);
           }
-        });
+        },
+        false);
   }
 
   /**
@@ -134,27 +141,17 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
         });
   }
 
-  /** Closes the channel after the requests submitted so far, with {@code error} if there is one. */
+  /**
+   * Closes the session and the channel after the requests submitted so far, with {@code error} if
+   * there is one. Only the first call has an effect.
+   */
   void endConnection(@Nullable DatabaseException error) {
-    runOnSessionLoop(
-        () -> {
-          closeSession();
-          if (error == null) {
-            close();
-          } else {
-            MessageWriter.sendFatalError(channel, error);
-          }
-        });
-  }
-
-  void closeSession() {
-    runOnSessionLoop(
-        () -> {
-          if (session != null) {
-            session.close();
-            session = null;
-          }
-        });
+    if (isEnding) {
+      return;
+    }
+    isEnding = true;
+    // Thousands of idle clients that leave at once must not take the turns of the others.
+    submitEvent(_ -> closeSession(error), isOpened && queuedBytes.get() == 0);
   }
 
   @Override
@@ -236,6 +233,18 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
     return byteCount;
   }
 
+  private void closeSession(@Nullable DatabaseException error) {
+    if (session != null) {
+      session.close();
+      session = null;
+    }
+    if (error == null) {
+      events.scheduleClose(channel);
+    } else {
+      MessageWriter.sendFatalError(channel, error);
+    }
+  }
+
   private void passRequests(List<Request> requests, boolean isLate) {
     if (session != null) {
       session.setOverloaded(isLate);
@@ -268,19 +277,24 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
   }
 
   private void runOnSessionLoop(Runnable action) {
-    submitEvent(_ -> action.run());
+    submitEvent(_ -> action.run(), false);
   }
 
-  private void submitEvent(ClientEventQueue.Event event) {
+  private void submitEvent(ClientEventQueue.Event event, boolean skipsQueue) {
+    ClientEventQueue.Event guarded =
+        isLate -> {
+          try {
+            event.runEvent(isLate);
+          } catch (RuntimeException | Error defect) {
+            channel.pipeline().fireExceptionCaught(defect);
+          }
+        };
     try {
-      events.submitEvent(
-          isLate -> {
-            try {
-              event.runEvent(isLate);
-            } catch (RuntimeException | Error defect) {
-              channel.pipeline().fireExceptionCaught(defect);
-            }
-          });
+      if (skipsQueue) {
+        events.submitUrgentEvent(guarded);
+      } else {
+        events.submitEvent(guarded);
+      }
     } catch (RejectedExecutionException rejection) {
       LOGGER.trace("Dropped a client's event after shutdown", rejection);
     }

@@ -13,6 +13,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.ArrayList;
@@ -245,6 +246,8 @@ final class StartupHandler extends ByteToMessageDecoder {
         new SessionLink(
             context.channel(), services.events(), services.progress(), services.limits());
     link.openSession(connection -> services.sessionManager().openSession(startup, connection));
+    // The link then chooses when to close the socket of a client that has left.
+    context.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     SessionHandler handler = new SessionHandler(context.channel(), link, services.limits());
     context.pipeline().addLast(handler).remove(this);
   }
