@@ -90,3 +90,19 @@ select_maven() {
   # Appended, because the package brings a JDK of its own.
   export PATH=$PATH:$TOOLCHAIN_DIRECTORY/maven/bin
 }
+
+# Usage: wait_until TIMEOUT_SECONDS COMMAND...
+wait_until() {
+  local deadline=$((SECONDS + $1))
+  until "${@:2}"; do
+    ((SECONDS < deadline)) || exit_with_error "$2 did not succeed within $1 s"
+    sleep 0.5
+  done
+}
+
+# Usage: is_cluster_in_sync DIRECTORY. Succeeds if every fragment has two complete copies.
+is_cluster_in_sync() {
+  "$LEPANTO_ROOT/bin/lepanto" sql --dir "$1" "SELECT 'complete' FROM lepanto_replicas
+    WHERE is_in_sync AND role IN ('primary', 'backup')
+    HAVING count(*) = 2 * (SELECT count(*) FROM lepanto_fragments)" | grep -q complete
+}

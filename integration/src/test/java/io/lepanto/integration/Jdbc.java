@@ -1,5 +1,8 @@
 package io.lepanto.integration;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -7,6 +10,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** Shorthands for JDBC. */
 public final class Jdbc {
@@ -16,6 +20,12 @@ public final class Jdbc {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
     }
+  }
+
+  public static void assertFails(String sqlState, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo(sqlState));
   }
 
   /** Returns the first column of the first row. */

@@ -1,9 +1,9 @@
 package io.lepanto.integration.query;
 
+import static io.lepanto.integration.Jdbc.assertFails;
 import static io.lepanto.integration.Jdbc.executeSql;
 import static io.lepanto.integration.Jdbc.queryValue;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.client.Fragments;
@@ -14,7 +14,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.postgresql.PGConnection;
@@ -95,11 +94,5 @@ class FragmentCopyTest {
         .copyIn(
             "COPY %s FROM STDIN (FRAGMENT %d)".formatted(tableName, fragmentId),
             new StringReader(keys));
-  }
-
-  private static void assertFails(String sqlState, ThrowingCallable call) {
-    assertThatThrownBy(call)
-        .isInstanceOfSatisfying(
-            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo(sqlState));
   }
 }
