@@ -43,7 +43,7 @@ final class TerminalsCommand implements Callable<Integer> {
       names = "--terminals",
       paramLabel = "C",
       description =
-          "Terminals that reconnect. They add a tenth to the rate. Default: ${DEFAULT-VALUE}.")
+          "Terminals that reconnect, or 0. They add a tenth to the rate. Default: ${DEFAULT-VALUE}.")
   int terminalCount = 30_000;
 
   @Option(
@@ -87,7 +87,9 @@ final class TerminalsCommand implements Callable<Integer> {
     target.checkOptions();
     DatasetParameters.checkRange("rate", rate, 1, Integer.MAX_VALUE);
     DatasetParameters.checkRange("seconds", phaseSeconds, 1, Integer.MAX_VALUE);
-    DatasetParameters.checkRange("terminals", terminalCount, 2, Integer.MAX_VALUE);
+    if (terminalCount != 0) {
+      DatasetParameters.checkRange("terminals", terminalCount, 2, Integer.MAX_VALUE);
+    }
     DatasetParameters.checkRange("steady-terminals", steadyCount, 1, Integer.MAX_VALUE);
     Dataset dataset =
         new Dataset(
@@ -128,11 +130,8 @@ final class TerminalsCommand implements Callable<Integer> {
   private Ledger runSales(ServerDatabase database, Dataset dataset)
       throws SQLException, InterruptedException {
     SalesOptions steadyOptions = createOptions(rate, steadyCount, true);
-    SalesOptions stormOptions =
-        createOptions(Math.ceilDiv(rate, STORM_RATE_DIVISOR), terminalCount, !omitsStandby);
     System.err.printf("Connecting %d terminals%n", terminalCount + steadyCount);
-    try (Sales storm =
-            Sales.startSales(database, dataset, stormOptions, new Part(1, PART_COUNT), true);
+    try (Sales storm = startStorm(database, dataset);
         Sales steady =
             Sales.startSales(database, dataset, steadyOptions, new Part(0, PART_COUNT))) {
       System.err.printf("Selling at %d purchases/s%n", rate);
@@ -150,14 +149,26 @@ final class TerminalsCommand implements Callable<Integer> {
       System.out.println(
           "Phase         Seconds  Achieved/s   p50 ms   p99 ms   Max ms  Over 200 ms");
       printPhase("Connected", ledger, startMicros, disconnectedMicros);
-      printPhase("Reconnecting", ledger, disconnectedMicros, reconnectedMicros);
-      printPhase("Reconnected", ledger, reconnectedMicros, endMicros);
+      if (terminalCount > 0) {
+        printPhase("Reconnecting", ledger, disconnectedMicros, reconnectedMicros);
+      }
+      printPhase("Afterwards", ledger, reconnectedMicros, endMicros);
       for (long micros = startMicros; printsSeconds && micros < endMicros; micros += 1_000_000) {
         String name = "Second " + (micros - startMicros) / 1_000_000;
         printPhase(name, ledger, micros, Math.min(endMicros, micros + 1_000_000));
       }
       return Ledger.mergeLedgers(List.of(ledger, storm.stopSales()));
     }
+  }
+
+  private Sales startStorm(ServerDatabase database, Dataset dataset)
+      throws SQLException, InterruptedException {
+    if (terminalCount == 0) {
+      return Sales.createEmpty();
+    }
+    SalesOptions options =
+        createOptions(Math.ceilDiv(rate, STORM_RATE_DIVISOR), terminalCount, !omitsStandby);
+    return Sales.startSales(database, dataset, options, new Part(1, PART_COUNT), true);
   }
 
   private static void printPhase(String name, Ledger ledger, long startMicros, long endMicros) {

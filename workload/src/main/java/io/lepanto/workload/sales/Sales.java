@@ -33,6 +33,11 @@ public final class Sales implements AutoCloseable {
 
   private Sales() {}
 
+  /** Returns sales without any terminal. */
+  public static Sales createEmpty() {
+    return new Sales();
+  }
+
   /** Connects the terminals of {@code part}, and returns once they have started to sell. */
   public static Sales startSales(
       ServerDatabase database, Dataset dataset, SalesOptions options, Part part)
