@@ -104,8 +104,8 @@ final class Replica implements LogRecovery.Listener {
         && configuration.hasMemberOnNode(peerNodeId);
   }
 
-  boolean hasOnlyLongTransactions() {
-    return store.hasState() && store.getDriver().getStateMachine().hasOnlyLongTransactions();
+  boolean needsLongTimeout() {
+    return store.hasState() && store.getDriver().getStateMachine().needsLongTimeout();
   }
 
   /** Returns whether this node is a member that the other nodes are able to replace. */

@@ -195,10 +195,10 @@ public final class ReplicationService {
     }
 
     @Override
-    public boolean hasOnlyLongTransactions() {
+    public boolean needsLongTimeout() {
       boolean hasAny = false;
       for (Replica replica : replicas.values()) {
-        hasAny |= replica.hasOnlyLongTransactions();
+        hasAny |= replica.needsLongTimeout();
       }
       return hasAny;
     }

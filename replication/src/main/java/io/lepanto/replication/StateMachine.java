@@ -58,10 +58,10 @@ public interface StateMachine {
   void onStepDown();
 
   /**
-   * Returns whether this primary has work that a failover would abort, and none that needs a fast
-   * one. Its node is then suspected later. Called at every heartbeat.
+   * Returns whether this primary has work that a failover would abort, and that matters more than a
+   * fast one. Its node is then suspected later. Called at every heartbeat.
    */
-  default boolean hasOnlyLongTransactions() {
+  default boolean needsLongTimeout() {
     return false;
   }
 

@@ -13,8 +13,8 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>At each tick with a delay over the target, the CPU share of queries and the rate of each
  * {@link RateLimiter} are cut. At every other tick they grow. A node without commits therefore
- * leaves queries the whole machine, and floors let them finish under any load. Late heartbeats cut
- * only the rates, since the CPU may be busy with other processes. See journal/admission-control.md.
+ * leaves queries the whole machine, and floors let them finish under any load. See
+ * journal/admission-control.md.
  *
  * <p>Confined to the event loop, except for {@link #getPauseNanos} and {@link #getCpuShare}.
  */
@@ -26,7 +26,6 @@ public final class AdmissionController {
       Boolean.parseBoolean(System.getProperty("lepanto.admissionControl", "true"));
 
   private static final long TARGET_COMMIT_DELAY_NANOS = Duration.ofMillis(5).toNanos();
-  private static final long TARGET_HEARTBEAT_DELAY_NANOS = Duration.ofMillis(20).toNanos();
   private static final long MINIMUM_WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long DUTY_PERIOD_NANOS = Duration.ofMillis(4).toNanos();
   private static final long FAILOVER_PAUSE_NANOS = Duration.ofMillis(120).toNanos();
@@ -47,7 +46,6 @@ public final class AdmissionController {
   private volatile long failoverPauseEndNanos;
   private long totalCommitNanos;
   private int commitCount;
-  private long maxHeartbeatDelayNanos;
   private long minCommitNanos = Long.MAX_VALUE;
   private long previousMinCommitNanos = Long.MAX_VALUE;
   private long windowStartNanos;
@@ -71,10 +69,6 @@ public final class AdmissionController {
     minCommitNanos = Math.min(minCommitNanos, elapsedNanos);
   }
 
-  public void recordHeartbeatDelay(long delayNanos) {
-    maxHeartbeatDelayNanos = Math.max(maxHeartbeatDelayNanos, delayNanos);
-  }
-
   /**
    * Stops queries for a moment if the node has recent commits, since those that waited for the new
    * configuration now arrive at once. Their delay would show too late to help them.
@@ -95,14 +89,12 @@ public final class AdmissionController {
         (double) totalCommitNanos / Math.max(1, commitCount)
             - 2.0 * (double) Math.min(minCommitNanos, previousMinCommitNanos);
     boolean areCommitsLate = IS_ENABLED && commitDelayNanos > (double) TARGET_COMMIT_DELAY_NANOS;
-    boolean areHeartbeatsLate = IS_ENABLED && maxHeartbeatDelayNanos > TARGET_HEARTBEAT_DELAY_NANOS;
     cpuShare = Math.clamp(cpuShare * chooseFactor(areCommitsLate), MIN_CPU_SHARE, 1);
     for (RateLimiter limiter : limiters) {
-      limiter.scaleOrdinaryRate(chooseFactor(areCommitsLate || areHeartbeatsLate));
+      limiter.scaleOrdinaryRate(chooseFactor(areCommitsLate));
     }
     totalCommitNanos = 0;
     commitCount = 0;
-    maxHeartbeatDelayNanos = 0;
     if (clock.getNanos() - windowStartNanos >= MINIMUM_WINDOW_NANOS) {
       windowStartNanos = clock.getNanos();
       previousMinCommitNanos = minCommitNanos;

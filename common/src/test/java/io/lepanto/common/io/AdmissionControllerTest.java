@@ -57,16 +57,31 @@ class AdmissionControllerTest {
   }
 
   @Test
-  void cutsRatesButNotTheCpuForLateHeartbeats() {
+  void cutsRatesDownToTheirFloorButNeverDelaysUrgentBytes() {
+    recordCommit(1);
     double bytesPerSecond = 0;
     for (int tick = 0; tick < 100; tick++) {
       bytesPerSecond = transferForOneTick(500e6);
-      controller.recordHeartbeatDelay(Duration.ofMillis(50).toNanos());
+      recordCommit(50);
       controller.adjustLimits();
     }
     assertThat(bytesPerSecond).isCloseTo(AdaptiveRate.MIN_BYTES_PER_SECOND, within(2e6));
     assertThat(limiter.reserveBytes(CHUNK_BYTES, true)).isZero();
-    assertThat(measureRunningShare()).isEqualTo(1);
+  }
+
+  @Test
+  void givesAThreadThatWakesLateItsWholeShare() {
+    recordCommit(1);
+    runTicks(100, () -> recordCommit(30));
+    assertThat(controller.getPauseNanos()).isZero();
+    clock.nanos += Duration.ofMillis(1).toNanos();
+    long pauseNanos = controller.getPauseNanos();
+    assertThat(pauseNanos).isPositive();
+
+    clock.nanos += pauseNanos + Duration.ofMillis(2).toNanos();
+    assertThat(controller.getPauseNanos()).isZero();
+    clock.nanos += Duration.ofNanos(500_000).toNanos();
+    assertThat(controller.getPauseNanos()).isZero();
   }
 
   /** The device queues whatever exceeds its capacity, and commits wait behind that queue. */

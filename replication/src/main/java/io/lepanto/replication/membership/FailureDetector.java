@@ -95,8 +95,8 @@ public final class FailureDetector {
     /** Returns how long the oldest unfinished log write has taken. */
     long getDiskStallNanos();
 
-    /** Returns whether a failover would abort work here, and no work needs a fast one. */
-    boolean hasOnlyLongTransactions();
+    /** Returns whether the work that a failover would abort here matters more than its speed. */
+    boolean needsLongTimeout();
 
     /** Runs periodically, and at once when a connection closes. */
     void onTick();
@@ -116,7 +116,7 @@ public final class FailureDetector {
       long intervalNanos,
       long diskStallNanos,
       boolean hearsReceiver,
-      boolean hasOnlyLongTransactions,
+      boolean needsLongTimeout,
       long departureNanos) {}
 
   private static final long STAYING = -1;
@@ -172,7 +172,7 @@ public final class FailureDetector {
 
   private volatile long lastTickNanos;
   private volatile long maxEventLoopDelayNanos = MAX_EVENT_LOOP_DELAY_NANOS;
-  private boolean hasOnlyLongTransactions;
+  private boolean needsLongTimeout;
   private OptionalLong departureStartNanos = OptionalLong.empty();
 
   /** Confined to the watchdog's thread after the start. */
@@ -295,10 +295,10 @@ public final class FailureDetector {
     long latenessNanos = Math.max(0, nowNanos - lastTickNanos - TICK_NANOS);
     lastTickNanos = nowNanos;
     timeout.decay(TICK_NANOS + latenessNanos);
-    hasOnlyLongTransactions = host.hasOnlyLongTransactions();
+    needsLongTimeout = host.needsLongTimeout();
     maxEventLoopDelayNanos =
         MAX_EVENT_LOOP_DELAY_NANOS
-            + (hasOnlyLongTransactions
+            + (needsLongTimeout
                 ? LONG_WORK_ALLOWANCE_NANOS
                 : timeout.getNanos() - timeout.getMinimumNanos());
     environment.admission().adjustLimits();
@@ -392,7 +392,7 @@ public final class FailureDetector {
             isDistant ? 2 * intervalNanos : intervalNanos,
             host.getDiskStallNanos(),
             hearsPeer,
-            hasOnlyLongTransactions,
+            needsLongTimeout,
             getDepartureNanos());
     peer.sentHeartbeat = heartbeat;
     rpc.sendMessage(peer.nodeId, HEARTBEAT, heartbeat);
@@ -448,7 +448,7 @@ public final class FailureDetector {
   private void updateVerdicts(Peer peer, long nowNanos) {
     Heartbeat heartbeat = peer.heartbeat;
     long latenessNanos = getLatenessNanos(peer, nowNanos);
-    boolean hasLongWork = heartbeat != null && heartbeat.hasOnlyLongTransactions();
+    boolean hasLongWork = heartbeat != null && heartbeat.needsLongTimeout();
     long timeoutNanos = Math.max(timeout.getNanos(), hasLongWork ? LONG_WORK_TIMEOUT_NANOS : 0);
     // Nodes that share a device stall together, and then no failover can help.
     long diskAllowanceNanos =

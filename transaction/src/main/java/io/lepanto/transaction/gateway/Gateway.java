@@ -52,12 +52,12 @@ public final class Gateway implements TransactionManager {
 
   @Override
   public Transaction beginTransaction() {
-    return new OpenTransaction(node, state, snapshots, node.clock().generateTimestamp());
+    return new OpenTransaction(node, state, snapshots);
   }
 
   @Override
   public Transaction beginRetry(Transaction aborted) {
-    return new OpenTransaction(node, state, snapshots, ((OpenTransaction) aborted).getPriority());
+    return ((OpenTransaction) aborted).createRetry();
   }
 
   @Override

@@ -22,6 +22,7 @@ import io.lepanto.transaction.protocol.PrimaryRouter;
 import io.lepanto.transaction.protocol.ReadSet;
 import io.lepanto.transaction.protocol.ReadSet.ScanRead;
 import io.lepanto.transaction.protocol.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -40,12 +41,16 @@ import org.jspecify.annotations.Nullable;
  * loop. Any error, or a failed result, aborts the transaction.
  */
 final class OpenTransaction implements Transaction {
+  private static final Duration LONG_ATTEMPT_DURATION = Duration.ofSeconds(1);
+
   private final NodeContext node;
   private final Scheduler scheduler;
   private final GatewayState state;
   private final SnapshotService snapshots;
   private final TransactionId id;
   private final long priority;
+  private final long startNanos;
+  private final boolean isLongRetry;
 
   /** The fragments that have been sent an {@link Execute}, the most recent last. */
   private final SequencedSet<Integer> participantFragmentIds = new LinkedHashSet<>();
@@ -67,17 +72,30 @@ final class OpenTransaction implements Transaction {
   /** The error of every further operation; null while the transaction is open. */
   private @Nullable DatabaseException endError;
 
-  OpenTransaction(NodeContext node, GatewayState state, SnapshotService snapshots, long priority) {
+  OpenTransaction(NodeContext node, GatewayState state, SnapshotService snapshots) {
+    this(node, state, snapshots, node.clock().generateTimestamp(), false);
+  }
+
+  private OpenTransaction(
+      NodeContext node,
+      GatewayState state,
+      SnapshotService snapshots,
+      long priority,
+      boolean isLongRetry) {
     this.node = node;
     this.state = state;
     this.snapshots = snapshots;
     this.priority = priority;
     scheduler = node.scheduler();
     id = state.createTransactionId();
+    startNanos = scheduler.getNanos();
+    this.isLongRetry = isLongRetry;
   }
 
-  long getPriority() {
-    return priority;
+  /** Returns the next attempt of this transaction, which keeps its priority. */
+  OpenTransaction createRetry() {
+    boolean wasLong = isLongRetry || scheduler.hasElapsed(startNanos, LONG_ATTEMPT_DURATION);
+    return new OpenTransaction(node, state, snapshots, priority, wasLong);
   }
 
   @Override
@@ -340,7 +358,8 @@ final class OpenTransaction implements Transaction {
             getSnapshotTimestamp(),
             procedure,
             ReadSet.EMPTY,
-            new Step.Continue(snapshot != null && snapshot.skippedFragmentIds().isEmpty()));
+            new Step.Continue(
+                snapshot != null && snapshot.skippedFragmentIds().isEmpty(), isLongRetry));
     return node.router()
         .sendOnce(Messages.EXECUTE, request, PrimaryRouter.REQUEST_TIMEOUT)
         .thenApply(

@@ -73,8 +73,9 @@ public final class Messages {
      * Stays open for more requests.
      *
      * @param hasCompleteSnapshot whether the transaction has a snapshot that skipped no fragment
+     * @param isLongRetry whether an earlier attempt of the transaction ran for long and was aborted
      */
-    record Continue(boolean hasCompleteSnapshot) implements Step {}
+    record Continue(boolean hasCompleteSnapshot, boolean isLongRetry) implements Step {}
 
     /** Ends without committing, because another fragment's procedure has failed. */
     record Discard() implements Step {}

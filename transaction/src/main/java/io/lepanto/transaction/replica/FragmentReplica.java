@@ -77,8 +77,8 @@ final class FragmentReplica implements StateMachine {
   }
 
   @Override
-  public boolean hasOnlyLongTransactions() {
-    return primary != null && primary.openWork().hasOnlyLongTransactions();
+  public boolean needsLongTimeout() {
+    return primary != null && primary.openWork().needsLongTimeout();
   }
 
   @Override

@@ -8,8 +8,10 @@ import io.lepanto.transaction.protocol.Scheduler;
 import io.lepanto.transaction.protocol.TransactionErrors;
 import io.lepanto.transaction.replica.Participant.Phase;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Tracks the transactions that a change of primary would abort, so that replication can choose when
@@ -34,6 +36,7 @@ final class OpenWork {
   /** Oldest first. */
   private final Map<TransactionId, Long> startNanosById = new LinkedHashMap<>();
 
+  private final Set<TransactionId> longRetryIds = new HashSet<>();
   private boolean hasNewKeyedCommit;
   private long lastKeyedCommitNanos;
   private long lastOpenNanos;
@@ -58,11 +61,18 @@ final class OpenWork {
         throw TransactionErrors.createNotPrimary(term.getFragmentId(), term.node().getNodeId());
       }
       startNanosById.put(request.transactionId(), scheduler.getNanos());
+      if (request.step() instanceof Step.Continue step && step.isLongRetry()) {
+        longRetryIds.add(request.transactionId());
+      }
     }
   }
 
-  /** Returns whether a failover would abort work, and shorten no keyed commit. Polled regularly. */
-  boolean hasOnlyLongTransactions() {
+  /**
+   * Returns whether a failover would abort work and shorten no keyed commit, or abort a long
+   * transaction for a second time. In a large cluster some node always stalls, so such a
+   * transaction might never commit. Polled regularly.
+   */
+  boolean needsLongTimeout() {
     if (hasNewKeyedCommit) {
       hasNewKeyedCommit = false;
       lastKeyedCommitNanos = scheduler.getNanos();
@@ -70,8 +80,10 @@ final class OpenWork {
     if (hasOpenTransactions()) {
       lastOpenNanos = scheduler.getNanos();
     }
-    return !scheduler.hasElapsed(lastOpenNanos, OPEN_WORK_MEMORY)
-        && scheduler.hasElapsed(lastKeyedCommitNanos, KEYED_COMMIT_MEMORY);
+    longRetryIds.retainAll(startNanosById.keySet());
+    return !longRetryIds.isEmpty()
+        || (!scheduler.hasElapsed(lastOpenNanos, OPEN_WORK_MEMORY)
+            && scheduler.hasElapsed(lastKeyedCommitNanos, KEYED_COMMIT_MEMORY));
   }
 
   /**

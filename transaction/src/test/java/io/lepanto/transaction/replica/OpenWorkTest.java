@@ -78,6 +78,23 @@ class OpenWorkTest {
     cluster.awaitWithin(Duration.ofMillis(120), cluster.startCommit(3, createAppend(OTHER_ROW, 3)));
   }
 
+  @Test
+  void retryOfLongTransactionSurvivesStallDespiteKeyedCommits() {
+    Transaction firstAttempt = cluster.beginTransaction(3);
+    cluster.runFor(Duration.ofSeconds(2));
+    firstAttempt.rollback();
+    Transaction retry = cluster.getGateway(3).beginRetry(firstAttempt);
+    cluster.stageInsert(retry, ROW, 1);
+    cluster.awaitResult(cluster.startCommit(3, createAppend(OTHER_ROW, 2)));
+    cluster.runFor(Duration.ofMillis(200));
+    cluster.getNode(0).pause();
+    cluster.runFor(Duration.ofMillis(500));
+    cluster.getNode(0).resume();
+
+    cluster.awaitResult(retry.commit());
+    assertThat(cluster.readWriters(3, ROW)).containsExactly(1);
+  }
+
   private void failOver() {
     cluster.getNode(0).kill();
     cluster.runFor(Duration.ofMillis(200));
