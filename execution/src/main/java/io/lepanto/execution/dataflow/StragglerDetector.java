@@ -29,6 +29,10 @@ final class StragglerDetector {
 
   private static final double MAX_SAMPLE_WEIGHT = 0.75;
   private static final double MAX_SAMPLE_COST = 16;
+
+  /** One stall must not exclude a node, because nothing would then show that it has passed. */
+  private static final double MAX_RISE_FACTOR = 2.5;
+
   private static final Duration HALF_LIFE = Duration.ofMinutes(2);
 
   /** Moved slices are not in their new reader's cache, so small changes move none. */
@@ -84,12 +88,13 @@ final class StragglerDetector {
     for (NodeLoad load : samples) {
       double expectedNanos = medianSliceNanos * sliceCounts[load.nodeId()];
       double cost = Math.clamp((double) load.busyNanos() / expectedNanos, 1, MAX_SAMPLE_COST);
-      double nanos = expectedNanos * cost;
+      double nanos = medianSliceNanos * SLICE_COUNT * cost;
       double weight =
           Math.min(MAX_SAMPLE_WEIGHT, nanos / (nanos + (double) HALF_WEIGHT_BUSY_TIME.toNanos()));
       Estimate estimate = estimates.computeIfAbsent(load.nodeId(), _ -> new Estimate());
       decayEstimate(estimate);
-      estimate.logCost += weight * (Math.log(cost) - estimate.logCost);
+      estimate.logCost +=
+          Math.min(Math.log(MAX_RISE_FACTOR), weight * (Math.log(cost) - estimate.logCost));
     }
   }
 

@@ -30,7 +30,9 @@ class StragglerDetectorTest {
           GATEWAY_ID);
 
   @Test
-  void dropsAVerySlowNodeAfterOneQueryAndTriesItAgainLater() {
+  void dropsAVerySlowNodeAfterTwoQueriesAndTriesItAgainLater() {
+    runQuery(50, Map.of(7, 10.0));
+    assertThat(assignSlices().countSlicesByNode()[7]).isBetween(5, 7);
     runQuery(50, Map.of(7, 10.0));
     assertThat(assignSlices().nodeIds()).hasSize(NODE_COUNT - 1).doesNotContain(7);
 
@@ -67,6 +69,7 @@ class StragglerDetectorTest {
 
   @Test
   void leavesASlowGatewayOneSlice() {
+    runQuery(1000, Map.of(GATEWAY_ID, 16.0));
     runQuery(1000, Map.of(GATEWAY_ID, 16.0));
 
     assertThat(assignSlices().countSlicesByNode()[GATEWAY_ID]).isEqualTo(1);
