@@ -88,6 +88,14 @@ final class WarmUpQueries {
           FROM parts, days WHERE days.day < 3 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10
           """,
           """
+          SELECT CASE WHEN id % 5 = 0 THEN code % 101 ELSE code END, sum(weight), count(*)
+          FROM parts GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 30
+          """,
+          """
+          SELECT CASE WHEN id % 7 = 0 THEN code % 53 ELSE code END, count(*), count(DISTINCT owner)
+          FROM parts JOIN events USING (id) GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10
+          """,
+          """
           SELECT state, code <> flags, bit_count(code | flags) > 20, sum(price * (1 - price)),
             avg(weight), min(code & flags)
           FROM parts JOIN days USING (day) WHERE price BETWEEN 100 AND 700 AND state <> 'B'

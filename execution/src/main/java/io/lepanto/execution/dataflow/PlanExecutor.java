@@ -20,6 +20,7 @@ import io.lepanto.sql.plan.Plan;
 import io.lepanto.sql.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -63,6 +64,9 @@ final class PlanExecutor implements AutoCloseable {
   private final ScanExecutor scanExecutor;
   private final WriteExecutor writeExecutor;
   private final Map<Integer, DistributedRows> commonTables = new HashMap<>();
+
+  /** What the sorts that are being walked need of the aggregates below them. */
+  private final IdentityHashMap<PlanNode.Aggregate, TopGroups> topGroups = new IdentityHashMap<>();
 
   PlanExecutor(TaskState task) {
     this.task = task;
@@ -182,6 +186,10 @@ final class PlanExecutor implements AutoCloseable {
   private DistributedRows executeAggregate(PlanNode.Aggregate aggregate, Demand demand) {
     List<Column> groupColumns = aggregate.groupColumns();
     DistributedRows input = execute(aggregate.input(), demand.forInput(aggregate, 0));
+    TopGroups neededGroups = topGroups.remove(aggregate);
+    if (neededGroups != null) {
+      input = new TopGroupPruner(task, neededGroups, input).pruneRows();
+    }
     HashAggregation aggregation =
         new HashAggregation(
             context,
@@ -230,6 +238,10 @@ final class PlanExecutor implements AutoCloseable {
 
   /** Returns, on the gateway, an ordered result whose first {@code rowLimit} rows are exact. */
   private DistributedRows executeSort(PlanNode.Sort sort, long rowLimit, Demand demand) {
+    TopGroups neededGroups = TopGroups.match(sort, rowLimit);
+    if (neededGroups != null) {
+      topGroups.put(neededGroups.aggregate(), neededGroups);
+    }
     DistributedRows input = execute(sort.input(), demand.forInput(sort, 0));
     List<SortColumn> ordering = SortColumn.resolve(input.columns(), sort.keys());
     RowSource source =

@@ -18,6 +18,7 @@ public record QueryOptions(
     JoinDistribution joinDistribution,
     boolean usesRuntimeFilters,
     SkewHandling skewHandling,
+    TopGroupPruning topGroupPruning,
     boolean sharesCredit,
     long creditBytes,
     int relayFanOut,
@@ -43,6 +44,16 @@ public record QueryOptions(
     /** Every row goes to the owner of its key, which reproduces skew; see journal/skew.md. */
     OFF,
     /** Any repeated key counts as frequent. It is slow, and lets small tables test those paths. */
+    AGGRESSIVE
+  }
+
+  /**
+   * Whether an aggregation under ORDER BY and LIMIT drops the rows of groups that sort too late.
+   */
+  public enum TopGroupPruning {
+    ON,
+    OFF,
+    /** Prune whatever the sample predicts. It is slow, and lets small tables test that path. */
     AGGRESSIVE
   }
 

@@ -64,6 +64,7 @@ enum Setting {
   STATEMENT_TIMEOUT("0", SettingValues.DURATION::normalizeValue),
   SYNCHRONOUS_COMMIT("on", acceptOnly("on")),
   TIMEZONE("UTC", SettingValues::normalizeTimeZone),
+  TOP_GROUP_PRUNING("on", acceptChoice("on", "off", "aggressive")),
   TRANSACTION_ISOLATION("serializable", SettingValues::normalizeIsolation),
   /** Belongs to the transaction; see {@link SessionTransaction#setReadOnly}. */
   TRANSACTION_READ_ONLY("off", acceptBoolean());

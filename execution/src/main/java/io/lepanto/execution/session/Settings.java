@@ -109,6 +109,8 @@ final class Settings {
             getValue(Setting.JOIN_DISTRIBUTION).toUpperCase(Locale.ROOT)),
         isOn(Setting.RUNTIME_FILTERS),
         QueryOptions.SkewHandling.valueOf(getValue(Setting.SKEW_HANDLING).toUpperCase(Locale.ROOT)),
+        QueryOptions.TopGroupPruning.valueOf(
+            getValue(Setting.TOP_GROUP_PRUNING).toUpperCase(Locale.ROOT)),
         isOn(Setting.SHARED_EXCHANGE_CREDIT),
         parseBytes(Setting.EXCHANGE_CREDIT),
         Integer.parseInt(getValue(Setting.RELAY_FAN_OUT)),

@@ -14,12 +14,17 @@ enum Strategy {
   REPARTITION("join_distribution = repartition", "relay_fan_out = 1"),
   REPARTITION_WITHOUT_FILTERS("join_distribution = repartition", "runtime_filters = off"),
   HOT_KEYS("join_distribution = repartition", "skew_handling = aggressive"),
-  WITHOUT_REMEDIES("skew_handling = off", "shared_exchange_credit = off", "relay_fan_out = 0"),
+  PRUNED_GROUPS("top_group_pruning = aggressive"),
+  WITHOUT_REMEDIES(
+      "skew_handling = off",
+      "shared_exchange_credit = off",
+      "relay_fan_out = 0",
+      "top_group_pruning = off"),
   SPILL("runtime_filters = off", "query_memory_limit = '64kB'");
 
   private static final String RESET_COMMANDS =
       """
-      RESET join_distribution; RESET runtime_filters; RESET skew_handling;
+      RESET join_distribution; RESET runtime_filters; RESET skew_handling; RESET top_group_pruning;
       RESET shared_exchange_credit; RESET relay_fan_out; RESET query_memory_limit;
       """;
 

@@ -47,7 +47,7 @@ public record AggregationSpecification(
     return Columns.selectRepresentations(inputRepresentations, groupColumns);
   }
 
-  List<Representation> getResultRepresentations() {
+  public List<Representation> getResultRepresentations() {
     return Stream.concat(
             getKeyRepresentations().stream(), calls.stream().map(Call::getResultRepresentation))
         .toList();
