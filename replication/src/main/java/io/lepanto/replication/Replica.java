@@ -104,6 +104,10 @@ final class Replica implements LogRecovery.Listener {
         && configuration.hasMemberOnNode(peerNodeId);
   }
 
+  boolean isIdle() {
+    return !store.hasState() || store.getDriver().getStateMachine().isIdle();
+  }
+
   boolean needsLongTimeout() {
     return store.hasState() && store.getDriver().getStateMachine().needsLongTimeout();
   }

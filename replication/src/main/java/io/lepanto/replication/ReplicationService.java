@@ -195,6 +195,15 @@ public final class ReplicationService {
     }
 
     @Override
+    public boolean isIdle() {
+      boolean areAllIdle = true;
+      for (Replica replica : replicas.values()) {
+        areAllIdle &= replica.isIdle();
+      }
+      return areAllIdle;
+    }
+
+    @Override
     public boolean needsLongTimeout() {
       boolean hasAny = false;
       for (Replica replica : replicas.values()) {

@@ -66,6 +66,14 @@ public interface StateMachine {
   }
 
   /**
+   * Returns whether this copy has no clients who need a fast failover. Two nodes whose copies are
+   * all idle suspect each other later if stalls are common. Called at every heartbeat.
+   */
+  default boolean isIdle() {
+    return false;
+  }
+
+  /**
    * Returns whether this primary could step down now without aborting work. Called at every
    * heartbeat while a planned change of primary is waiting.
    */

@@ -23,8 +23,9 @@ final class WarmUp implements AutoCloseable {
   private static final int OTHER_GATEWAY_CLIENT_COUNT = 6;
   private static final int PAUSED_NODE_ID = 1;
   private static final int RESTARTED_NODE_ID = 2;
-  private static final int REQUESTS_PER_SCAN = 500;
+  private static final int REQUESTS_PER_GLOBAL_STATEMENT = 250;
   private static final int ROUNDS_PER_LOGIN = 8;
+  private static final int ORDERS_PER_REJECTION = 40;
   private static final int BUDGET_COUNT = 64;
   private static final int NODE_MEMORY_MEGABYTES = 48;
 
@@ -38,7 +39,7 @@ final class WarmUp implements AutoCloseable {
       CREATE TABLE items (
         id bigint, item smallint, data bytea, at timestamptz, PRIMARY KEY (id, item));
       CREATE TABLE budgets (id bigint PRIMARY KEY, amount bigint NOT NULL CHECK (amount >= 0));
-      INSERT INTO stores VALUES (1, 'active');
+      INSERT INTO stores VALUES (1, 'active'), (2, 'closed');
       INSERT INTO budgets SELECT id, 1000000 FROM generate_series(0, %d) AS id
       """
           .formatted(BUDGET_COUNT);
@@ -50,7 +51,8 @@ final class WarmUp implements AutoCloseable {
           "UPDATE budgets SET amount = amount - $1 WHERE id = $2 RETURNING amount",
           "SELECT store, at FROM orders WHERE id = $1",
           "SELECT amount, count(*) FROM budgets GROUP BY amount",
-          "UPDATE items SET at = now() WHERE id = $1 AND item = $2 AND at IS NULL RETURNING item");
+          "UPDATE items SET at = now() WHERE id = $1 AND item = $2 AND at IS NULL RETURNING item",
+          "UPDATE stores SET state = 'closed' WHERE id = 2 AND state = 'closed'");
 
   private final ScratchCluster cluster;
   private final Random random = new Random();
@@ -168,8 +170,10 @@ final class WarmUp implements AutoCloseable {
 
   private void sendRound() throws IOException {
     for (LoopbackClient client : clients) {
-      if (++requestCount % REQUESTS_PER_SCAN == 0) {
-        client.addExecution("s4", List.of());
+      if (++requestCount % REQUESTS_PER_GLOBAL_STATEMENT == 0) {
+        // Each involves every fragment: a scan, or a write to the replicated table.
+        client.addExecution(
+            requestCount / REQUESTS_PER_GLOBAL_STATEMENT % 2 == 0 ? "s4" : "s6", List.of());
         client.sendSync();
       } else {
         sendTransaction(client);
@@ -203,7 +207,10 @@ final class WarmUp implements AutoCloseable {
   }
 
   private void addOrder(LoopbackClient client, long orderId) throws IOException {
-    client.addExecution("s0", List.of(orderId, 1, "2000-01-02 03:04:05.678+00"));
+    // A closed store violates NOT NULL, and too large an amount violates the CHECK constraint.
+    int storeId = random.nextInt(ORDERS_PER_REJECTION) == 0 ? 2 : 1;
+    String amount = random.nextInt(ORDERS_PER_REJECTION) == 0 ? "2000000" : "1";
+    client.addExecution("s0", List.of(orderId, storeId, "2000-01-02 03:04:05.678+00"));
     for (int item = 2 * random.nextInt(2); item >= 0; item -= 2) {
       byte[] data = new byte[1 << random.nextInt(13)];
       random.nextBytes(data);
@@ -216,7 +223,7 @@ final class WarmUp implements AutoCloseable {
           name, List.of(orderId, Integer.toString(item), data, Integer.toString(item + 1), data));
     }
     if (random.nextInt(4) == 0) {
-      client.addExecution("s2", List.of("1", random.nextLong(BUDGET_COUNT)));
+      client.addExecution("s2", List.of(amount, random.nextLong(BUDGET_COUNT)));
     }
   }
 

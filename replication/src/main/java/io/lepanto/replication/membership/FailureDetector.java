@@ -98,6 +98,9 @@ public final class FailureDetector {
     /** Returns whether the work that a failover would abort here matters more than its speed. */
     boolean needsLongTimeout();
 
+    /** Returns whether no fragment here has clients who need a fast failover. */
+    boolean isIdle();
+
     /** Runs periodically, and at once when a connection closes. */
     void onTick();
 
@@ -117,6 +120,7 @@ public final class FailureDetector {
       long diskStallNanos,
       boolean hearsReceiver,
       boolean needsLongTimeout,
+      boolean isIdle,
       long departureNanos) {}
 
   private static final long STAYING = -1;
@@ -173,6 +177,7 @@ public final class FailureDetector {
   private volatile long lastTickNanos;
   private volatile long maxEventLoopDelayNanos = MAX_EVENT_LOOP_DELAY_NANOS;
   private boolean needsLongTimeout;
+  private boolean isIdle;
   private OptionalLong departureStartNanos = OptionalLong.empty();
 
   /** Confined to the watchdog's thread after the start. */
@@ -296,9 +301,10 @@ public final class FailureDetector {
     lastTickNanos = nowNanos;
     timeout.decay(TICK_NANOS + latenessNanos);
     needsLongTimeout = host.needsLongTimeout();
+    isIdle = host.isIdle();
     maxEventLoopDelayNanos =
         MAX_EVENT_LOOP_DELAY_NANOS
-            + (needsLongTimeout
+            + (needsLongTimeout || isIdleAndStarved()
                 ? LONG_WORK_ALLOWANCE_NANOS
                 : timeout.getNanos() - timeout.getMinimumNanos());
     environment.admission().adjustLimits();
@@ -393,6 +399,7 @@ public final class FailureDetector {
             host.getDiskStallNanos(),
             hearsPeer,
             needsLongTimeout,
+            isIdle,
             getDepartureNanos());
     peer.sentHeartbeat = heartbeat;
     rpc.sendMessage(peer.nodeId, HEARTBEAT, heartbeat);
@@ -448,12 +455,15 @@ public final class FailureDetector {
   private void updateVerdicts(Peer peer, long nowNanos) {
     Heartbeat heartbeat = peer.heartbeat;
     long latenessNanos = getLatenessNanos(peer, nowNanos);
-    boolean hasLongWork = heartbeat != null && heartbeat.needsLongTimeout();
-    long timeoutNanos = Math.max(timeout.getNanos(), hasLongWork ? LONG_WORK_TIMEOUT_NANOS : 0);
+    boolean isFailoverDeferred =
+        heartbeat != null
+            && (heartbeat.needsLongTimeout() || (heartbeat.isIdle() && isIdleAndStarved()));
+    long timeoutNanos =
+        Math.max(timeout.getNanos(), isFailoverDeferred ? LONG_WORK_TIMEOUT_NANOS : 0);
     // Nodes that share a device stall together, and then no failover can help.
     long diskAllowanceNanos =
         Math.max(
-            hasLongWork ? LONG_WORK_ALLOWANCE_NANOS : MIN_DISK_ALLOWANCE_NANOS,
+            isFailoverDeferred ? LONG_WORK_ALLOWANCE_NANOS : MIN_DISK_ALLOWANCE_NANOS,
             2 * ownDiskStallNanos);
     long diskDelayNanos = heartbeat == null ? 0 : heartbeat.diskStallNanos() - diskAllowanceNanos;
     boolean isHealthy = Math.max(latenessNanos, diskDelayNanos) <= timeoutNanos;
@@ -481,6 +491,11 @@ public final class FailureDetector {
       }
       host.onLivenessChange(peer.nodeId, isLive ? findIdentity(peer.nodeId) : null);
     }
+  }
+
+  /** A raised timeout shows that stalls are common, and no client gains from a failover. */
+  private boolean isIdleAndStarved() {
+    return isIdle && timeout.getNanos() > timeout.getMinimumNanos();
   }
 
   private void changeHealth(Peer peer, boolean isHealthy) {

@@ -82,6 +82,11 @@ final class FragmentReplica implements StateMachine {
   }
 
   @Override
+  public boolean isIdle() {
+    return primary == null || primary.demand().isIdle();
+  }
+
+  @Override
   public boolean prepareHandOver() {
     return primary == null || primary.openWork().prepareHandOver();
   }

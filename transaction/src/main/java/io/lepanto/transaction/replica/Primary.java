@@ -3,6 +3,8 @@ package io.lepanto.transaction.replica;
 import io.lepanto.transaction.ProcedureHandler;
 import io.lepanto.transaction.protocol.Messages.Execute;
 import io.lepanto.transaction.protocol.Messages.Executed;
+import io.lepanto.transaction.protocol.Messages.Read;
+import io.lepanto.transaction.protocol.Messages.ReadAnswer;
 import io.lepanto.transaction.protocol.Messages.Step;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,7 +20,8 @@ record Primary(
     ReadService reads,
     BulkWriteService bulkWrites,
     Supervisor supervisor,
-    OpenWork openWork) {
+    OpenWork openWork,
+    KeyedDemand demand) {
 
   static Primary startTerm(Term term, SnapshotReader snapshots, ProcedureHandler handler) {
     ParticipantTable participants = new ParticipantTable(term);
@@ -35,17 +38,28 @@ record Primary(
         new ReadService(term, participants, barriers, snapshots, handler),
         new BulkWriteService(term, participants, snapshots),
         supervisor,
-        new OpenWork(term, participants));
+        new OpenWork(term, participants),
+        new KeyedDemand(term.getScheduler()));
   }
 
   CompletableFuture<Executed> executeRequest(Execute request) {
     openWork.admitRequest(request);
+    if (request.isFirst()
+        && request.procedure() != null
+        && !(request.step() instanceof Step.Continue)) {
+      demand.recordCommit();
+    }
     CompletableFuture<Executed> answer = commits.executeRequest(request);
     supervisor.recordContact(request.transactionId());
     if (request.step() instanceof Step.Prepare prepare) {
       supervisor.recordFragmentCount(request.transactionId(), prepare.fragmentCount());
     }
     return answer;
+  }
+
+  CompletableFuture<ReadAnswer> executeRead(Read request) {
+    demand.recordRead();
+    return reads.executeRead(request);
   }
 
   void endTerm() {

@@ -55,7 +55,7 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
   /** Starts to answer requests. */
   public void start() {
     registerHandler(Messages.EXECUTE, Primary::executeRequest);
-    registerHandler(Messages.READ, (primary, read) -> primary.reads().executeRead(read));
+    registerHandler(Messages.READ, Primary::executeRead);
     registerHandler(
         Messages.RESOLVE,
         (primary, resolve) -> primary.commits().resolveCommit(resolve.commitId()));

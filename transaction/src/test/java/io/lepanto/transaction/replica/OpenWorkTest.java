@@ -3,6 +3,7 @@ package io.lepanto.transaction.replica;
 import static io.lepanto.transaction.replica.ScenarioCluster.createAppend;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lepanto.simulation.SimulatedNode;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.replica.Ledger.RowId;
 import java.time.Duration;
@@ -10,14 +11,16 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What a change of fragment 0's primary does to open transactions. All times are simulated. */
 class OpenWorkTest {
+  private static final int NODE_COUNT = 6;
   private static final RowId ROW = new RowId(0, 0, 0);
   private static final RowId OTHER_ROW = new RowId(0, 1, 0);
 
-  private final ScenarioCluster cluster = new ScenarioCluster(1);
+  private final ScenarioCluster cluster = new ScenarioCluster(1, NODE_COUNT);
 
   @Test
   void failBackWaitsForOpenTransaction() {
@@ -93,6 +96,37 @@ class OpenWorkTest {
 
     cluster.awaitResult(retry.commit());
     assertThat(cluster.readWriters(3, ROW)).containsExactly(1);
+  }
+
+  @Test
+  void idleClusterThatOftenStallsKeepsItsRolesThroughALongerStall() {
+    stallAllNodesRepeatedly();
+    cluster.getNode(0).pause();
+    cluster.runFor(Duration.ofMillis(600));
+    assertThat(cluster.getPrimaryNodeId(0)).isZero();
+
+    cluster.runFor(Duration.ofMillis(300));
+    assertThat(cluster.getPrimaryNodeId(0)).isEqualTo(1);
+  }
+
+  @Test
+  void idleBackupDoesNotDelayFailoverOfAFragmentWithKeyedCommits() {
+    cluster.awaitResult(cluster.startCommit(3, createAppend(ROW, 1)));
+    stallAllNodesRepeatedly();
+    cluster.getNode(1).pause();
+
+    cluster.awaitWithin(Duration.ofMillis(450), cluster.startCommit(3, createAppend(ROW, 2)));
+  }
+
+  /** Raises the suspicion timeout to between 120 and 240 ms. */
+  private void stallAllNodesRepeatedly() {
+    List<SimulatedNode> nodes = IntStream.range(0, NODE_COUNT).mapToObj(cluster::getNode).toList();
+    for (int count = 0; count < 3; count++) {
+      nodes.forEach(SimulatedNode::pause);
+      cluster.runFor(Duration.ofMillis(70));
+      nodes.forEach(SimulatedNode::resume);
+      cluster.runFor(Duration.ofMillis(200));
+    }
   }
 
   private void failOver() {
