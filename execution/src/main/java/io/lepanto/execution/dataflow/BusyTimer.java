@@ -28,8 +28,7 @@ final class BusyTimer {
     }
   }
 
-  /** Returns the sum of the busy periods that have ended. */
   synchronized long getTotalNanos() {
-    return totalNanos;
+    return totalNanos + (busyDriverCount == 0 ? 0 : clock.getNanos() - startNanos);
   }
 }

@@ -5,6 +5,7 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.operator.RowSource;
 import io.lepanto.transaction.Transaction;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -75,12 +76,29 @@ final class GatewayLink {
 
   /** Returns the next result batch, or null once every task has succeeded. It is interruptible. */
   synchronized @Nullable RowBatch takeResult() {
-    while (failure == null && results.isEmpty() && summary == null) {
+    while (!isResultReady()) {
       awaitChange();
     }
     throwIfFailed();
     notifyAll();
     return results.poll();
+  }
+
+  /** Waits up to {@code timeout}, and returns whether {@link #takeResult} would not block. */
+  @SuppressWarnings("WaitNotInLoop") // The caller loops.
+  synchronized boolean awaitResult(Duration timeout) {
+    if (!isResultReady()) {
+      try {
+        wait(timeout.toMillis());
+      } catch (InterruptedException _) {
+        fail(createCancellation());
+      }
+    }
+    return isResultReady();
+  }
+
+  private boolean isResultReady() {
+    return failure != null || !results.isEmpty() || summary != null;
   }
 
   /** Records that every task has succeeded. */

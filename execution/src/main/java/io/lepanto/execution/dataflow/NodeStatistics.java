@@ -21,6 +21,7 @@ final class NodeStatistics {
     RUNTIME_FILTERED_ROWS("rows removed by runtime filters"),
     EXCHANGED_ROWS("rows exchanged"),
     EXCHANGED_BYTES("bytes exchanged"),
+    RECEIVED_ROWS("rows received"),
     SEND_BUFFER_BYTES("peak send buffer bytes"),
     RECEIVE_BUFFER_BYTES("peak receive buffer bytes"),
     SPILLED_BYTES("bytes spilled"),

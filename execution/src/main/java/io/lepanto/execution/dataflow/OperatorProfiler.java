@@ -86,6 +86,11 @@ final class OperatorProfiler implements ExchangeMonitor {
   }
 
   @Override
+  public void addReceivedRows(long rowCount) {
+    getCurrentOperator().addCount(Counter.RECEIVED_ROWS, rowCount);
+  }
+
+  @Override
   public void recordReceiveBuffer(long peakBytes) {
     getCurrentOperator().recordPeak(Counter.RECEIVE_BUFFER_BYTES, peakBytes);
   }

@@ -36,6 +36,7 @@ final class PlanStatistics {
             sumCounter(summaries, Counter.EXCHANGED_BYTES),
             sumCounter(summaries, Counter.SPILLED_BYTES),
             peakMemoryBytes,
+            sumCounter(summaries, Counter.RECEIVED_ROWS),
             busyNanos);
     return new TaskSummary(writtenRowCount, summaries, List.of(load));
   }

@@ -4,6 +4,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.dataflow.TaskMessages.ProgressRequest;
 import io.lepanto.execution.dataflow.TaskMessages.TaskDescriptor;
 import io.lepanto.execution.memory.MemoryPool;
 import io.lepanto.execution.operator.RowSource;
@@ -47,6 +48,12 @@ public final class QueryCoordinator {
   private static final Duration LONG_ATTEMPT = Duration.ofMillis(100);
 
   private static final int MAX_LONG_ATTEMPT_COUNT = 10;
+
+  /** How often a query without a result yet is checked for nodes that lag. */
+  private static final Duration LAG_CHECK_INTERVAL = Duration.ofMillis(500);
+
+  private static final Duration LAG_REPORT_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final int MAX_LAG_RERUN_COUNT = 2;
 
   private final NodeEnvironment environment;
   private final PlacementMap placementMap;
@@ -105,11 +112,15 @@ public final class QueryCoordinator {
     BooleanSupplier isRepeatable =
         () -> !usage.writesRows() && inputs.isEmpty() && !hasDeliveredRows.get();
     int longAttemptCount = 0;
+    int lagRerunCount = 0;
+    boolean avoidsStragglers =
+        usage == TableUsage.READS_DISTRIBUTED && request.options().avoidsStragglers();
+    // Without skew handling, a hot key would make its owner look slow.
+    boolean measuresNodes =
+        request.options().avoidsStragglers() && request.options().handlesSkew() && inputs.isEmpty();
     @Nullable Long deadlineNanos = null;
     while (true) {
       Placement placement = placementMap.getPlacement();
-      boolean avoidsStragglers =
-          usage == TableUsage.READS_DISTRIBUTED && request.options().avoidsStragglers();
       SortedMap<Integer, Double> sliceCosts =
           avoidsStragglers ? stragglers.getSliceCosts() : Collections.emptySortedMap();
       WorkAssignment assignment =
@@ -119,20 +130,31 @@ public final class QueryCoordinator {
       GatewayLink link = new GatewayLink(origin, transaction, inputs, assignment.nodeIds());
       deposedNodes.addAttempt(link, isRepeatable);
       try {
+        TaskDescriptor descriptor =
+            new TaskDescriptor(queryId, startMicros, request, handle, assignment);
         TaskSummary summary =
             runAttempt(
-                new TaskDescriptor(queryId, startMicros, request, handle, assignment),
+                descriptor,
                 link,
+                avoidsStragglers && measuresNodes && lagRerunCount < MAX_LAG_RERUN_COUNT,
                 batch -> {
                   hasDeliveredRows.set(true);
                   results.accept(batch);
                 });
-        // Without skew handling, a hot key would make its owner look slow.
-        if (avoidsStragglers && request.options().handlesSkew()) {
-          stragglers.recordQuery(assignment, summary.loads());
+        if (summary == null) {
+          lagRerunCount++;
+          continue;
+        }
+        if (measuresNodes) {
+          // The gateway of a write may have computed all its rows.
+          stragglers.recordQuery(
+              assignment,
+              summary.loads().stream()
+                  .filter(load -> !usage.writesRows() || load.nodeId() != environment.nodeId())
+                  .toList());
         }
         QueryProfile profile = new QueryProfile(request.plan(), summary);
-        profile.addSlowNodes(sliceCosts.keySet(), assignment);
+        profile.addSlowNodes(sliceCosts.keySet(), assignment, lagRerunCount);
         return new QueryResult(summary.writtenRowCount(), profile);
       } catch (DatabaseException failure) {
         if (!isNodeFailure(failure, usage, placement)) {
@@ -216,10 +238,15 @@ public final class QueryCoordinator {
                 .noneMatch(fragmentId -> placement.getReaderNodeIds(fragmentId).isEmpty()));
   }
 
-  private TaskSummary runAttempt(
-      TaskDescriptor descriptor, GatewayLink link, Consumer<RowBatch> results) {
+  /** Returns null if it has given up before the first row, to run again without slow nodes. */
+  private @Nullable TaskSummary runAttempt(
+      TaskDescriptor descriptor, GatewayLink link, boolean mayGiveUp, Consumer<RowBatch> results) {
     try {
       taskManager.startQuery(descriptor, link);
+      if (mayGiveUp && !awaitResultUnlessLagging(descriptor, link)) {
+        taskManager.cancelTask(descriptor.queryId());
+        return null;
+      }
       for (RowBatch batch = link.takeResult(); batch != null; batch = link.takeResult()) {
         results.accept(batch);
       }
@@ -228,6 +255,49 @@ public final class QueryCoordinator {
       throw failure;
     }
     return link.getSummary();
+  }
+
+  /** Returns true once {@code link} has a result, or false if a rerun should be faster. */
+  private boolean awaitResultUnlessLagging(TaskDescriptor descriptor, GatewayLink link) {
+    if (descriptor.assignment().nodeIds().size() < StragglerDetector.MIN_NODE_COUNT) {
+      return true;
+    }
+    LagDetector lags = new LagDetector(descriptor.assignment(), environment.clock().getNanos());
+    while (!link.awaitResult(LAG_CHECK_INTERVAL)) {
+      long requestNanos = environment.clock().getNanos();
+      CompletableFuture<TaskSummary> report =
+          taskManager.collectProgress(
+              new ProgressRequest(descriptor.queryId(), PROGRESS_TIMEOUT_MILLIS));
+      while (!report.isDone()) {
+        if (link.awaitResult(LAG_REPORT_POLL_INTERVAL)) {
+          return true;
+        }
+      }
+      if (!report.isCompletedExceptionally()
+          && excludeNodes(lags.findLaggingNodes(report.join().loads(), requestNanos), descriptor)) {
+        return link.awaitResult(Duration.ofMillis(1));
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether a rerun would take at least half the slices off each of {@code nodeIds}. */
+  private boolean excludeNodes(List<Integer> nodeIds, TaskDescriptor descriptor) {
+    if (nodeIds.isEmpty()) {
+      return false;
+    }
+    nodeIds.forEach(stragglers::excludeNode);
+    int[] currentCounts = descriptor.assignment().countSlicesByNode();
+    int[] nextCounts =
+        TableUsage.READS_DISTRIBUTED
+            .assignWork(
+                environment.nodeId(),
+                placementMap.getPlacement(),
+                descriptor.transaction(),
+                descriptor.request().options(),
+                stragglers.getSliceCosts())
+            .countSlicesByNode();
+    return nodeIds.stream().allMatch(nodeId -> 2 * nextCounts[nodeId] <= currentCounts[nodeId]);
   }
 
   private RunningQuery describeQuery(Task task, TaskSummary summary) {

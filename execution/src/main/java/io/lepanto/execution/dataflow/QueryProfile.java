@@ -33,13 +33,13 @@ public final class QueryProfile {
   }
 
   /** Records that {@code assignment} has moved slices away from {@code nodeIds}. */
-  void addSlowNodes(Collection<Integer> nodeIds, WorkAssignment assignment) {
+  void addSlowNodes(Collection<Integer> nodeIds, WorkAssignment assignment, int rerunCount) {
     if (!nodeIds.isEmpty()) {
       int[] sliceCounts = assignment.countSlicesByNode();
       slowNodes =
           nodeIds.stream()
               .map(nodeId -> "node %d has %d".formatted(nodeId, sliceCounts[nodeId]))
-              .collect(Collectors.joining(", "));
+              .collect(Collectors.joining(", ", "", "; reruns without them: " + rerunCount));
     }
   }
 

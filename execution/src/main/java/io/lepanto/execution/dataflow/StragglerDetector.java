@@ -20,7 +20,7 @@ import java.util.TreeMap;
  */
 final class StragglerDetector {
   /** The median of fewer nodes says little, and their neighbours have little room for more. */
-  private static final int MIN_NODE_COUNT = 6;
+  static final int MIN_NODE_COUNT = 6;
 
   private static final Duration MIN_MEDIAN_BUSY_TIME = Duration.ofMillis(10);
 
@@ -73,15 +73,12 @@ final class StragglerDetector {
   synchronized void recordQuery(WorkAssignment assignment, List<NodeLoad> loads) {
     int[] sliceCounts = assignment.countSlicesByNode();
     List<NodeLoad> samples = loads.stream().filter(load -> sliceCounts[load.nodeId()] > 0).toList();
-    double[] sliceNanos =
-        samples.stream()
-            .mapToDouble(load -> (double) load.busyNanos() / sliceCounts[load.nodeId()])
-            .sorted()
-            .toArray();
     if (samples.size() < MIN_NODE_COUNT) {
       return;
     }
-    double medianSliceNanos = sliceNanos[sliceNanos.length / 2];
+    double medianSliceNanos =
+        NodeLoad.computeMedian(
+            samples, load -> (double) load.busyNanos() / sliceCounts[load.nodeId()]);
     if (medianSliceNanos * SLICE_COUNT < (double) MIN_MEDIAN_BUSY_TIME.toNanos()) {
       return;
     }
@@ -96,6 +93,15 @@ final class StragglerDetector {
       estimate.logCost +=
           Math.min(Math.log(MAX_RISE_FACTOR), weight * (Math.log(cost) - estimate.logCost));
     }
+  }
+
+  /** Excludes a node for which a running query has had to wait, for about a minute. */
+  synchronized void excludeNode(int nodeId) {
+    Estimate estimate = estimates.computeIfAbsent(nodeId, _ -> new Estimate());
+    decayEstimate(estimate);
+    estimate.adoptedCost =
+        Math.max(Math.exp(estimate.logCost), MIN_EXCLUDED_COST * MIN_COST_CHANGE_FACTOR);
+    estimate.logCost = Math.log(estimate.adoptedCost);
   }
 
   /** Returns the cost of a slice on each slow node, by node id. It is 1 on all others. */

@@ -134,7 +134,9 @@ final class TaskContext implements OperatorContext, AutoCloseable {
   }
 
   private void awaitTurn() {
-    queueEntry.awaitTurn(this::throwIfAborted);
+    if (!queueEntry.tryStartBatch()) {
+      profiler.runWait(() -> queueEntry.awaitTurn(this::throwIfAborted));
+    }
     pacer.pauseIfDue();
   }
 

@@ -123,7 +123,8 @@ final class TaskManager {
     return Optional.ofNullable(tasks.get(queryId));
   }
 
-  private CompletableFuture<TaskSummary> collectProgress(ProgressRequest request) {
+  /** Returns what the subtree of this node's task has done. It fails if that task has ended. */
+  CompletableFuture<TaskSummary> collectProgress(ProgressRequest request) {
     return findTask(request.queryId())
         .map(task -> task.collectProgress(request.timeoutMillis()))
         .orElseGet(() -> CompletableFuture.failedFuture(GatewayLink.createCancellation()));

@@ -5,6 +5,8 @@ public interface ExchangeMonitor {
   /** Records what one exchange sent to other nodes. */
   void addSentData(long rowCount, long byteCount);
 
+  void addReceivedRows(long rowCount);
+
   /** Records the most bytes that one exchange had granted or queued for receiving. */
   void recordReceiveBuffer(long peakBytes);
 

@@ -245,6 +245,7 @@ final class ExchangeReceiver {
         spareBatches.add(page.rows());
       }
     }
+    monitor.addReceivedRows(target.getRowCount());
     return true;
   }
 

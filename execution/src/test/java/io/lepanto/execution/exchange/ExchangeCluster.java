@@ -24,6 +24,9 @@ final class ExchangeCluster {
     public void addSentData(long rowCount, long byteCount) {}
 
     @Override
+    public void addReceivedRows(long rowCount) {}
+
+    @Override
     public void recordReceiveBuffer(long peakBytes) {
       receiveBytes.accumulateAndGet(peakBytes, Math::max);
     }
