@@ -41,6 +41,7 @@ public final class AdmissionController {
   private final AtomicLong periodStartNanos;
 
   private final List<RateLimiter> limiters = new CopyOnWriteArrayList<>();
+  private final LoadRate loadRate;
   private volatile double cpuShare = 1;
 
   private volatile long failoverPauseEndNanos;
@@ -52,6 +53,7 @@ public final class AdmissionController {
 
   public AdmissionController(Clock clock) {
     this.clock = clock;
+    loadRate = new LoadRate(clock);
     windowStartNanos = clock.getNanos();
     periodStartNanos = new AtomicLong(windowStartNanos);
     failoverPauseEndNanos = windowStartNanos - FAILOVER_PAUSE_INTERVAL_NANOS;
@@ -93,6 +95,7 @@ public final class AdmissionController {
     for (RateLimiter limiter : limiters) {
       limiter.scaleOrdinaryRate(chooseFactor(areCommitsLate));
     }
+    loadRate.adjustLimit(IS_ENABLED ? commitCount : 0, areCommitsLate);
     totalCommitNanos = 0;
     commitCount = 0;
     if (clock.getNanos() - windowStartNanos >= MINIMUM_WINDOW_NANOS) {
@@ -126,6 +129,10 @@ public final class AdmissionController {
     return (double) phaseNanos < cpuShare * (double) DUTY_PERIOD_NANOS
         ? 0
         : DUTY_PERIOD_NANOS - phaseNanos;
+  }
+
+  LoadRate getLoadRate() {
+    return loadRate;
   }
 
   private static double chooseFactor(boolean isLate) {

@@ -20,6 +20,16 @@ public final class Pacer {
     lastYieldNanos = clock.getNanos();
   }
 
+  /**
+   * Called before a bulk load parses {@code byteCount} bytes. It blocks for the {@link LoadRate}.
+   */
+  public void pauseForLoad(long byteCount) {
+    long pauseNanos = admission.getLoadRate().reserveBytes(byteCount);
+    if (pauseNanos > 0) {
+      LockSupport.parkNanos(pauseNanos);
+    }
+  }
+
   /** Called between batches, at least about once a millisecond. It may block for a few. */
   @SuppressWarnings("ThreadPriorityCheck") // Yielding is the only way to share a carrier.
   public void pauseIfDue() {

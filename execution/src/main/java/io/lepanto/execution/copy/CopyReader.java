@@ -70,6 +70,7 @@ public final class CopyReader implements RowSource {
       BlockParser parser = new BlockParser(tableName, format);
       RecordBlock block = new RecordBlock();
       while ((blockIndex = readBlock(block, consumers)) != Long.MAX_VALUE) {
+        pacer.pauseForLoad(block.offsets[block.recordCount]);
         emitBatch(parser.parseBlock(block), block, consumer);
         pacer.pauseIfDue();
       }

@@ -76,7 +76,7 @@ public final class Dataset {
 
   /** Passes each block of {@code range} to {@code consumer}, in one reused batch. */
   public void generateBlocks(BlockRange range, Consumer<PurchaseBatch> consumer) {
-    HistoryBatcher batcher = new HistoryBatcher(this, true, consumer);
+    HistoryBatcher batcher = new HistoryBatcher(this, null, consumer);
     for (int blockIndex = range.start(); blockIndex < range.end(); blockIndex++) {
       listPurchases(new BlockRange(blockIndex, blockIndex + 1), batcher);
       batcher.flushBatch();

@@ -50,8 +50,7 @@ public enum GeneratedTable {
 
   /** Writes a history table's rows of {@code purchases}, in key order. */
   public void writeRows(Dataset dataset, PurchaseList purchases, RowWriter writer) {
-    HistoryBatcher batcher =
-        new HistoryBatcher(dataset, this == TICKETS, createBatchWriter(dataset, writer));
+    HistoryBatcher batcher = new HistoryBatcher(dataset, this, createBatchWriter(dataset, writer));
     purchases.forEachPurchase(batcher);
     batcher.flushBatch();
   }

@@ -3,6 +3,7 @@ package io.lepanto.workload.data;
 import io.lepanto.workload.data.SeededRandom.Stream;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Generates history purchases, in ascending order, into one reused batch. A purchase's contents
@@ -12,7 +13,7 @@ final class HistoryBatcher implements PurchaseList.Visitor {
   private static final int PLANTED_TICKET_STEP = 11;
 
   private final Dataset dataset;
-  private final boolean needsNumbers;
+  private final @Nullable GeneratedTable onlyTable;
   private final Consumer<PurchaseBatch> consumer;
   private final PurchaseBatch batch =
       new PurchaseBatch(Dataset.BLOCK_TICKETS, Dataset.BLOCK_TICKETS);
@@ -23,10 +24,11 @@ final class HistoryBatcher implements PurchaseList.Visitor {
   private long drawEnd;
   private double secondsPerTicket;
 
-  /** Without {@code needsNumbers}, the numbers of all tickets are 0, which saves half the work. */
-  HistoryBatcher(Dataset dataset, boolean needsNumbers, Consumer<PurchaseBatch> consumer) {
+  /** Given {@code onlyTable}, the costly fields of the other history table are left unspecified. */
+  HistoryBatcher(
+      Dataset dataset, @Nullable GeneratedTable onlyTable, Consumer<PurchaseBatch> consumer) {
     this.dataset = dataset;
-    this.needsNumbers = needsNumbers;
+    this.onlyTable = onlyTable;
     this.consumer = consumer;
     random = new SeededRandom(dataset.getParameters().seed());
     plantedNumbers = dataset.getDraws().getPlantedNumbers();
@@ -40,7 +42,10 @@ final class HistoryBatcher implements PurchaseList.Visitor {
       flushBatch();
     }
     random.seekTo(Stream.HISTORY_PURCHASES, purchaseId);
-    int terminalId = dataset.getRetailers().sampleTerminalId(random);
+    int terminalId =
+        onlyTable == GeneratedTable.TICKETS
+            ? Retailers.skipTerminalId(random)
+            : dataset.getRetailers().sampleTerminalId(random);
     long soldAtSeconds =
         Draws.getClosingSeconds(drawId - 1) + (long) ((position - drawStart) * secondsPerTicket);
     batch.addPurchase(
@@ -49,7 +54,7 @@ final class HistoryBatcher implements PurchaseList.Visitor {
         terminalId,
         dataset.getPlayers().samplePlayerId(random),
         TimeUnit.SECONDS.toMicros(soldAtSeconds));
-    dataset.addTickets(batch, ticketCount, needsNumbers, random);
+    dataset.addTickets(batch, ticketCount, onlyTable != GeneratedTable.PURCHASES, random);
     if (drawId == Draws.CLOSING_DRAW
         && position - drawStart < (long) plantedNumbers.length * PLANTED_TICKET_STEP) {
       plantNumbers((int) (position - drawStart), ticketCount);

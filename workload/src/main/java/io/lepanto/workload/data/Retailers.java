@@ -55,6 +55,12 @@ public final class Retailers {
         : SeededRandom.hashToRange(seed, Stream.TERMINALS, terminalId, RETAILER_COUNT) + 1;
   }
 
+  /** Advances {@code random} as {@link #sampleTerminalId} does, and returns some valid id. */
+  static int skipTerminalId(SeededRandom random) {
+    random.nextLong(); // The alias table has every terminal, so a sample takes one value.
+    return 1;
+  }
+
   int sampleTerminalId(SeededRandom random) {
     return terminalRanks.sampleRank(random) * SCATTER_PRIME % TERMINAL_COUNT + 1;
   }
