@@ -6,6 +6,7 @@ import io.lepanto.execution.operator.RowBuffer;
 import io.lepanto.execution.operator.RowSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -16,7 +17,7 @@ import java.util.function.Supplier;
 final class PrefetchedRows {
   private final TaskContext context;
   private final RowBuffer buffer;
-  private final long weightLimit;
+  private final LongPredicate isOverLimit;
   private final AtomicLong bufferedWeight = new AtomicLong();
   private final AtomicLong bufferedRowCount = new AtomicLong();
   private final CompletableFuture<Boolean> limitReached = new CompletableFuture<>();
@@ -28,9 +29,15 @@ final class PrefetchedRows {
    * is in the unit of {@link JoinCosts#weighRows}. Only the walk of the plan may call it.
    */
   PrefetchedRows(TaskContext context, RowSource source, RowBuffer buffer, long weightLimit) {
+    this(context, source, buffer, weight -> weight > weightLimit);
+  }
+
+  /** Stops at the buffered weight for which {@code isOverLimit} turns true. It must stay true. */
+  PrefetchedRows(
+      TaskContext context, RowSource source, RowBuffer buffer, LongPredicate isOverLimit) {
     this.context = context;
     this.buffer = buffer;
-    this.weightLimit = weightLimit;
+    this.isOverLimit = isOverLimit;
     completion =
         context.startBackgroundDriver(
             () -> source.produce(Gate::new),
@@ -73,7 +80,7 @@ final class PrefetchedRows {
 
     @Override
     public void accept(RowBatch batch) {
-      if (isBuffering && bufferedWeight.get() > weightLimit) {
+      if (isBuffering && isOverLimit.test(bufferedWeight.get())) {
         isBuffering = false;
         target.finish();
         limitReached.complete(true);

@@ -70,7 +70,10 @@ final class TopGroupPruner {
     RowBuffer sample = createBuffer();
     PrefetchedRows prefetched =
         new PrefetchedRows(
-            context, input.mapBatches(() -> sampler::sampleRows), sample, SAMPLE_WEIGHT);
+            context,
+            input.mapBatches(() -> sampler::sampleRows),
+            sample,
+            weight -> weight > SAMPLE_WEIGHT || sampler.hasEnded());
     RowSource rows =
         prefetched.isComplete() ? Redistributor.produceOnce(sample) : prefetched.getRows();
     boolean expectsGain = prefetched.getWeight() > SAMPLE_WEIGHT / 2 && sampler.predictGain();

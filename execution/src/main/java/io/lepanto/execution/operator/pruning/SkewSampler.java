@@ -5,7 +5,7 @@ import io.lepanto.common.vector.RowBatch;
 /**
  * Predicts from a node's first rows whether pruning pays: the groups must be too many for
  * pre-aggregation, and enough keys must each have far more rows than a typical bucket. A wrong
- * prediction only costs time. Thread-safe.
+ * prediction only costs time. The sample ends early once a gain is unlikely. Thread-safe.
  */
 public final class SkewSampler {
   /** Each bucket has 2 to this power counters, so that a counter is close to one key's count. */
@@ -14,14 +14,24 @@ public final class SkewSampler {
   /** About 45,000 groups fill this many buckets. */
   private static final int MIN_USED_BUCKET_COUNT = Buckets.COUNT / 2;
 
+  /** Wider rows make the sample too short for a prediction, and are costly to buffer. */
+  private static final int MAX_MEAN_ROW_BYTES = 128;
+
+  /** After this many rows, a sample with few keys or with no repeated keys ends early. */
+  private static final int EARLY_ROW_COUNT = 1 << 16;
+
+  /** So early, a counter hardly ever reaches this value by collisions alone. */
+  private static final int EARLY_FREQUENT_ROW_COUNT = 5;
+
   private final int groupLimit;
   private final Buckets counterIndexes;
   private final Contributions contributions;
   private final byte[] counters = new byte[Buckets.COUNT << COUNTER_BIT_COUNT];
 
-  /** If a sample has an infinite contribution, many bounds of the whole input will be infinite. */
-  private boolean hasUnboundedRow;
-
+  private long sampledRowCount;
+  private long sampledBytes;
+  private int usedCounterCount;
+  private int frequentCounterCount;
   private volatile boolean hasEnded;
 
   public SkewSampler(GroupRanking ranking) {
@@ -38,8 +48,16 @@ public final class SkewSampler {
     return batch;
   }
 
+  /** Returns whether further rows cannot change the prediction. */
+  public boolean hasEnded() {
+    return hasEnded;
+  }
+
   /** Ends the sample, and returns whether pruning is likely to remove most rows. */
   public synchronized boolean predictGain() {
+    if (hasEnded) {
+      return false;
+    }
     hasEnded = true;
     int[] bucketCountsByRowCount = new int[(Byte.MAX_VALUE << COUNTER_BIT_COUNT) + 1];
     for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
@@ -50,7 +68,7 @@ public final class SkewSampler {
       bucketCountsByRowCount[rowCount]++;
     }
     int usedBucketCount = Buckets.COUNT - bucketCountsByRowCount[0];
-    if (usedBucketCount < MIN_USED_BUCKET_COUNT || hasUnboundedRow) {
+    if (usedBucketCount < MIN_USED_BUCKET_COUNT) {
       return false;
     }
     int medianRowCount = 0;
@@ -67,9 +85,24 @@ public final class SkewSampler {
   private synchronized void countRows(RowBatch batch) {
     int[] indexes = counterIndexes.assignBuckets(batch);
     double[] values = contributions.computeContributions(batch);
+    // If a sample has an infinite contribution, many bounds of the whole input will be infinite.
+    boolean hasUnboundedRow = false;
     for (int row = 0; row < batch.getRowCount(); row++) {
-      counters[indexes[row]] = (byte) Math.min(Byte.MAX_VALUE, counters[indexes[row]] + 1);
+      int count = counters[indexes[row]] + 1;
+      counters[indexes[row]] = (byte) Math.min(Byte.MAX_VALUE, count);
+      usedCounterCount += count == 1 ? 1 : 0;
+      frequentCounterCount += count == EARLY_FREQUENT_ROW_COUNT ? 1 : 0;
       hasUnboundedRow |= values[row] == Double.POSITIVE_INFINITY;
+    }
+    sampledRowCount += batch.getRowCount();
+    sampledBytes += batch.getSizeInBytes();
+    boolean lacksKeys =
+        usedCounterCount < EARLY_ROW_COUNT / 8
+            || frequentCounterCount < Math.ceilDiv(groupLimit, 8);
+    if (hasUnboundedRow
+        || sampledBytes > MAX_MEAN_ROW_BYTES * Math.max(sampledRowCount, RowBatch.TARGET_ROW_COUNT)
+        || (sampledRowCount >= EARLY_ROW_COUNT && lacksKeys)) {
+      hasEnded = true;
     }
   }
 }
