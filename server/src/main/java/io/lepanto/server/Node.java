@@ -89,6 +89,7 @@ public final class Node implements AutoCloseable {
             credentials.clusterSecret(),
             tls,
             limits.getNetworkBytesPerSecond());
+    network.setMinimumTimeout(limits.getReplicationOptions().suspicionTimeout());
     LocalDisk disk = new LocalDisk(configuration.dataDirectory(), limits.getDiskBytesPerSecond());
     environment = runtime.createEnvironment(network, disk);
     NetworkRpc rpc = new NetworkRpc(environment);

@@ -13,6 +13,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -43,6 +44,7 @@ public final class NettyNetwork implements Network {
   private final AtomicReferenceArray<@Nullable OutboundConnection> outboundConnections;
   private final AtomicReferenceArray<@Nullable Channel> inboundChannels;
   private volatile List<InetSocketAddress> addresses;
+  private volatile Duration minimumTimeout = Duration.ZERO;
   private volatile @Nullable Listener listener;
   private volatile @Nullable Channel serverChannel;
 
@@ -100,6 +102,18 @@ public final class NettyNetwork implements Network {
             .bind(address.getHostString(), address.getPort())
             .syncUninterruptibly()
             .channel();
+  }
+
+  /**
+   * Makes later connections outlast a delay of {@code timeout}. A closed connection counts as a
+   * failure at once, so none should give up before its node would be suspected.
+   */
+  public void setMinimumTimeout(Duration timeout) {
+    minimumTimeout = timeout;
+  }
+
+  Duration getMinimumTimeout() {
+    return minimumTimeout;
   }
 
   /** Stops accepting connections, which the threads of a closing runtime could not serve. */

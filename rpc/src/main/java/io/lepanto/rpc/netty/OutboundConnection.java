@@ -272,7 +272,9 @@ final class OutboundConnection {
   /** The more pairs of nodes, the likelier that one is slow, and closing it aborts every query. */
   private int scaleTimeout(int timeoutMillis) {
     return Math.clamp(
-        (long) TIMEOUT_MILLIS_PER_NODE * network.getNodeCount(),
+        Math.max(
+            network.getMinimumTimeout().toMillis(),
+            (long) TIMEOUT_MILLIS_PER_NODE * network.getNodeCount()),
         timeoutMillis,
         UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS);
   }
