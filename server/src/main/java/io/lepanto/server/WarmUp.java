@@ -26,6 +26,7 @@ final class WarmUp implements AutoCloseable {
   private static final int REQUESTS_PER_GLOBAL_STATEMENT = 250;
   private static final int ROUNDS_PER_LOGIN = 8;
   private static final int ORDERS_PER_REJECTION = 40;
+  private static final int ROUNDS_PER_LOAD = 30;
   private static final int BUDGET_COUNT = 64;
   private static final int NODE_MEMORY_MEGABYTES = 48;
 
@@ -151,6 +152,12 @@ final class WarmUp implements AutoCloseable {
     long startNanos = System.nanoTime();
     do {
       sendRound();
+      if (roundCount % ROUNDS_PER_LOAD == 1 && cluster.isInSync()) {
+        try (LoopbackClient loader = new LoopbackClient(cluster.getClientPort(0))) {
+          loader.logIn(SessionManager.USER_NAME, cluster.getPassword());
+          WarmUpLoad.loadTable(loader, random);
+        }
+      }
       readRound();
       if (++roundCount % ROUNDS_PER_LOGIN == 0) {
         reconnectClient(random.nextInt(MAIN_GATEWAY_CLIENT_COUNT));

@@ -27,6 +27,7 @@ import java.util.List;
 public final class LoopbackClient implements AutoCloseable {
   private static final int PROTOCOL_VERSION = 3 << 16;
   private static final int READ_TIMEOUT_MILLIS = 10_000;
+  private static final int COPY_MESSAGE_BYTES = 64 << 10;
   private static final ScramMechanism MECHANISM = ScramVerifier.MECHANISM;
 
   private final Socket socket;
@@ -65,6 +66,20 @@ public final class LoopbackClient implements AutoCloseable {
     writeStrings(sql);
     writeMessage('Q');
     return readUntilReady();
+  }
+
+  /** Runs a COPY FROM STDIN with the remainder of {@code data}. */
+  public void runCopy(String sql, ByteBuffer data) throws IOException {
+    writeStrings(sql);
+    writeMessage('Q');
+    while (data.hasRemaining()) {
+      byte[] message = new byte[Math.min(COPY_MESSAGE_BYTES, data.remaining())];
+      data.get(message);
+      body.write(message);
+      writeMessage('d');
+    }
+    writeMessage('c');
+    readUntilReady();
   }
 
   public void addParse(String statementName, String sql) throws IOException {
