@@ -1,0 +1,60 @@
+# Draw night on one-core machines
+
+## Problem
+
+The target is 256 machines with one core each. On 16 of them the first draw night took 80 s, and sales alone had a p99 of 85 ms.
+On 64 it did not finish at all.
+
+All figures are from virtual machines with one core and 4 GiB, disks capped at 200 MB/s, links at 1 Gbit/s, TLS, 78 million tickets
+and 59 purchases/s for each node. Each is one run. The machines' speed differs by a factor of two, and changes within minutes.
+
+## What these machines can do
+
+| Probe, on idle machines | Median | p99 |
+| --- | --- | --- |
+| Round trip of 6 KB | 1.5 to 2.6 ms | 4 to 8 ms |
+| 8 KB overwritten and synced | 0.4 to 0.9 ms | 1 to 6 ms |
+| Lateness of a real-time thread, idle | 0.1 ms | 0.2 ms |
+| The same while the core is full and the network busy | 0.1 ms | 24 to 27 ms |
+
+- A purchase needs three round trips and a sync, so its floor is about 8 ms, and 14 ms at the p99. Four warm nodes with sales
+  alone gave 9 to 10 ms and 20 to 25 ms. A p99 of 20 ms during a report is out of reach here.
+- The network is a tunnel on the same core. One packet in and one out cost about 0.5 ms of it.
+- The host counts its own work for a machine against that machine's core. A full core therefore stops for up to 30 ms at a time,
+  which no priority inside the machine can prevent.
+- Sales and heartbeats take 50 to 60% of the median core: 17% for the tunnel, 11% for the event loop, 7 to 11% for syncs, and
+  the rest for interrupts. On the slowest tenth of the machines they take over 90%.
+
+The report needs about 3 s of operator time on each node, and as much again for packets and reads. With 40% of a core that is
+15 s if all nodes are equal, and over 100 s on a node that has 5% left. So the slowest node decides.
+
+## Settings that did not help
+
+Four clusters of four nodes, at the same time. The times are the first and the second report after a restart, with sales.
+
+| Setting | Reports | Purchase p99 | Maximum |
+| --- | --- | --- | --- |
+| Defaults | 36, 16 s | 61, 64 ms | 111 ms |
+| No throttle; queries, compiler and transport under `SCHED_IDLE` | 41, 31 s | 68, 127 ms | 393 ms |
+| No throttle; the same threads at nice 10 | 74, 25 s | 102, 64 ms | 295 ms |
+| No throttle, `SCHED_IDLE` and ZGC | 71, 44 s | 92, 75 ms | 312 ms |
+| Only the quick compiler; sales alone | | 112 to 121 ms | 331 ms |
+
+Without sales, all four took 12 to 14 s and then 9 to 11 s. The guess had been that thread priorities set the tail.
+
+## What broke on 64 machines
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| With sales alone, one fragment was refused for 100 s although both its nodes were up. | A slow node missed its heartbeats. Every terminal that was refused then logged in to that node and its neighbour, which took their last CPU time. | Terminals try only home nodes that the refusal reports as down. |
+| An idle node used 29% of its core. | It sent 217 heartbeats a second, and acknowledged as many. | Nearby nodes hear from it every 200 ms, distant ones 17 times a second in all, partners less often while the timeout is raised, and TCP acknowledges every second heartbeat. An idle node then used 17%, and its TCP segments fell from 2,100 to 1,100 a second. |
+| The report had not ended after 3 minutes, with the median core 40% idle. | At the floor a query may run for 0.6 ms in every 4. A busy core woke the thread after that part had passed, so it ran one batch in each period. | The period starts when the thread resumes. Not measured alone. |
+| The settlement took 59 s. | One machine lost a third of its time to its host, and failed over every 10 s. Each failover aborted the `INSERT`. | A node that keeps stalling stays out for up to 32 s, and the retry of a long transaction raises the timeout. With the first of these, the settlement took 18 s. |
+| The neighbour of a dead node spent 6% of its core on the watchdog thread. | It opened a connection for every heartbeat. | Attempts back off to five a second. |
+| Five minutes after each start, up to 73% of the core went to background threads. | The scrub read all files at full speed. | It is spread over half its interval. |
+| Syncs took 11% of the core. | A growing log file makes each sync commit the file system's journal. | A slow log pre-fills its files: 7%. |
+| `watched_purchases` took 46 s, and 3.5 s on the median node. | Tasks run in lockstep. | [Stragglers](stragglers.md) |
+| `top_spenders` took 24 to 28 s, with the throttle off. | Each node shipped 110 MB. A fixed credit of 1 MiB gained only 15%. | [Pruning](top-n-aggregation.md) |
+
+With everything above but the pruning, the retry's timeout and the rerun of a query without its stragglers, a verified night on 64
+machines had a result time of 159 s, a p99 of 126 ms and a maximum of 1.7 s.
