@@ -39,3 +39,22 @@ Against PostgreSQL ([figures](../docs/benchmarks.md#keys-contention-and-steady-s
 a fifth of it. A row of five columns is still about 15 chunks where PostgreSQL reads two pages, and a cold read runs three times: on
 the event loop until the first miss, in the background, and on the event loop again. What would help and was not built: smaller key
 pages, passing the background result to lock-free readers, and reading from the page cache on the event loop with `RWF_NOWAIT`.
+
+**Reading the page cache on the event loop.** `preadv2` with `RWF_NOWAIT` returns what Linux has in memory and never waits, so a read
+that misses the block cache now runs once, on the loop. Chunks are 4 KiB, adjacent ones share a call, and they enter the block cache only while it
+is half empty. `mmap` was rejected, because a miss would block the loop. The benchmark is that of `uuid-read`, one run each:
+
+| Change | Reads a second | CPU for each |
+| --- | --- | --- |
+| Before, at a much higher load of the host | 7,536 | 649 µs |
+| Page cache on the loop, 15 s after the load, with compaction still taking 31% | 29,799 | 241 µs |
+| Also a search of string keys row by row instead of decoding the page; 30 s after the load | 32,212 | 126 µs |
+
+The last row's gain includes the end of compaction and other changes to the gateway. In the second row's profile storage took 28% of the CPU, and
+two fifths of that was the system calls and their copies. A row that is not in the page cache still costs about a dozen device reads in sequence, where a B-tree
+needs one or two. A row-oriented copy would fix that, at twice the space; it was not built.
+
+**Reads larger than the cache.** A lock-free read of many keys was repeated from the start after each cold block, and never ended if the blocks
+evicted each other. Keeping results is valid only if the rows cannot change, and a fixed timestamp is not enough: a prepared transaction may still commit
+below it. So the read also remembers what was prepared, and starts afresh if one of those that wrote its keys ends. Watching every commit
+instead would have starved a read of a range that is written all the time. `ColdReadTest` times out without the change.

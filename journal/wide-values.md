@@ -45,3 +45,12 @@ still reuse pre-filled files.
 
 [commit-path.md](commit-path.md) has the measurement. The cost is on reads: receipts lie in commit order, not key order, so a scan
 of that column makes one system call for each value, where it used to read a run of them at once.
+
+## At terabytes
+
+`bin/bench-width` showed one file for every 13 MB of receipts. At the target's 312 GB a node that is 24,000 files, each of which stayed open,
+against a usual limit of 20,000 descriptors or fewer. Larger files would only move the limit, so files are now closed and reopened on demand.
+The search for sparse value files ran on the event loop at every advance of the horizon, and now runs only when the segments change.
+
+The scrub read at full speed, which took up to 73% of a one-core machine, and held a lease that kept deleted files for its whole pass. It now spreads
+256 KiB steps over half its interval, uses at most a fifth of the time, and holds a lease only for a step.

@@ -95,7 +95,10 @@ public interface FragmentStore {
    */
   CompletableFuture<StoreCheckpoint> createCheckpoint(long logIndex, byte[] attachment);
 
-  /** Verifies every checksum in the background; yields the bytes read, or fails with XX001. */
+  /**
+   * Verifies every checksum in the background, over about {@code duration} or at full speed if that
+   * is zero. Yields the bytes read, or fails with XX001.
+   */
   CompletableFuture<Long> verifyChecksums(Duration duration);
 
   StoreMetrics getMetrics();
