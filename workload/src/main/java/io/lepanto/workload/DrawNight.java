@@ -110,6 +110,9 @@ public final class DrawNight {
     if (hasPhase(Phase.PREPARE)) {
       printStep("Settling draw 39");
       loader.prepareTables();
+      if (database instanceof ServerDatabase servers) {
+        servers.prepareRoles();
+      }
     }
   }
 

@@ -47,6 +47,14 @@ public final class ServerDatabase implements Database {
         : this;
   }
 
+  /** Creates the workload's roles on Lepanto, which their first logins would do otherwise. */
+  public void prepareRoles() throws SQLException, InterruptedException {
+    if (dialect == Dialect.LEPANTO) {
+      roles.prepareLogin(WorkloadRoles.TERMINAL);
+      roles.prepareLogin(WorkloadRoles.ANALYST);
+    }
+  }
+
   public ClusterEndpoints getEndpoints() {
     return endpoints;
   }

@@ -33,6 +33,9 @@ record WorkloadRoles(ClusterEndpoints endpoints) {
   private static final Pattern LOGIN_PARAMETER =
       Pattern.compile("(?<=[?&])(user|password)=[^&]*&?");
   private static final String INVALID_PASSWORD = "28P01";
+  private static final String INSUFFICIENT_PRIVILEGE = "42501";
+  private static final String PRIVILEGE_PROBE =
+      "SELECT purchase_id FROM purchases WHERE purchase_id = 0";
 
   /** Returns the endpoints of a role. The workload's tables must exist. */
   ClusterEndpoints prepareLogin(String roleName) throws SQLException, InterruptedException {
@@ -46,8 +49,6 @@ record WorkloadRoles(ClusterEndpoints endpoints) {
     if (!"on".equals(session.getParameterStatus("is_superuser"))) {
       return endpoints;
     }
-    Database.executeStatements(
-        connection, List.of(String.join(";\n", WorkloadSql.getRoleStatements())));
     String password = derivePassword(roleName);
     List<String> urls =
         endpoints.getNodeUrls().stream()
@@ -57,7 +58,10 @@ record WorkloadRoles(ClusterEndpoints endpoints) {
         new ClusterEndpoints(urls, endpoints.getProperties())
             .withProperty("user", roleName)
             .withProperty("password", password);
-    if (!canLogIn(login)) {
+    // Concurrent changes of the catalog abort each other, so only the first process makes them.
+    if (!isPrepared(login)) {
+      Database.executeStatements(
+          connection, List.of(String.join(";\n", WorkloadSql.getRoleStatements())));
       session.alterUserPassword(roleName, password.toCharArray(), null);
     }
     return login;
@@ -79,12 +83,20 @@ record WorkloadRoles(ClusterEndpoints endpoints) {
     }
   }
 
-  private static boolean canLogIn(ClusterEndpoints login) throws SQLException {
-    try {
-      openClient(login).close();
-      return true;
+  /** One privilege stands for all, because one transaction grants them. */
+  private static boolean isPrepared(ClusterEndpoints login) throws SQLException {
+    try (TerminalClient client = openClient(login)) {
+      return client.runQuery(
+          connection -> {
+            Database.executeStatements(connection, List.of(PRIVILEGE_PROBE));
+            return true;
+          });
+    } catch (InterruptedException error) {
+      Thread.currentThread().interrupt();
+      throw new SQLException("the check of a role was interrupted", error);
     } catch (SQLException error) {
-      if (INVALID_PASSWORD.equals(error.getSQLState())) {
+      if (INVALID_PASSWORD.equals(error.getSQLState())
+          || INSUFFICIENT_PRIVILEGE.equals(error.getSQLState())) {
         return false;
       }
       throw error;
