@@ -3,8 +3,8 @@ package io.lepanto.execution.dataflow;
 /**
  * Compares the ways to bring the inputs of a join together, by the work of one node. Sizes are
  * weights, and the unit of cost is to repartition a weight of one. Every node handles all of a
- * broadcast input, but only its share of a repartitioned one, and a row costs about the same either
- * way. See journal/join-distribution.md.
+ * broadcast input, but only its share of a repartitioned one. A row costs about the same either
+ * way, until the broadcast table outgrows the processor's cache. See journal/join-distribution.md.
  *
  * @param buildWeight the build side over all nodes
  * @param movesBuild whether a repartition would move the build side, and so for the probe side
@@ -19,6 +19,11 @@ record JoinCosts(
     long memoryLimitBytes) {
   /** Hashing, routing and a table entry cost about as much as this many bytes of a row. */
   private static final int ROW_OVERHEAD_BYTES = 16;
+
+  /** The probes of a larger hash table miss the cache, so the excess counts this many times. */
+  static final long MAX_CACHED_WEIGHT = 4 << 20;
+
+  private static final int UNCACHED_COST_FACTOR = 4;
 
   /** The shares of the query's memory for a broadcast input and for buffered probe rows. */
   private static final int BROADCAST_MEMORY_DIVISOR = 4;
@@ -92,6 +97,7 @@ record JoinCosts(
   /** Reporting each right row once takes a second exchange and further joins. */
   private static double getBroadcastCost(JoinCriteria oriented, long rightWeight) {
     int passCount = oriented.isRightOuter() ? 4 : oriented.type().tracksRightMatches() ? 2 : 1;
-    return passCount * (double) rightWeight;
+    long uncachedWeight = Math.max(0, rightWeight - MAX_CACHED_WEIGHT);
+    return passCount * (double) rightWeight + (UNCACHED_COST_FACTOR - 1) * (double) uncachedWeight;
   }
 }

@@ -25,6 +25,11 @@ final class JoinExecutor {
   /** A build side is broadcast at once if each node scans this many rows for each of its rows. */
   private static final int NEGLIGIBLE_BUILD_RATIO = 128;
 
+  /**
+   * The same for a build side that fits the cache, whose shared filter would cost about as much.
+   */
+  private static final int NEGLIGIBLE_CACHED_BUILD_RATIO = 24;
+
   /** An input with fewer rows is not searched for hot keys. */
   private static final long MIN_SKEWED_ROW_COUNT = 4096;
 
@@ -119,8 +124,12 @@ final class JoinExecutor {
       return setting == JoinDistribution.BROADCAST;
     }
     Measurement size = build.getSize();
+    int ratio =
+        build.getWeight() <= JoinCosts.MAX_CACHED_WEIGHT
+            ? NEGLIGIBLE_CACHED_BUILD_RATIO
+            : NEGLIGIBLE_BUILD_RATIO;
     return size.hasRows()
-        || (size.rowCount() * NEGLIGIBLE_BUILD_RATIO <= build.getProbeScanRowCount() / nodeCount
+        || (size.rowCount() * ratio <= build.getProbeScanRowCount() / nodeCount
             && JoinCosts.fitsBroadcast(build.getWeight(), build.getMemoryLimitBytes()));
   }
 
