@@ -62,7 +62,42 @@ there. Four nodes, 256 pgbench clients, a quiet machine, three alternating runs 
 
 The guess had been a quarter more. Waking the other thread costs much of what the socket write did. At a fixed rate on two cores
 a node, it was worse: 208 against 176 µs at 24,000/s, with a p99 of 43 against 12 ms (one run each, busy machine). So a node gets
-one such thread for each eight cores. That size itself was not measured, and neither was TLS.
+one such thread for each eight cores, for all of its clients. That size itself was not measured, and neither was TLS.
+
+## Writing at the end of the turn
+
+Commits complete in groups, and each response was written at once, waking the client's thread each time. Now the channels are flushed after
+the loop's current work. Four nodes on 8 cores, 256 pgbench clients, one cluster for each column, one run of 3 or 4 s:
+
+| A second; CPU µs | At once | At the end of the turn | And on a socket thread |
+| --- | --- | --- | --- |
+| Purchases | 29,100; 197 | 29,816; 202 | 30,912; 206 |
+| With receipts | 21,570; 268 | 23,581; 249 | 24,448; 256 |
+| Point reads | 89,747; 50 | 109,093; 40 | 139,187; 47 |
+| Interactive | 8,052; 624 | 10,009; 485 | 7,924; 748 |
+
+A socket thread is thus no clear gain for a small pool, even with batched hand-offs. It is one in an [overload](overload.md) and a
+[reconnect storm](reconnect-storm.md), which need many clients, so a node with 2 to 7 cores uses it from its 513th client on.
+
+pgbench sends receipts as hexadecimal text, whose decoding was 11.5% of the loop, probably in mispredicted branches. With a table, the
+rate with receipts rose from 16,960 to 21,570, in runs ten minutes apart.
+
+## A whole purchase, counted
+
+pgbench purchases with receipts at 21,500/s on four nodes, from `perf stat` and the collector's log. The machine has no cycle counter, so
+cycles are CPU time at its nominal 2.6 GHz. [commit-path.md](commit-path.md) has the unit costs behind the floor.
+
+| For each purchase, over all nodes | Estimated floor | Measured |
+| --- | --- | --- |
+| System calls | 2, and 10 for each group | 4.1, of which 1.6 send and 1.4 receive |
+| Syncs | 2 for each group | 0.12, so groups of 17 |
+| Context switches | 4 for each group | 1.0 |
+| Allocation | The rows, twice: 0.6 KB | 75 KB, and 24 KB without receipts |
+| CPU time | About 70 µs with such groups, before any SQL | 198 µs, or 515,000 cycles |
+
+Calls and syncs are within a factor of two of the floor. The rest is Java code, spread over the gateway, the primary and the backup.
+The likely reason for its cost is that each step finds its data out of cache. Without receipts the best run took 128 µs. No method of ours exceeds 4% of the loop, so 100 µs needs fewer
+layers between the socket and the memtable, not a faster one.
 
 ## The load generator
 

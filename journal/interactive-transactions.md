@@ -23,15 +23,37 @@ They landed together, so their separate gains were not measured. Together: 5,893
 that other work kept at a load average of 50. PostgreSQL 18 with a synchronous standby gave 9,634 and 6,988 there. On a quiet
 machine Lepanto reached 8,056 to 9,116 in three runs.
 
+## Fewer hops
+
+That left about 20 hops between event loops and two or three log writes in sequence. One cluster for each version, 256 clients, 4 s after 8 s
+of warm-up, on cores of their own in a busy machine. PostgreSQL gave 10,164 there with 64 clients.
+
+| Version | A second | CPU µs |
+| --- | --- | --- |
+| Each response written at once | 8,052 | 624 |
+| Responses written at the end of the loop's turn | 10,009 | 485 |
+| Also the three changes below, in a later run of 3 s | 11,845 | 410 |
+
+1. **No epoch confirmation for a statement that shows only its snapshot.** This had been rejected, because a deposed primary could show a
+   stale row. But once a transaction has a snapshot, locking a row that changed after it fails. On a copy that has applied the log up to the
+   snapshot, a successful statement therefore returns what a snapshot read would, deposed or not. It saves each UPDATE two of four hops.
+2. **A keyed read only advances the clock.** A fragment whose clock was below the snapshot ran a whole barrier, with a request for each
+   of its prepared transactions.
+3. **Tombstones in a hash table.** Their skip list was 6.6% of the loop's profile, and is now 1.2%.
+
+Their separate gains in throughput are below the noise.
+
 ## What remains
 
-The profile of the event loop is now flat: 20% client writes, 12% point reads from segments, 12% applying log records. Three
-quarters of these transfers span two fragments, and then need five client round trips, six requests between nodes, two epoch
-confirmations and three log records on two disks each. PostgreSQL needs the five round trips and one record. Four event loops
-also use only four of the eight cores.
+The profile of the event loop is flat: 30% system calls, 10% point reads, 10% applying log records. Three
+quarters of these transfers span two fragments, and then need five client round trips, six requests between nodes, a share of a snapshot round,
+and three log records on two disks each. PostgreSQL needs the five round trips and one record. So the rate is level with PostgreSQL's, but
+each transaction takes longer: with 64 clients, 6,520 a second against its 10,164. Four event loops also use only four of the eight cores.
+A socket thread gave 7,724 and 7,932 against 9,178 and 8,769 with 128 clients, and 10,188 and 10,645 once each node had two cores to itself.
 
 | Option, not built | Why not |
 | --- | --- |
 | Read under shared locks instead of from a snapshot | A transaction that only reads would stall writers. |
 | Read the latest rows first, and take the snapshot at the second read | A read-only transaction could then fail with 40001. |
-| Answer an UPDATE without confirming the epoch | A deposed primary could show the client a stale row. |
+| Take the snapshot at BEGIN | A client expects to see what commits between its BEGIN and its first query. |
+| Prepare and decide in parallel | It saves one log write of latency, but needs a new recovery protocol. |

@@ -64,6 +64,43 @@ With two nodes on two cores of a busy machine and 3,000 connections, one run eac
 compiler was still catching up. So goodput no longer falls with the offered load, but the refusals are then not quick: their p99
 was 2 to 3 s from the scheduled time, which includes the wait for a connection of the pool.
 
+## Quick refusals at a saturated gateway
+
+A standing queue is recognized by its delay, as in CoDel: over 50 ms for 500 ms on end. A 100 ms failover at 70% load leaves a backlog
+that stays over 50 ms for about 120 ms, so it refuses nothing. The hard part was the cost of a refusal. At three times the load there are
+two for each commit.
+
+Two nodes on four cores, 30,000 purchases/s offered with receipts, where about 9,000 are sustainable. One run each on a busy machine:
+
+| Refusal | Connections | Committed | Refused | p50 of commits | p99 of refusals |
+| --- | --- | --- | --- | --- | --- |
+| By the session, of requests that have waited 10 ms | 2,000 | 4,630 | 17,985 | 4,641 ms | 6,357 ms |
+| The same, with the sockets on their own thread | 4,000 | 6,279 | 22,142 | 1,149 ms | 1,423 ms |
+| On that thread, without decoding, while 64 requests wait | 4,000 | 10,031 | 20,288 | 95 ms | 981 ms |
+
+The first guess was 3 µs for a refusal by the session, plus its write. It took about 50 µs of the loop, a third of a purchase. Much of that
+is the two system calls, since on loopback a write also wakes a sleeping client thread. The rest is copying 6 KB and walking a session
+that is out of cache. When refusals cannot keep up, the generator's own queue grows, which is what the seconds above are.
+
+So the common refusal touches no session. `SessionLink` knows that the session is idle after a keyed transaction, writes the error, and skips
+to the Sync. The session's refusal remains for first transactions, simple queries and transaction blocks, and for the backlog at the onset.
+
+| Option | Assessment |
+| --- | --- |
+| Refusing any request at the socket | A script would go on after its refused `BEGIN`, and an operator could not look at the node. |
+| Moving a connection to the socket thread once it is refused | Netty can, but pending writes and timers make it delicate. Only many clients can build such a queue, so those beyond 512 start there. |
+| Refusing arrivals by the age of the oldest request | It admits three times the capacity until that age is reached. The queue's length has no such lag. |
+
+A node with one core has no second thread, so there the system calls of refusals still come out of the commits' time. That case was not
+measured.
+
+## Memory
+
+Each session could queue 1 MiB of requests, so a few thousand pipelining clients could fill a heap. The queues of a node now share a
+budget, beyond which a session with queued requests reads no more. Two further gaps were found by reading: a client could prolong a
+transaction for ever with a request every nine minutes, and an idle session could keep 256 KiB of unread responses. `client_wait_timeout`
+closes the first, and the idle timeout now covers the second.
+
 ## A node that has just started
 
 Eight fresh nodes were offered 15,000 purchases/s by pgbench from their first second, with no ramp. 1,891 of the 10,326 purchases
