@@ -10,6 +10,7 @@ import io.lepanto.transaction.protocol.Messages.Execute;
 import io.lepanto.transaction.protocol.Messages.Executed;
 import io.lepanto.transaction.protocol.Messages.Outcome;
 import io.lepanto.transaction.protocol.Messages.Step;
+import io.lepanto.transaction.replica.FragmentState.Prepared;
 import io.lepanto.transaction.replica.OutcomeTable.Decision;
 import io.lepanto.transaction.replica.Participant.Phase;
 import io.lepanto.transaction.replica.PreparedTransaction.HeldLock;
@@ -157,7 +158,22 @@ final class CommitService {
      * on a copy that has applied the log up to the snapshot, it returns that snapshot's rows.
      */
     private boolean hasReadSnapshot(Step.Continue step) {
-      return step.hasCompleteSnapshot() && term.state().getClock() >= request.snapshotTimestamp();
+      return step.hasCompleteSnapshot()
+          && term.state().getClock() >= request.snapshotTimestamp()
+          && !hasUnappliedAbort();
+    }
+
+    /**
+     * Returns whether a prepared transaction has lost its locks before its abort is applied. On a
+     * deposed primary it may have committed: a decider reports a forgotten commit as aborted.
+     */
+    private boolean hasUnappliedAbort() {
+      for (Prepared prepared : term.state().getPrepared()) {
+        if (participants.findParticipant(prepared.transaction().getId()) == null) {
+          return true;
+        }
+      }
+      return false;
     }
 
     private void validate(Runnable next) {

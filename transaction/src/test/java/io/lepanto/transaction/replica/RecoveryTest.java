@@ -4,6 +4,9 @@ import static io.lepanto.transaction.replica.ScenarioCluster.createAppend;
 import static io.lepanto.transaction.replica.ScenarioCluster.createRead;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lepanto.common.io.TrafficClass;
+import io.lepanto.simulation.SimulatedNetwork;
+import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionManager;
 import io.lepanto.transaction.replica.Ledger.RowId;
@@ -156,6 +159,42 @@ class RecoveryTest {
     cluster.getNetwork().healPartitions();
     cluster.awaitResult(snapshot);
     assertThat(cluster.readSnapshotWriters(query, PREPARED)).containsExactly(1);
+  }
+
+  /** The decider forgets a commit that the new primary has applied, and reports it as aborted. */
+  @Test
+  void deposedPrimaryDoesNotHideACommitThatItsDeciderHasForgotten() {
+    SimulatedNetwork network = cluster.getNetwork();
+    network.blockLink(3, 0);
+    cluster.awaitResult(
+        cluster.startCommit(2, createAppend(PREPARED, 1), createAppend(DECIDING, 1)));
+    network.resetConnection(3, 0, TrafficClass.COMMIT);
+    network.healPartitions();
+    Transaction reader = cluster.beginTransaction(0);
+    assertThat(cluster.readSnapshotWriters(reader, DECIDING)).containsExactly(1);
+    assertThat(cluster.readSnapshotWriters(reader, NEIGHBOR)).isEmpty();
+
+    cluster.getNode(0).pause();
+    network.isolateNode(0);
+    cluster.runFor(Duration.ofMillis(200));
+    for (int writer = 2; writer < 5; writer++) {
+      cluster.awaitResult(cluster.startCommit(2, createAppend(DECIDING, writer)));
+    }
+    network.resetConnection(3, 0, TrafficClass.COMMIT);
+    network.resetConnection(3, 0, TrafficClass.CONTROL);
+    network.healPartitions();
+    for (int nodeId : List.of(1, 2, 4, 5)) {
+      network.blockLink(nodeId, 0);
+    }
+    cluster.getNode(0).resume();
+    CompletableFuture<List<ProcedureResult>> read = reader.execute(List.of(createRead(PREPARED)));
+    cluster.runFor(Duration.ofMillis(500));
+    network.healPartitions();
+
+    // Any error is correct. A result must agree with the snapshot's row of the other fragment.
+    CompletableFuture<List<Integer>> writers =
+        read.thenApply(results -> ScenarioCluster.getWriters(results.getFirst()));
+    assertThat(cluster.awaitResult(writers.exceptionally(_ -> List.of(1)))).containsExactly(1);
   }
 
   @Test
