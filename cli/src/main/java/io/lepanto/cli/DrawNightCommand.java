@@ -271,7 +271,9 @@ final class DrawNightCommand implements Callable<Integer> {
 
   private @Nullable Fault createFault(@Nullable LocalCluster cluster) throws IOException {
     if (faultKind == NodeFault.Kind.EXTERNAL && target.servers.clusterDirectory != null) {
-      return new ExternalFault(ClusterAccess.openDirectory(target.servers.clusterDirectory));
+      ClusterAccess access = ClusterAccess.openDirectory(target.servers.clusterDirectory);
+      DatasetParameters.checkRange("fault-node", faultNode, 0, access.getNodeCount() - 1);
+      return new ExternalFault(access, faultNode);
     }
     if (faultKind == NodeFault.Kind.NONE || cluster == null) {
       return null;

@@ -2,15 +2,17 @@ package io.lepanto.cli;
 
 import io.lepanto.cli.cluster.ClusterAccess;
 import io.lepanto.workload.Fault;
+import java.util.List;
 
 /**
  * A failure that the operator causes and repairs, such as a machine's loss of power. The benchmark
- * only announces the moment, and measures purchases until the cluster is in sync again.
+ * only announces the moment, and measures purchases until the node is in sync again. Other nodes
+ * are not awaited, since in a large cluster some node is always catching up after a stall.
  */
-record ExternalFault(ClusterAccess cluster) implements Fault {
+record ExternalFault(ClusterAccess cluster, int nodeId) implements Fault {
   @Override
   public String getDescription() {
-    return "external";
+    return "external on node " + nodeId;
   }
 
   @Override
@@ -20,6 +22,6 @@ record ExternalFault(ClusterAccess cluster) implements Fault {
 
   @Override
   public void repairFault() throws InterruptedException {
-    cluster.awaitInSync(NodeFault.REJOIN_TIMEOUT);
+    cluster.awaitInSync(List.of(nodeId), NodeFault.REJOIN_TIMEOUT);
   }
 }

@@ -10,6 +10,7 @@ import io.lepanto.replication.register.FragmentGroup;
 import io.lepanto.storage.wal.LogEntry;
 import io.lepanto.storage.wal.LogPosition;
 import io.lepanto.storage.wal.WriteAheadLog;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -75,10 +76,11 @@ final class Primary {
     log = store.getLog();
     stateMachine = store.getDriver().getStateMachine();
     Clock clock = context.environment().clock();
-    commitTimer = new StallTimer(clock);
-    confirmationTimer = new StallTimer(clock);
-    applyTimer = new StallTimer(clock);
-    backupApplyTimer = new StallTimer(clock);
+    Duration timeout = context.options().suspicionTimeout();
+    commitTimer = new StallTimer(clock, timeout);
+    confirmationTimer = new StallTimer(clock, timeout);
+    applyTimer = new StallTimer(clock, timeout);
+    backupApplyTimer = new StallTimer(clock, timeout);
     backup = startEpoch();
   }
 

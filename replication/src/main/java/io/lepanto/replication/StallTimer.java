@@ -5,13 +5,16 @@ import java.time.Duration;
 
 /** Tells from periodic samples whether a counter has stopped short of its target. */
 final class StallTimer {
-  private static final long TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final Duration MIN_TIMEOUT = Duration.ofSeconds(3);
 
   private final Clock clock;
+  private final long timeoutNanos;
   private long lastValue;
   private long lastProgressNanos;
 
-  StallTimer(Clock clock) {
+  /** A stall that {@code suspicionTimeout} tolerates in a whole node is tolerated here too. */
+  StallTimer(Clock clock, Duration suspicionTimeout) {
+    timeoutNanos = Math.max(MIN_TIMEOUT.toNanos(), suspicionTimeout.toNanos());
     this.clock = clock;
     lastProgressNanos = clock.getNanos();
   }
@@ -24,6 +27,6 @@ final class StallTimer {
   }
 
   boolean isStalled() {
-    return clock.getNanos() - lastProgressNanos >= TIMEOUT_NANOS;
+    return clock.getNanos() - lastProgressNanos >= timeoutNanos;
   }
 }

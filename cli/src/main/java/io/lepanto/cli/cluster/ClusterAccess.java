@@ -154,11 +154,19 @@ public final class ClusterAccess {
 
   /** Probes many nodes at once, and returns all answers by node id. */
   public List<Probe> probeNodes() {
+    return probeNodes(listNodeIds());
+  }
+
+  private List<Integer> listNodeIds() {
+    return IntStream.range(0, getNodeCount()).boxed().toList();
+  }
+
+  private List<Probe> probeNodes(List<Integer> nodeIds) {
     try (ExecutorService executor =
         Executors.newFixedThreadPool(MAX_CONCURRENT_PROBES, Thread.ofVirtual().factory())) {
       List<CompletableFuture<Probe>> probes =
-          IntStream.range(0, getNodeCount())
-              .mapToObj(nodeId -> CompletableFuture.supplyAsync(() -> probeNode(nodeId), executor))
+          nodeIds.stream()
+              .map(nodeId -> CompletableFuture.supplyAsync(() -> probeNode(nodeId), executor))
               .toList();
       return probes.stream().map(CompletableFuture::join).toList();
     }
@@ -166,13 +174,18 @@ public final class ClusterAccess {
 
   /** Waits until every node serves and every fragment has both home copies in sync. */
   public void awaitInSync(Duration timeout) throws InterruptedException {
+    awaitInSync(listNodeIds(), timeout);
+  }
+
+  /** Waits until the given nodes serve, and have their home copies in sync. */
+  public void awaitInSync(List<Integer> nodeIds, Duration timeout) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
-      List<Probe> probes = probeNodes();
+      List<Probe> probes = probeNodes(nodeIds);
       List<Integer> pendingIds =
-          IntStream.range(0, getNodeCount())
-              .filter(id -> !probes.get(id).isInSync())
-              .boxed()
+          IntStream.range(0, nodeIds.size())
+              .filter(index -> !probes.get(index).isInSync())
+              .mapToObj(nodeIds::get)
               .toList();
       if (pendingIds.isEmpty()) {
         return;
