@@ -1,6 +1,7 @@
 package io.lepanto.workload.promise;
 
 import io.lepanto.client.ErrorClass;
+import io.lepanto.client.Fragments;
 import io.lepanto.workload.promise.Attempt.Status;
 import io.lepanto.workload.promise.SqlCall.Row;
 import java.io.IOException;
@@ -17,13 +18,15 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.postgresql.PGConnection;
 
 /**
- * Large writes: one client adds batches of rows with COPY or INSERT ... SELECT and deletes old
- * batches. A reader requires that each batch is whole or absent, as its acknowledgements imply.
+ * Large writes: one client adds batches of rows with COPY, to all fragments or to one, or with
+ * INSERT ... SELECT, and deletes old batches. A reader requires that each batch is whole or absent, as its acknowledgements imply.
  */
 final class BulkWorkload implements Workload {
   private static final List<Integer> BATCH_ROW_COUNTS = List.of(100, 5_000, 50_000);
@@ -31,6 +34,7 @@ final class BulkWorkload implements Workload {
   private static final long ROW_IDS_PER_BATCH = 1_000_000;
   private static final int MAX_DELAY_MILLIS = 1000;
 
+  private final int fragmentCount;
   private final Queue<Operation<Batch, Long>> inserts = new ConcurrentLinkedQueue<>();
   private final Queue<Operation<Batch, Long>> deletes = new ConcurrentLinkedQueue<>();
   private final Queue<Operation<String, Set<Batch>>> reads = new ConcurrentLinkedQueue<>();
@@ -43,6 +47,11 @@ final class BulkWorkload implements Workload {
     static Batch createWhole(long batchId, long rowCount) {
       return new Batch(batchId, rowCount, rowCount * (rowCount + 1) / 2);
     }
+  }
+
+  /** {@code fragmentCount} is 0 for a server whose COPY lacks the option FRAGMENT. */
+  BulkWorkload(int fragmentCount) {
+    this.fragmentCount = fragmentCount;
   }
 
   @Override
@@ -133,43 +142,79 @@ final class BulkWorkload implements Workload {
       }
       return;
     }
-    Batch batch =
-        Batch.createWhole(
-            session.createId(), BATCH_ROW_COUNTS.get(random.nextInt(BATCH_ROW_COUNTS.size())));
+    long rowCount = BATCH_ROW_COUNTS.get(random.nextInt(BATCH_ROW_COUNTS.size()));
+    Operation<Batch, Long> insert =
+        switch (inserts.size() % (fragmentCount == 0 ? 2 : 3)) {
+          case 0 -> copyToAllFragments(session, rowCount);
+          case 1 -> insertSeries(session, rowCount);
+          default -> copyToOneFragment(session, rowCount);
+        };
+    inserts.add(insert);
+    if (insert.attempt().status() != Status.NOT_APPLIED) {
+      retainedBatches.addLast(insert.request());
+    }
+    Thread.sleep(random.nextInt(MAX_DELAY_MILLIS));
+  }
+
+  private static Operation<Batch, Long> insertSeries(ClientSession session, long rowCount)
+      throws InterruptedException {
+    Batch batch = Batch.createWhole(session.createId(), rowCount);
     SqlCall select =
         new SqlCall(
             "INSERT INTO promise_batches SELECT ? + n, ?, n FROM generate_series(1, ?) AS n",
             batch.batchId * ROW_IDS_PER_BATCH,
             batch.batchId,
-            batch.rowCount);
-    Operation<Batch, Long> insert =
-        inserts.size() % 2 == 0
-            ? session.runImplicit("bulk copy", batch, connection -> copyBatch(connection, batch))
-            : session.runImplicit("bulk insert", batch, select::fetchLong);
-    inserts.add(insert);
-    if (insert.attempt().status() != Status.NOT_APPLIED) {
-      retainedBatches.addLast(batch);
-    }
-    Thread.sleep(random.nextInt(MAX_DELAY_MILLIS));
+            rowCount);
+    return session.runImplicit("bulk insert", batch, select::fetchLong);
   }
 
-  private static long copyBatch(Connection connection, Batch batch) throws SQLException {
+  private static Operation<Batch, Long> copyToAllFragments(ClientSession session, long rowCount)
+      throws InterruptedException {
+    return copyBatch(session, "bulk copy", "", _ -> true, rowCount);
+  }
+
+  private Operation<Batch, Long> copyToOneFragment(ClientSession session, long maxRowCount)
+      throws InterruptedException {
+    int fragmentId = session.getRandom().nextInt(fragmentCount);
+    return copyBatch(
+        session,
+        "bulk fragment copy",
+        " (FRAGMENT %d)".formatted(fragmentId),
+        rowId -> Fragments.computeFragment(rowId, fragmentCount) == fragmentId,
+        maxRowCount);
+  }
+
+  /** Copies a new batch, with the first of its row ids that {@code rowIdFilter} accepts. */
+  private static Operation<Batch, Long> copyBatch(
+      ClientSession session,
+      String kind,
+      String options,
+      LongPredicate rowIdFilter,
+      long maxRowCount)
+      throws InterruptedException {
+    long batchId = session.createId();
+    long[] rowIds =
+        LongStream.range(batchId * ROW_IDS_PER_BATCH + 1, (batchId + 1) * ROW_IDS_PER_BATCH)
+            .filter(rowIdFilter)
+            .limit(maxRowCount)
+            .toArray();
     String rows =
-        LongStream.rangeClosed(1, batch.rowCount)
-            .mapToObj(
-                value ->
-                    (batch.batchId * ROW_IDS_PER_BATCH + value)
-                        + "\t"
-                        + batch.batchId
-                        + "\t"
-                        + value
-                        + "\n")
+        IntStream.range(0, rowIds.length)
+            .mapToObj(index -> rowIds[index] + "\t" + batchId + "\t" + (index + 1) + "\n")
             .collect(Collectors.joining());
+    return session.runImplicit(
+        kind,
+        Batch.createWhole(batchId, rowIds.length),
+        connection -> copyRows(connection, options, rows));
+  }
+
+  private static long copyRows(Connection connection, String options, String rows)
+      throws SQLException {
     try {
       return connection
           .unwrap(PGConnection.class)
           .getCopyAPI()
-          .copyIn("COPY promise_batches FROM STDIN", new StringReader(rows));
+          .copyIn("COPY promise_batches FROM STDIN" + options, new StringReader(rows));
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     } catch (SQLException error) {

@@ -46,13 +46,7 @@ public final class PromiseCheck {
   private final History history = new History();
   private final Findings findings = new Findings();
   private final FragmentWorkload fragments;
-  private final List<Workload> workloads =
-      new ArrayList<>(
-          List.of(
-              new TransferWorkload(),
-              new SalesWorkload(),
-              new BulkWorkload(),
-              new ReceiptWorkload()));
+  private final List<Workload> workloads = new ArrayList<>();
   private volatile boolean isStopping;
 
   /**
@@ -71,7 +65,13 @@ public final class PromiseCheck {
     this.seed = seed;
     log = line -> output.accept(Attempt.formatTime(history.getMicros()) + " " + line);
     seeds = new Random(seed);
-    workloads.addFirst(new AppendWorkload(dialect));
+    workloads.addAll(
+        List.of(
+            new AppendWorkload(dialect),
+            new TransferWorkload(),
+            new SalesWorkload(),
+            new BulkWorkload(dialect == Dialect.LEPANTO ? endpoints.getNodeCount() : 0),
+            new ReceiptWorkload()));
     fragments = new FragmentWorkload(endpoints.getNodeCount());
     if (dialect == Dialect.LEPANTO) {
       // PostgreSQL has no fragments, and its DDL does not respect snapshots.
