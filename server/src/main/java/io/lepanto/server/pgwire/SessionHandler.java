@@ -13,6 +13,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.Future;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +29,15 @@ final class SessionHandler extends ByteToMessageDecoder {
 
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
+  /** Also matches a leading comment, which could hide BEGIN or START TRANSACTION. */
+  private static final Pattern POSSIBLE_BEGIN =
+      Pattern.compile("\\s*+(?:begin|start|[^a-z])", Pattern.CASE_INSENSITIVE);
+
   private final Channel channel;
   private final SessionLink link;
   private final ConnectionLimits limits;
   private boolean isRefusing;
+  private boolean mayBeginBlock;
   private int reservedBytes;
   private long messageCount;
   private @Nullable Future<?> stallCheck;
@@ -51,12 +57,8 @@ final class SessionHandler extends ByteToMessageDecoder {
         byte type = input.readByte();
         ByteBuf payload = input.readSlice(input.readInt() - Integer.BYTES);
         messageCount++;
-        if (!isRefusing && requests.isEmpty() && (type == 'P' || type == 'B')) {
-          boolean isUnnamedParse = type == 'P' && payload.isReadable() && payload.getByte(0) == 0;
-          isRefusing = link.tryRefuseTransaction(isUnnamedParse);
-        }
         if (!isRefusing) {
-          requests.add(new MessageReader(payload).readRequest(type));
+          readOrRefuseRequest(type, payload, requests);
         } else if (type == 'S') {
           isRefusing = false;
           link.finishRefusal();
@@ -76,6 +78,29 @@ final class SessionHandler extends ByteToMessageDecoder {
       link.endConnection(violation);
     } else if (stallCheck == null) {
       scheduleStallCheck();
+    }
+  }
+
+  /**
+   * Adds a message to {@code requests}, or starts to refuse its transaction. A client that may send
+   * BEGIN is left to its session: a refusal here would leave no failed block, so the statements
+   * that it has pipelined behind the Sync would commit alone.
+   */
+  private void readOrRefuseRequest(byte type, ByteBuf payload, List<Request> requests) {
+    if (type == 'B' && requests.isEmpty() && !mayBeginBlock && link.tryRefuseTransaction(false)) {
+      isRefusing = true;
+      return;
+    }
+    Request request = new MessageReader(payload).readRequest(type);
+    if (request instanceof Request.Parse parse && !mayBeginBlock) {
+      mayBeginBlock = POSSIBLE_BEGIN.matcher(parse.sql()).lookingAt();
+      isRefusing =
+          !mayBeginBlock
+              && requests.isEmpty()
+              && link.tryRefuseTransaction(parse.statementName().isEmpty());
+    }
+    if (!isRefusing) {
+      requests.add(request);
     }
   }
 

@@ -11,6 +11,8 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SessionHandlerTest {
   private static final int MESSAGE_SECONDS = 60;
@@ -22,6 +24,7 @@ final class SessionHandlerTest {
   private final SessionMetrics metrics = new SessionMetrics();
   private final ClientEventQueue events;
   private final SessionLink link;
+  private String parsedSql = "DELETE FROM entries WHERE id = 1";
 
   SessionHandlerTest() {
     channel.freezeTime();
@@ -77,7 +80,28 @@ final class SessionHandlerTest {
     assertThat(metrics.getCount(SessionMetrics.Event.OVERLOAD_REFUSALS)).isZero();
   }
 
-  /** Each string lists the types of the empty messages in one read. */
+  /** Statements that are pipelined behind a refused BEGIN would commit outside their block. */
+  @ParameterizedTest
+  @ValueSource(strings = {"BEGIN", " start transaction", "/* comment */ BEGIN"})
+  void neverRefusesUnreadWhatMayBeginABlock(String sql) {
+    parsedSql = sql;
+    link.allowRefusal(new OverloadRefusal(7, metrics));
+
+    receiveInOverload("PBEBES");
+
+    assertThat(metrics.getCount(SessionMetrics.Event.OVERLOAD_REFUSALS)).isZero();
+  }
+
+  @Test
+  void refusesTransactionThatStartsWithAParse() {
+    link.allowRefusal(new OverloadRefusal(7, metrics));
+
+    receiveInOverload("PBES");
+
+    assertThat(metrics.getCount(SessionMetrics.Event.OVERLOAD_REFUSALS)).isOne();
+  }
+
+  /** Each string lists the types of the messages in one read. All but Parse are empty. */
   private void receiveInOverload(String... reads) {
     for (int index = 0; index < 2000; index++) {
       events.submitEvent(_ -> channel.advanceTimeBy(1, TimeUnit.MILLISECONDS));
@@ -92,7 +116,10 @@ final class SessionHandlerTest {
 
   private void receiveMessages(String types) {
     ByteBuf buffer = Unpooled.buffer();
-    types.chars().forEach(type -> buffer.writeByte(type).writeInt(Integer.BYTES));
+    for (char type : types.toCharArray()) {
+      byte[] payload = (type == 'P' ? "\0" + parsedSql + "\0\0\0" : "").getBytes(ISO_8859_1);
+      buffer.writeByte(type).writeInt(Integer.BYTES + payload.length).writeBytes(payload);
+    }
     channel.pipeline().fireChannelRead(buffer);
   }
 

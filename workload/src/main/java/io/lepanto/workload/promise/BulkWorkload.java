@@ -26,7 +26,8 @@ import org.postgresql.PGConnection;
 
 /**
  * Large writes: one client adds batches of rows with COPY, to all fragments or to one, or with
- * INSERT ... SELECT, and deletes old batches. A reader requires that each batch is whole or absent, as its acknowledgements imply.
+ * INSERT ... SELECT, and deletes old batches. A reader requires that each batch is whole or absent,
+ * as its acknowledgements imply.
  */
 final class BulkWorkload implements Workload {
   private static final List<Integer> BATCH_ROW_COUNTS = List.of(100, 5_000, 50_000);
