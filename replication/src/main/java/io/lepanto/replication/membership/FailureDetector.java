@@ -144,6 +144,7 @@ public final class FailureDetector {
     long sendIntervalNanos;
     boolean isLive;
     boolean hasBeenLive;
+    boolean isReportedSilent;
     boolean isHealthy;
     long healthChangeNanos;
     long contactStartNanos;
@@ -423,18 +424,24 @@ public final class FailureDetector {
     boolean wasLive = peer.isLive;
     peer.heartbeat = heartbeat;
     peer.heardNanos = getNanos();
+    peer.isReportedSilent = false;
     updateVerdicts(peer, peer.heardNanos);
     if (!wasLive || !heartbeat.hearsReceiver()) {
       sendHeartbeat(peer);
     }
   }
 
-  /** Trusts a neighbour's report until the node answers a heartbeat that does not hear it. */
+  /**
+   * Trusts a neighbour's report until the node answers a heartbeat that does not hear it. For a
+   * nearby node it only rules out that this node's own stalls explain the silence.
+   */
   private void handleSilenceReport(SilenceReport report) {
     Peer peer = peers.get(report.silentNodeId());
     if (getDistance(peer) > NEARBY_DISTANCE) {
       handleLossOfContact(peer);
       sendHeartbeat(peer);
+    } else {
+      peer.isReportedSilent = true;
     }
   }
 
@@ -476,7 +483,7 @@ public final class FailureDetector {
     long livenessTimeoutNanos =
         Math.max(
             LIVENESS_TIMEOUT_FACTOR * timeout.getMinimumNanos(),
-            RAISED_LIVENESS_TIMEOUT_FACTOR * timeout.getNanos());
+            peer.isReportedSilent ? 0 : RAISED_LIVENESS_TIMEOUT_FACTOR * timeout.getNanos());
     boolean isLive = latenessNanos <= Math.max(livenessTimeoutNanos, timeoutNanos);
     if (isLive != peer.isLive) {
       peer.isLive = isLive;

@@ -120,6 +120,22 @@ class RecoveryTest {
   }
 
   @Test
+  void gatewayThatOftenStallsStillRefusesSilentFragmentWithinASecond() {
+    cluster = new ScenarioCluster(1, 8);
+    for (int count = 0; count < 3; count++) {
+      cluster.getNode(0).pause();
+      cluster.runFor(Duration.ofMillis(140));
+      cluster.getNode(0).resume();
+      cluster.runFor(Duration.ofMillis(260));
+    }
+    cluster.getNode(3).pause();
+    cluster.getNode(4).pause();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    cluster.awaitError("57P03", cluster.startCommit(0, createAppend(DECIDING, 1)));
+  }
+
+  @Test
   void seesAcknowledgedWriteWhateverTheClocksSay() {
     cluster.getNode(3).jumpClock(Duration.ofDays(1));
     cluster.getNode(1).jumpClock(Duration.ofDays(-1));
