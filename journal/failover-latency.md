@@ -24,7 +24,7 @@ Runs with figures had 8 nodes and 15,000 purchases/s on a quiet 32-core machine.
 
 So the protocol is near its floor, and the maximum is set by the backlog. The node that takes over is 60 to 70% busy before it does.
 
-## What was found
+## First round: the backlog
 
 | Cause | Change | Effect |
 | --- | --- | --- |
@@ -36,10 +36,52 @@ So the protocol is near its floor, and the maximum is set by the backlog. The no
 | The node that took over a primary also became the temporary backup of the fragment before it. | The next node does. | Not measured alone. |
 | Waiting requests polled every 5 ms, and terminals logged in again during the failover. | They wake on a new placement; logins wait 0.5 s. | Not measured alone. |
 
+After this round, eight pauses had maxima of 135 to 280 ms, eight kills 162 to 549 ms, and their rejoins up to 567 ms. Ten of the
+sixteen runs missed the limit. The healthy p99 was 41 to 43 ms.
+
+## Second round: many unrelated causes
+
+The timeline gained each thread's running and run-queue time for every 100 ms, a probe that synced a file every 20 ms, and stack
+samples of a late event loop. "Busy" runs shared the machine with other work, which made it up to twice as slow. Each figure is one
+run, so the evidence for a change is that its own symptom left the trace.
+
+| Symptom | Cause | Change | Effect |
+| --- | --- | --- | --- |
+| About once a second, one loop ran at 83% and waited 15% for its core, with a flat profile. One rejoin collapsed for 7 s, to 3.8 s a purchase. | The disk has one queue, so one core takes all its interrupts. This kernel counts them as the thread's time, and a saturated loop never sleeps, so it stayed there. | `InterruptAvoidance` | Quiet: the healthy p99 fell from 61 to 26 ms, and the maximum from 139 to 58 ms. Those two commits also differ by the next row. Busy, alone: the p99 before the report fell from 55 to 22 ms. |
+| A probe of 16 logs had writes of 22 to 25 ms. | A file for wide values was created, and its directory synced, inside a commit. | It is created ahead. | 1 ms in the probe; not isolated in a node. |
+| 467 of 7,500 purchases were hedged in the second of a failure, although about 125 had lost their gateway. Terminals also logged in at once. | A terminal could not tell a dead gateway from a waiting one. The error of its first attempt also started a third, on the slot without a connection. | Progress messages; no attempt starts while another shows life. | 237 to 246 retries in each run on 8 nodes, which is the failed node's 250 terminals. |
+| 73 ms from a new configuration to its first commit (busy). | Every waiting request polled the new primary every 2 ms, which is the likely cause. | It holds them until it serves. | 9 to 17 ms (quiet), 21 ms (busy). |
+| At a fail-back, the probe's sync took 102 and 123 ms, and purchases up to 288 and 438 ms. | Each temporary backup deleted its whole log at once, on a file system with `discard`. | One file at a time, at 125 MB/s. | The probe's worst sync in a rejoin was 20 and 11 ms. |
+| The load generator paused for 10 to 38 ms every second, for all terminals. | G1. | Generational Shenandoah. | Pauses under 10 ms, and mostly under 1. |
+| Then all terminals stalled for up to 440 ms, at the times of its cycles. | Probably its growing heap, whose new regions are touched under a lock. | A fixed heap. | Not seen in the next 19 runs. |
+| The generator used 6.3 cores, over half of that in `futex`. | 32 carrier threads woke each other. | At most 8. | 4.0 cores with 6, and 4.3 with 8. |
+| A failover discarded compiled code at about 35 places, and loaded 23 classes. | The warm-up had one failover with eight transactions in flight, and no pause, return or rejection. | 48 clients for 4 s, a pause, a restart and both fail-backs. | About 14 places and 11 classes. |
+| Hash tables turned into trees during a failover. | A commit id has two sequences that advance together, so its default hash used one bucket in 32. | A better hash. | Not measured alone. |
+| All sixteen copies flushed in the same 300 ms, with purchases of 100 to 200 ms (busy). | Checkpoints followed the log's size, which is equal everywhere. | A random threshold; the optimizing compiler at nice 8; queries stop for 120 ms at a new epoch. | Not measured alone. |
+
 ## Result
 
-With everything, including the other work on the cost of a purchase, eight pauses had maxima of 135 to 280 ms and eight kills 162 to 549 ms
-([table](../docs/benchmarks.md#with-a-failure)). The limit is still missed in ten of the sixteen.
+All sixteen runs met the limit, with maxima of 106 to 180 ms and rejoins of at most 64 ms
+([table](../docs/benchmarks.md#with-a-failure)). The floor is 90 to 120 ms. On the busy machine a kill still reached 222 to 275 ms,
+because the backlog took 150 ms to drain. The next step there is to save the commit that aborts an attempt in flight: a request
+could carry its epoch, and a later primary could then answer from its outcome table alone.
+
+The report was slowest when node 1 failed, in both rounds and with both faults. A run with a tenth of the data showed no difference
+between nodes 1 and 2, and the cause is unknown.
+
+## The healthy p99
+
+It is 22.5 to 24.4 ms during the report, against a target of 20. One purchase in eight needs two commits in sequence, so the floor is
+about twice the median of 6 ms. Before the report the p99 is 11 to 14 ms. In one report of 3.5 s the nodes had nine collections of 6 to
+15 ms, each of which delays about a third of the purchases, and on the busy machine their compilers used 3 cores.
+
+| Tried | Result |
+| --- | --- |
+| A thread for the clients' sockets | 25 ms against 26 (quiet). Not kept. |
+| Filling log files with zeros although they will hold wide values | A probe's median sync fell from 2.2 to 1.2 ms, but the p99 before the report was 23 ms against 20 (busy). It doubles the writes. Not kept. |
+| `MaxTenuringThreshold=0` | Pauses of 10.1 ms against 9.4 during the report (busy). Not kept. |
+| `MaxGCPauseMillis=7` | Pauses of 6.4 ms, and at least twice as many. The host was three times as fast in that run, so it decides nothing. |
+| ZGC in the generator | No pauses, but 3.7 cores against 2.7. |
 
 ## What failed, or was not built
 
@@ -47,6 +89,8 @@ With everything, including the other work on the cost of a purchase, eight pause
 - **A wrong guess:** that a kill is cheaper than a pause. The kernel frees the heap before it closes the sockets, so the heartbeat timeout
   came first in nearly every trace, and the closing connections then add work on every node and terminal.
 - **A lower timeout.** Ordinary collector pauses reach 30 ms, and a needless failover under load costs more than the 20 ms that it would save.
-- **Hedging only when the gateway is silent** would remove the extra load entirely. It needs a sign of life from the gateway during a
-  request, which drivers do not expose. This is the next thing to try.
+- **One view of node health for all terminals of a process** would have removed the needless hedges without a new message. Real
+  terminals share no process, so it would only have flattered the benchmark.
+- **A wrong guess:** that the stalls were syncs of growing log files, since they began when the pre-filled files ran out. Timing each
+  write showed two over 15 ms on serving nodes in a whole run, both inside a collector pause. Growing files need more disk requests, and so more interrupts.
 - Traces on a machine with a load average over 100 showed maxima of 500 ms at 2,000 purchases/s, and were useless for anything but causes.

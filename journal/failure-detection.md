@@ -60,6 +60,14 @@ With the observer's own stalls alone there were 71 suspicions and 74 changes of 
 neighbours, and the load finished. With the neighbours' stalls too, and later changes to other layers, there were 37 of each, 22 of the suspicions in the
 load's first seconds. Neither run finished its report in that time. Needless failovers remain on such a machine.
 
+Most of those come when no client needs a fast failover: at the first statements, before a load has open transactions. So two nodes
+without keyed requests now use the long timeout once the observer's own is raised. On 64 nodes of 128 MiB and 8 cores, during the
+creation of the tables and the start of a load, there were 21 suspicions and 7 changes of primary in 45 s before, and 6 and 2 in 30 s
+after. These are single runs on a busy host, and neither finished its load within its time limit.
+
+The first version used the long timeout between any two idle nodes. A fault test rightly failed, because the first purchase of an idle
+cluster then waited 750 ms for a paused node.
+
 A detector that was paused in the middle of a tick suspected both neighbours on resuming, because it read the clock again
 after crediting its own lateness. A tick now uses one reading.
 

@@ -16,7 +16,8 @@ These were weighed by reasoning and tested for correctness against PostgreSQL be
 | Hedge on an open standby after a delay | Chosen. A false alarm costs one duplicate-key error and one read. |
 
 pgjdbc blocks, so each attempt runs on its own virtual thread and can be abandoned without closing its connection.
-The first delay, 50 ms, was a guess; [failover-latency.md](failover-latency.md) raised it to 80 ms. The backoff grows linearly, because a
+The first delay, 50 ms, was a guess; [failover-latency.md](failover-latency.md) raised it to 80 ms, and made it count
+from the gateway's last progress message. The backoff grows linearly, because a
 doubling one would sleep through the end of a failover of about 100 ms.
 
 ## What was wrong at first

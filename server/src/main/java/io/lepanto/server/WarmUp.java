@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
@@ -221,13 +222,15 @@ final class WarmUp implements AutoCloseable {
     for (int item = 2 * random.nextInt(2); item >= 0; item -= 2) {
       byte[] data = new byte[1 << random.nextInt(13)];
       random.nextBytes(data);
+      // Some drivers send every value as text.
+      Object value = random.nextInt(4) == 0 ? "\\x" + HexFormat.of().formatHex(data) : data;
       // A driver prepares each statement on each new connection.
       String name = random.nextInt(4) == 0 ? "" : "s1";
       if (name.isEmpty()) {
         client.addParse(name, STATEMENTS.get(1));
       }
       client.addExecution(
-          name, List.of(orderId, Integer.toString(item), data, Integer.toString(item + 1), data));
+          name, List.of(orderId, Integer.toString(item), value, Integer.toString(item + 1), data));
     }
     if (random.nextInt(4) == 0) {
       client.addExecution("s2", List.of(amount, random.nextLong(BUDGET_COUNT)));

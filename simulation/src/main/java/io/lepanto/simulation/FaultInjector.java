@@ -98,9 +98,11 @@ public final class FaultInjector {
 
   private void repairCluster() {
     network.healPartitions();
-    // Outlasts every scheduled repair, and gives the scrub time to find damage.
+    // Outlasts nearly every scheduled repair, and gives the scrub time to find damage.
     simulation.runFor(Duration.ofSeconds(4));
     simulation.getNodes().forEach(node -> node.getDisk().cancelPendingFaults());
+    // A node with an empty disk cannot start while that is full, which it may be for 4,096 ms.
+    simulation.getNodes().forEach(node -> node.getDisk().setCapacityBytes(Long.MAX_VALUE));
     simulation.getNodes().forEach(this::startIfStopped);
     cluster.waitUntilRecovered();
   }
