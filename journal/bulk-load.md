@@ -78,9 +78,11 @@ The guess was that chunks delay commits in the shared log. Purchase latency in i
 
 Sales alone kept each event loop 72% busy. In the load's first half second the nodes and the generator used 15 of the 16 cores, and the loops
 waited for a core for a quarter of the time, which saturated them. The controller's share of time does not limit COPY: each thread parses a whole
-block of about 1.5 ms in every period of 4 ms. So COPY got a byte rate with a slow start (`LoadRate`).
+block of about 1.5 ms in every period of 4 ms. So COPY got a byte rate with a slow start (`LoadRate`). With it, and no gap after
+`CREATE TABLE`, the p99 was 23 ms and the maximum 60 ms, and the load took 16.4 s instead of 5 to 6. The warm-up's own gain was not isolated.
 
 Sending segments outside the log was not built. The steady part of a load showed no delay for it to remove, and a second channel would need its own
 recovery at every failover. It would halve the disk writes of a load.
 
-Three runs were discarded, because other work on the host had already put the p99 at 100 ms to 15 s before the load began.
+No run on 8 nodes at 15,000 purchases/s had a quiet host. Three had a p99 of 100 ms to 15 s before the load began, and maxima of 0.6 to 19 s during it. Two more,
+at load averages over 200, did not finish within their time limits, one of them 70 s into the load. A 4-node run beside a disk-bound benchmark had a maximum of 821 ms.
