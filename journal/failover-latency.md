@@ -49,8 +49,8 @@ run, so the evidence for a change is that its own symptom left the trace.
 | --- | --- | --- | --- |
 | About once a second, one loop ran at 83% and waited 15% for its core, with a flat profile. One rejoin collapsed for 7 s, to 3.8 s a purchase. | The disk has one queue, so one core takes all its interrupts. This kernel counts them as the thread's time, and a saturated loop never sleeps, so it stayed there. | `InterruptAvoidance` | Quiet: the healthy p99 fell from 61 to 26 ms, and the maximum from 139 to 58 ms. Those two commits also differ by the next row. Busy, alone: the p99 before the report fell from 55 to 22 ms. |
 | A probe of 16 logs had writes of 22 to 25 ms. | A file for wide values was created, and its directory synced, inside a commit. | It is created ahead. | 1 ms in the probe; not isolated in a node. |
-| 467 of 7,500 purchases were hedged in the second of a failure, although about 125 had lost their gateway. Terminals also logged in at once. | A terminal could not tell a dead gateway from a waiting one. The error of its first attempt also started a third, on the slot without a connection. | Progress messages; no attempt starts while another shows life. | 237 to 246 retries in each run on 8 nodes, which is the failed node's 250 terminals. |
-| 73 ms from a new configuration to its first commit (busy). | Every waiting request polled the new primary every 2 ms, which is the likely cause. | It holds them until it serves. | 9 to 17 ms (quiet), 21 ms (busy). |
+| 467 of 7,500 purchases were hedged in the second of a failure, although only 250 terminals had lost their gateway. Terminals also logged in at once. | A terminal could not tell a dead gateway from a waiting one. The error of its first attempt also started a third, on the slot without a connection. | Progress messages; no attempt starts while another shows life. | 237 to 246 retries in each run on 8 nodes, which is the failed node's 250 terminals. |
+| 73 ms from a new configuration to its first commit (busy). | Every waiting request polled the new primary every 2 ms, which is the likely cause. | It holds them until it serves. | 5 to 17 ms (quiet), 21 ms (busy). |
 | At a fail-back, the probe's sync took 102 and 123 ms, and purchases up to 288 and 438 ms. | Each temporary backup deleted its whole log at once, on a file system with `discard`. | One file at a time, at 125 MB/s. | The probe's worst sync in a rejoin was 20 and 11 ms. |
 | The load generator paused for 10 to 38 ms every second, for all terminals. | G1. | Generational Shenandoah. | Pauses under 10 ms, and mostly under 1. |
 | Then all terminals stalled for up to 440 ms, at the times of its cycles. | Probably its growing heap, whose new regions are touched under a lock. | A fixed heap. | Not seen in the next 19 runs. |

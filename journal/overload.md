@@ -106,3 +106,7 @@ closes the first, and the idle timeout now covers the second.
 Eight fresh nodes were offered 15,000 purchases/s by pgbench from their first second, with no ramp. 1,891 of the 10,326 purchases
 of the first second took over 200 ms, at most 306 ms; then 31, then 1, then none. So the warm-up does not yet cover full load at
 once. Planning of short statements has its own threads, so that a node that rejoins during a report does not plan behind it.
+
+That became `bin/bench-cold-start`. With the longer warm-up of [failover-latency.md](failover-latency.md), three runs on a saturated
+machine had maxima of 0.8 to 2.2 s. pgbench sends receipts as text, which the warm-up never did. With that added, and with fewer competing
+threads, they were 95 to 937 ms. The two changes were not measured apart, and no run had a quiet machine.
