@@ -41,3 +41,22 @@ the query sends 1.0 MB either way.
 
 `top_winners` sends 0.5 MB where a plain repartition sends 2.5 kB, because the two small tables are broadcast at once: they are
 negligible against the scan, and waiting for the probe side would cost a round and a shared filter.
+
+## Cache misses
+
+On eight local nodes with eight reserved cores and 16 million probe rows, the model broke even at 2.3 million build rows, but the measured
+times did at about 250,000. A broadcast table of that size leaves the cache, while a node's share of a repartitioned one does not. At 64,000
+rows the automatic plan also lost to the forced broadcast, which skips the shared filter and the measurement of the probe side.
+
+A broadcast's weight beyond 4 MiB now counts four times, and a smaller build side is broadcast at once at 24 scanned rows for each of its own.
+The cells are the automatic time over the better forced one, with right statistics and with either side estimated too small:
+
+| Build rows | Before, medians of five | After, medians of nine |
+| --- | --- | --- |
+| 64,000 | 1.27, 1.31, 1.16 | 1.02, 0.94, 0.99 |
+| 256,000 | 0.93, 1.20, 1.20 | 1.28, 1.38, 1.37 |
+| 1,024,000 | 1.48, 1.56, 1.73 | 1.16, 1.05, 1.01 |
+
+The plan at 256,000 rows is the same in both columns, apart from how many probe rows it buffers. The two forced plans are within 15% there,
+and most of the miss is the cost of deciding. A steeper factor was not chosen, because on the one-core machines above, where a packet is
+expensive, the broadcast was still the better plan at a million rows. The model does not know the network's cost.

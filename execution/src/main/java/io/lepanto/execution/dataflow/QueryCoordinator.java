@@ -66,7 +66,8 @@ public final class QueryCoordinator {
     this.environment = environment;
     this.placementMap = placementMap;
     this.taskManager = taskManager;
-    stragglers = new StragglerDetector(environment.clock(), environment.nodeId());
+    stragglers =
+        new StragglerDetector(environment.clock(), environment.nodeId(), environment.nodeCount());
     deposedNodes = new DeposedNodeWatch(environment.clock(), rpc, placementMap);
   }
 

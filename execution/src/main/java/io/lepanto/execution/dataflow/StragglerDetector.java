@@ -4,6 +4,7 @@ import static io.lepanto.common.table.Partitioning.SLICE_COUNT;
 
 import io.lepanto.common.io.Clock;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,9 @@ final class StragglerDetector {
   /** Leaves the gateway a slice, without which its replicated tables would have to be sent. */
   private static final double MAX_GATEWAY_COST = 16;
 
+  /** If many nodes look slow, they take turns, and shifting slices only makes caches cold. */
+  private static final int NODES_PER_STRAGGLER = 32;
+
   private static final class Estimate {
     double logCost;
     long updateNanos;
@@ -62,9 +66,11 @@ final class StragglerDetector {
 
   private final Clock clock;
   private final int gatewayNodeId;
+  private final int maxStragglerCount;
   private final Map<Integer, Estimate> estimates = new HashMap<>();
 
-  StragglerDetector(Clock clock, int gatewayNodeId) {
+  StragglerDetector(Clock clock, int gatewayNodeId, int nodeCount) {
+    maxStragglerCount = Math.max(1, nodeCount / NODES_PER_STRAGGLER);
     this.clock = clock;
     this.gatewayNodeId = gatewayNodeId;
   }
@@ -104,21 +110,26 @@ final class StragglerDetector {
     estimate.logCost = Math.log(estimate.adoptedCost);
   }
 
-  /** Returns the cost of a slice on each slow node, by node id. It is 1 on all others. */
+  /** Returns the cost of a slice on each of the slowest few nodes, by id. It is 1 on all others. */
   synchronized SortedMap<Integer, Double> getSliceCosts() {
+    for (Estimate estimate : estimates.values()) {
+      decayEstimate(estimate);
+      adoptCost(estimate);
+    }
     SortedMap<Integer, Double> costs = new TreeMap<>();
-    estimates.forEach(
-        (nodeId, estimate) -> {
-          decayEstimate(estimate);
-          double cost = adoptCost(estimate);
-          if (cost > 1) {
-            double scaledCost = cost >= MIN_EXCLUDED_COST ? cost * EXCLUSION_FACTOR : cost;
-            costs.put(
-                nodeId,
-                nodeId == gatewayNodeId ? Math.min(scaledCost, MAX_GATEWAY_COST) : scaledCost);
-          }
-        });
+    estimates.entrySet().stream()
+        .filter(entry -> entry.getValue().adoptedCost > 1)
+        .sorted(Comparator.comparingDouble(entry -> -entry.getValue().adoptedCost))
+        .limit(maxStragglerCount)
+        .forEach(
+            entry ->
+                costs.put(entry.getKey(), scaleCost(entry.getKey(), entry.getValue().adoptedCost)));
     return costs;
+  }
+
+  private double scaleCost(int nodeId, double cost) {
+    double scaledCost = cost >= MIN_EXCLUDED_COST ? cost * EXCLUSION_FACTOR : cost;
+    return nodeId == gatewayNodeId ? Math.min(scaledCost, MAX_GATEWAY_COST) : scaledCost;
   }
 
   private void decayEstimate(Estimate estimate) {
@@ -130,7 +141,7 @@ final class StragglerDetector {
     estimate.updateNanos = nowNanos;
   }
 
-  private static double adoptCost(Estimate estimate) {
+  private static void adoptCost(Estimate estimate) {
     double cost = Math.exp(estimate.logCost);
     double changeFactor = Math.max(cost / estimate.adoptedCost, estimate.adoptedCost / cost);
     if (cost <= MAX_RECOVERED_COST) {
@@ -139,6 +150,5 @@ final class StragglerDetector {
         >= (estimate.adoptedCost > 1 ? MIN_COST_CHANGE_FACTOR : MIN_STRAGGLER_COST)) {
       estimate.adoptedCost = cost;
     }
-    return estimate.adoptedCost;
   }
 }

@@ -27,7 +27,8 @@ class StragglerDetectorTest {
               return nowNanos / 1000;
             }
           },
-          GATEWAY_ID);
+          GATEWAY_ID,
+          NODE_COUNT);
 
   @Test
   void dropsAVerySlowNodeAfterTwoQueriesAndTriesItAgainLater() {
@@ -57,6 +58,13 @@ class StragglerDetectorTest {
     runQuery(1000, Map.of());
     runQuery(1000, Map.of());
     assertThat(detector.getSliceCosts()).isEmpty();
+  }
+
+  @Test
+  void relievesOnlyTheSlowestNodeInThirtyTwo() {
+    runQuery(1000, Map.of(3, 2.2, 7, 3.0, 11, 2.4));
+
+    assertThat(detector.getSliceCosts()).containsOnlyKeys(7);
   }
 
   @Test

@@ -174,6 +174,7 @@ public record ExchangeBenchmark(QueryMeter meter) {
             .formatted(traffic.key(), TABLE, traffic.condition(), KEY_TABLE),
         "join_distribution = repartition",
         "skew_handling = off",
+        "straggler_avoidance = off", // The goodput assumes even shares.
         credit == null ? "shared_exchange_credit = off" : "exchange_credit = " + credit);
   }
 
