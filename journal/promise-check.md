@@ -143,6 +143,46 @@ Sixteen one-core machines with TLS and an eight-core client. Availability and re
   10 s timeout for more than a minute, while purchases committed. The cause was not isolated; cold JIT compilers and admission control
   are the candidates. Only 3, 31 and 4 sales audits committed in the three runs, so these say little about snapshots.
 
+## After overload control, routed loading and cold reads
+
+A model that wrote none of it read the engine's changes from 1492921 to d94f312. It found two defects by reading and the check found
+a third. Each has a test that failed before its fix.
+
+- **Read skew on a deposed primary** (fixed in 7abf52d). A statement of an interactive transaction skipped the epoch confirmation if the
+  primary had applied its snapshot. But a decider reports a forgotten commit as aborted, and an abort releases its locks before it is applied.
+  A deposed primary therefore answered with a row that lacked a commit which the same snapshot had shown on another fragment. That transaction
+  could not commit, but its client saw the rows. No run of this check showed it; `RecoveryTest` scripts it.
+- **A refused `BEGIN`** (fixed in 5d467c6). The unread refusal of an overloaded node left the connection idle, not in a failed block. Statements
+  pipelined behind that Sync would have committed without the refused ones. A connection that has parsed `BEGIN` is now refused only by its
+  session, which costs more; that cost was not measured. `SessionHandlerTest` shows the refusal, not the partial commit.
+- **40003 instead of 57P03** (fixed in 692962f). With two adjacent nodes paused, one gateway took 1.6 s to count them as down. It logged nothing,
+  but the likely cause is that its own stalls had raised its timeout, and that it ignored the neighbours' reports about nearby nodes. `RecoveryTest`
+  gets the same answer in that way. A report now ends the extra wait. If the neighbours' timeouts are raised too, a refusal still takes over a
+  second, which the guarantees now say.
+
+One machine, all processes on 8 shared cores, heaps of 768 MiB, load averages of 85 to 260, every fault kind that the node count allows.
+From 5d467c6 on, a third of the bulk writes are `COPY` with `FRAGMENT`. These are all runs.
+
+| Commit | Nodes | Seed | Transactions | Result |
+| --- | --- | --- | --- | --- |
+| 222e988 | 5 | 31 | 405,166 | **Failed:** one 40003 for a fragment with no live copy, above. All other properties held. |
+| 5d467c6 | 3, no warm-up | 32 | 346,296 | Passed. |
+| 692962f, with all three fixes | 7, no warm-up | 33 | 219,890 | Passed. |
+| 692962f | 5 | 31 | 435,940 | Passed. |
+| cfe5cdc | 3, no warm-up | 34 | 138,368 | Passed. |
+
+The only later change to the engine that was read, d94f312, limits how many nodes count as slow. None of these runs included it.
+
+| New in the documents | Evidence |
+| --- | --- |
+| `COPY` with `FRAGMENT` is atomic, durable and visible once acknowledged | The bulk workload. |
+| It reports duplicates and rows of other fragments | `FragmentCopyTest`, without faults. |
+| Failures of other nodes do not abort it | None: the check allows any transaction to abort. |
+| `node N is overloaded` means not applied | `OverloadTest`. The check has too few clients to cause it. |
+| A hedge that waits for silence still sells once; a new primary holds requests; interactive statements see their snapshot | The sales and append workloads. |
+| Pruned groups, grid routing and reruns without a slow node leave results exact | `TopGroupPruningTest` and `ExchangeTest`, without node failures. The check has no `LIMIT` on groups and too few nodes for the grid, and was not seen to cause a rerun. Reruns were only read. |
+| A keyed read larger than the block cache sees whole transactions | `ColdReadTest` and the model `keyed-read.pml`. |
+
 ## What falls short
 
 - **Latency.** Writes over 200 ms were common, with and without faults. The mix saturates one-core nodes (97% CPU on five

@@ -67,3 +67,23 @@ the lines that new tests lost after their first commit. It found no seed, timeou
 | `WindowTest`, `ParserTest`, `BackupRestoreTest` | A refusal became a feature. | Each asserts the new behaviour. |
 | `OptimizerTest` | One expected plan lost a `NOT (id IS NULL)` filter. | Still compares the whole plan. |
 | All others | New cases, new parameters, moved helpers, formatting. | As strict. |
+
+## Review of the tests that changed after 1492921
+
+A model that wrote none of these changes read the diff of the modified tests up to 8d6436e, the simulator's fault injector, `bin/test` and the
+draw night's verifier. Up to 692962f it also read the lines that new tests lost after their first commit. No test was deleted, and no fault test has
+a relaxed limit, timeout, workload or seed. Nothing had to be restored.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The simulator's `FaultInjector` | The final repair also ends a full disk. | As strict. That fault lasts up to 4,096 ms and the repair waited 4,000, so it could start an empty node on a full disk. The faults drawn, the invariants and the recovery limit are unchanged. |
+| `ExchangeTest` | The first chunk may have 32 KiB instead of under 16, and a later one must exceed 48 KiB instead of 32. | Follows the design: chunks now range from 32 to 64 KiB there, so it requires growth by 1.5 times instead of 4. A size that does not adapt still fails. |
+| `AdmissionControllerTest` | The case for late heartbeats now uses late commits, and lost its assertion on the CPU share. | The heartbeat signal was removed, since it had no caller. The floor and the urgent bytes are asserted as before. |
+| `OverloadDetectorTest`, new | Its bound is twice a constant that rose from 10 to 25 ms. | Looser in milliseconds, because the design changed. It injects no fault. |
+| `StragglerDetectorTest`, new | A node is dropped after two queries instead of one. | Follows the design, and asserts the state after the first too. |
+| `BenchCommandTest` | Sales last until the report ends, not 3 s. | Follows the new options; the same assertions. |
+| `Verifier` | The oracle runs last. | The same comparisons. |
+| `NettyNetworkTest`, `Strategy`, `ScalingTest` | A second traffic class, forced pruning, a delayed commit. | Stricter. |
+| `bin/test` | A missing gcc is an error instead of a warning. | Stricter. |
+| The promise check, 3939203 | A third kind of bulk write, by the reviewer. | No assertion or fault changed. The two other kinds now have a third of the batches each. |
+| All others | New cases, renamed operators, new parameters, the PostgreSQL server's port. | As strict. |
