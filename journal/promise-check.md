@@ -171,6 +171,12 @@ From 5d467c6 on, a third of the bulk writes are `COPY` with `FRAGMENT`. These ar
 | 692962f | 5 | 31 | 435,940 | Passed. |
 | cfe5cdc | 3, no warm-up | 34 | 138,368 | Passed. |
 
+Sixteen one-core machines with TLS. Availability and refusals were not judged.
+
+| Commit | Faults | Transactions | Result |
+| --- | --- | --- | --- |
+| 692962f | Power loss of node i, then of node i + 1 with its disk erased; three partitions (one node, one way, two halves); a pause; power loss of all within 9 s | 326,925 | Passed. |
+
 The only later change to the engine that was read, d94f312, limits how many nodes count as slow. None of these runs included it.
 
 | New in the documents | Evidence |
