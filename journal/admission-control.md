@@ -71,4 +71,4 @@ on each, 940 purchases/s and 1,875 terminals, one run each. Without sales the re
 
 The controller now holds purchases near their latency without a report, but that latency is itself far over the target on these
 machines. The first row's cores were 35 to 48% idle with queries at 7 to 9%, so the report pays for delays that it did not cause.
-Not tried: a base that follows the delay measured while no query runs.
+Not tried: a base that follows the delay measured while no query runs. [One-core nodes](one-core-nodes.md) continues this.

@@ -58,3 +58,41 @@ Without sales, all four took 12 to 14 s and then 9 to 11 s. The guess had been t
 
 With everything above but the pruning, the retry's timeout and the rerun of a query without its stragglers, a verified night on 64
 machines had a result time of 159 s, a p99 of 126 ms and a maximum of 1.7 s.
+
+## 256 machines
+
+The 256 fastest of 290 machines were chosen by a 20 s probe, because two or three of every hundred lose a quarter of their time to
+their host. The [figures](../docs/benchmarks.md#one-core-machines) are in the manual. What broke:
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| Four processes' `GRANT` batches aborted each other for a minute. | Each locks the catalog on all 256 fragments, and a client's retry has a new priority. | The workload grants once. **The engine is unchanged.** |
+| Terminals took two minutes to start. | One thread generated a draw to find its winners. | It uses all cores. |
+| The cluster was rarely wholly in sync under sales. | There were 43 needless failovers in 3.5 minutes. | A run waits only for the node that it hit. |
+| The result time was 175 s, with 4 s of query CPU time on the median node. | See below. | Open. |
+
+A query's busy time has a long tail, and its slowest node is another one each time: for `retailer_sales` the median was 0.56 s and
+the maximum 7 s. A machine that is twice as slow for a while spends twice as much on its sales, and has nothing left. Reads from
+the page cache or the disk were 35 to 50% of the queries' CPU time, since the cache is about 1 GB and holds each block twice
+on these machines' loop devices.
+
+Reports under full sales, one each and in this order, so later ones had warmer code. The higher floors are 50% of the time and
+100 MB/s, set in a trial build.
+
+| Floors | Slow nodes | Report |
+| --- | --- | --- |
+| Default | Every node that costs 1.6 times the median sheds slices; reruns | 162 s cold, then 126 s |
+| Higher | The same, cold, after a settlement of 28 s | Stopped after 90 s |
+| Higher | No shifting | 102 s |
+| Higher | Only nodes that cost 4 times the median; no reruns; one node dead | 68 s |
+
+Shifting from a third of the nodes made their neighbours read cold copies, and look slow in turn. The floors were left alone: their
+own gain was not isolated, and they would change the figures of larger nodes.
+
+## What should be tried next
+
+1. Fewer packets for each purchase. It takes about 7.4 in and as many out on each node, where 4.5 carry data. Every point of CPU
+   that sales give up is a large share of what a slow node has left.
+2. Throttle a node only for delays that it causes. Today a slow backup also throttles its primary.
+3. A smaller default heap on 4 GiB, so that the report's 0.9 GB stay in the page cache.
+4. Let a node take single slices from its neighbour during a query, instead of running the query again.

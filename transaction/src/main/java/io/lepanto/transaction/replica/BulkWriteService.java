@@ -1,5 +1,7 @@
 package io.lepanto.transaction.replica;
 
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.io.Pacer;
 import io.lepanto.common.table.RowKeys;
@@ -10,6 +12,7 @@ import io.lepanto.storage.WriteSet;
 import io.lepanto.transaction.LockMode;
 import io.lepanto.transaction.TransactionHandle;
 import io.lepanto.transaction.TransactionId;
+import io.lepanto.transaction.protocol.TransactionErrors;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -99,7 +102,7 @@ final class BulkWriteService {
         participant,
         context -> context.lockTable(tableId, LockMode.SHARED),
         schema -> participant.completeOperation(result, schema));
-    return result;
+    return translateStepDown(result);
   }
 
   /** Ends a small statement by writing its rows under key locks, as a procedure would. */
@@ -135,7 +138,7 @@ final class BulkWriteService {
         Math.ceilDiv(rowCount, ROWS_PER_STEP),
         step,
         () -> finishStatement(participant, result, duplicates.stream().findFirst()));
-    return result;
+    return translateStepDown(result);
   }
 
   /** Logs the chunks of a segment, and yields its staged id once both disks have them. */
@@ -144,7 +147,7 @@ final class BulkWriteService {
     uploads.add(upload);
     countWriters();
     appendChunks();
-    return upload.result;
+    return translateStepDown(upload.result);
   }
 
   /**
@@ -172,7 +175,22 @@ final class BulkWriteService {
         participant,
         check,
         duplicate -> finishStatement(participant, result, duplicate.map(DuplicateKey::keyValues)));
-    return result;
+    return translateStepDown(result);
+  }
+
+  /**
+   * No router sends these operations to the next primary. The end of the term has aborted their
+   * transaction, so it must be repeated as after any conflict.
+   */
+  private <T> CompletableFuture<T> translateStepDown(CompletableFuture<T> operation) {
+    return operation.exceptionally(
+        failure -> {
+          DatabaseException error = DatabaseException.fromThrowable(failure);
+          throw error.getSqlState() == SqlState.CANNOT_CONNECT_NOW
+                  || TransactionErrors.isOutcomeUnknown(error)
+              ? TransactionErrors.createConflict(term.getFragmentId(), "a failover")
+              : error;
+        });
   }
 
   private void finishStatement(

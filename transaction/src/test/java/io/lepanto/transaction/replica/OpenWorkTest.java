@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.simulation.SimulatedNode;
 import io.lepanto.transaction.Transaction;
+import io.lepanto.transaction.TransactionHandle;
 import io.lepanto.transaction.replica.Ledger.RowId;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -127,6 +128,16 @@ class OpenWorkTest {
       nodes.forEach(SimulatedNode::resume);
       cluster.runFor(Duration.ofMillis(200));
     }
+  }
+
+  @Test
+  void failoverDuringLargeWriteIsAConflict() {
+    Transaction load = cluster.beginTransaction(3);
+    TransactionHandle handle = cluster.awaitResult(load.enlistFragments(List.of(0)));
+    cluster.getNode(0).stallDisk(Duration.ofSeconds(4));
+
+    assertThat(cluster.awaitError("40001", cluster.startInsert(handle, ROW, 1)))
+        .hasMessageContaining("failover");
   }
 
   private void failOver() {

@@ -130,9 +130,13 @@ final class ScenarioCluster {
   /** Inserts a row as a staged segment, and returns the key if it is a duplicate. */
   Optional<List<Object>> stageInsert(Transaction transaction, RowId id, int writer) {
     TransactionHandle handle = awaitResult(transaction.enlistFragments(List.of(id.fragmentId())));
+    return awaitResult(startInsert(handle, id, writer));
+  }
+
+  CompletableFuture<Optional<List<Object>>> startInsert(
+      TransactionHandle handle, RowId id, int writer) {
     Row row = Row.createMissing(id).appendWriter(writer, 0);
-    return awaitResult(
-        cluster.writeRows(handle, new BulkWrite(id.fragmentId(), List.of(), List.of(row), true)));
+    return cluster.writeRows(handle, new BulkWrite(id.fragmentId(), List.of(), List.of(row), true));
   }
 
   static List<Integer> getWriters(ProcedureResult result) {
