@@ -145,7 +145,7 @@ Sixteen one-core machines with TLS and an eight-core client. Availability and re
 
 ## After overload control, routed loading and cold reads
 
-A model that wrote none of it read the engine's changes from 1492921 to d94f312. It found two defects by reading and the check found
+A model that wrote none of it read the engine's changes from 1492921 to f7adeb4. It found two defects by reading and the check found
 a third. Each has a test that failed before its fix.
 
 - **Read skew on a deposed primary** (fixed in 7abf52d). A statement of an interactive transaction skipped the epoch confirmation if the
@@ -160,7 +160,7 @@ a third. Each has a test that failed before its fix.
   gets the same answer in that way. A report now ends the extra wait. If the neighbours' timeouts are raised too, a refusal still takes over a
   second, which the guarantees now say.
 
-One machine, all processes on 8 shared cores, heaps of 768 MiB, load averages of 85 to 260, every fault kind that the node count allows.
+One machine, all processes on 8 shared cores, heaps of 768 MiB, load averages of 70 to 260, every fault kind that the node count allows unless stated.
 From 5d467c6 on, a third of the bulk writes are `COPY` with `FRAGMENT`. These are all runs.
 
 | Commit | Nodes | Seed | Transactions | Result |
@@ -170,6 +170,7 @@ From 5d467c6 on, a third of the bulk writes are `COPY` with `FRAGMENT`. These ar
 | 692962f, with all three fixes | 7, no warm-up | 33 | 219,890 | Passed. |
 | 692962f | 5 | 31 | 435,940 | Passed. |
 | cfe5cdc | 3, no warm-up | 34 | 138,368 | Passed. |
+| f7adeb4 | 7, no warm-up | 35, `kill`, `pause`, `short_pauses`, `stop` and both `two_adjacent` kinds | 79,453 | Passed. |
 
 Sixteen one-core machines with TLS. Availability and refusals were not judged.
 
@@ -177,7 +178,8 @@ Sixteen one-core machines with TLS. Availability and refusals were not judged.
 | --- | --- | --- | --- |
 | 692962f | Power loss of node i, then of node i + 1 with its disk erased; three partitions (one node, one way, two halves); a pause; power loss of all within 9 s | 326,925 | Passed. |
 
-The only later change to the engine that was read, d94f312, limits how many nodes count as slow. None of these runs included it.
+Only the run at f7adeb4 includes the last two changes to the engine: a limit on how many nodes count as slow, and 40001 for a failover
+during a large write.
 
 | New in the documents | Evidence |
 | --- | --- |

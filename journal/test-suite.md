@@ -70,7 +70,7 @@ the lines that new tests lost after their first commit. It found no seed, timeou
 
 ## Review of the tests that changed after 1492921
 
-A model that wrote none of these changes read the diff of the modified tests up to 8d6436e, the simulator's fault injector, `bin/test` and the
+A model that wrote none of these changes read the diff of the modified tests up to f7adeb4, the simulator's fault injector, `bin/test` and the
 draw night's verifier. Up to 692962f it also read the lines that new tests lost after their first commit. No test was deleted, and no fault test has
 a relaxed limit, timeout, workload or seed. Nothing had to be restored.
 
