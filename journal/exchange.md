@@ -108,3 +108,22 @@ These were chosen by reasoning. The minimum and the target were measured, in thr
 
 Not measured: the adaptive budget on separate machines, on 64 nodes, on links of 1 Gbit/s, with narrow rows, or with concurrent
 queries. Shrinking after a single late chunk was not built, because a collector pause looks the same.
+
+## 64 nodes
+
+With the adaptive budget, chunks of 2 ms and one connection for both directions, all-to-all on 64 local nodes at 8 Mbit/s reaches 0.69 MB/s,
+which is 77% of one flow. Fixed budgets had given 74% and 53%. We sampled the switch ports every half second during single runs with 6 MB a
+node, on shared cores of a busy machine, while the remainder of every stream was still relayed:
+
+| Setting | Time | Port use in the middle of the run | Bytes through a port | Packets dropped by the switch |
+| --- | --- | --- | --- | --- |
+| Adaptive, two runs | 9.6 and 9.8 s | 71 to 91% | 6.6 MB | 25 and 6 |
+| Adaptive, `relay_fan_out = 64` | 8.2 s | 86 to 92% | 6.4 MB | 9 |
+| 96 KiB | 11.0 s | 61 to 79% | 6.8 MB | 0 |
+| 64 KiB | 9.9 s | 46 to 96% | 6.9 MB | 0 |
+
+The switch drops almost nothing, so the 1,100 to 2,900 retransmits of a run are not incast. The time goes to ports that are idle for a tenth
+to a fifth of the transfer, and to about a second of start and end. The run without the grid reached 82%, so two hops may cost something on
+slow links; one run cannot show it.
+
+A first benchmark run gave only 47%. The only setting that differed was straggler avoidance, which we suspect of having made the shares uneven. The benchmark now switches it off.

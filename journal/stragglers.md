@@ -47,7 +47,8 @@ Eight local nodes with 900 MB, 100 million tickets, no sales. A script stops and
 - On 256 machines under sales the remedy did harm. Busy times were heavy-tailed, with a median of 0.56 s and a maximum of 7 s, and a different
   node was slowest in each query. The detector flagged about 90 nodes. A scan of one column took 31 s with it and 17 s without; the report took
   126 s, against 102 s without it and with higher floors of admission control. It now acts only on the costliest node in 32. That limit has
-  not been measured, and it does not help where slowness moves faster than a query runs.
+  not been measured, and it does not help where slowness moves faster than a query runs. A variant that acted only on costs of 4 or more,
+  without reruns, gave 68 s in one later run, whose compiled code was warmer.
 - A rerun gains nothing if the slow node was about to finish, as in the last row. It waits until the lag exceeds what a rerun costs.
 - A busy loop at a lower priority, meant to slow one node, had no visible effect. We did not find out why.
 
