@@ -96,7 +96,7 @@ cycles are CPU time at its nominal 2.6 GHz. [commit-path.md](commit-path.md) has
 | CPU time | About 70 µs with such groups, before any SQL | 198 µs, or 515,000 cycles |
 
 Calls and syncs are within a factor of two of the floor. The rest is Java code, spread over the gateway, the primary and the backup.
-The likely reason for its cost is that each step finds its data out of cache. Without receipts the best run took 128 µs. No method of ours exceeds 4% of the loop, so 100 µs needs fewer
+The likely reason for its cost is that each step finds its data out of cache. Without receipts, on an idle machine, three runs took 150, 100 and 99 µs. No method of ours exceeds 4% of the loop, so 100 µs with receipts needs fewer
 layers between the socket and the memtable, not a faster one.
 
 ## The load generator

@@ -47,7 +47,7 @@ Their separate gains in throughput are below the noise.
 
 The profile of the event loop is flat: 30% system calls, 10% point reads, 10% applying log records. Three
 quarters of these transfers span two fragments, and then need five client round trips, six requests between nodes, a share of a snapshot round,
-and three log records on two disks each. PostgreSQL needs the five round trips and one record. So the rate is level with PostgreSQL's, but
+and three log records on two disks each. PostgreSQL needs the five round trips and one record. So the rate is 0.76 to 0.94 of PostgreSQL's in three alternating runs, and
 each transaction takes longer: with 64 clients, 6,520 a second against its 10,164. Four event loops also use only four of the eight cores.
 A socket thread gave 7,724 and 7,932 against 9,178 and 8,769 with 128 clients, and 10,188 and 10,645 once each node had two cores to itself.
 

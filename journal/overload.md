@@ -91,6 +91,9 @@ to the Sync. The session's refusal remains for first transactions, simple querie
 | Moving a connection to the socket thread once it is refused | Netty can, but pending writes and timers make it delicate. Only many clients can build such a queue, so those beyond 512 start there. |
 | Refusing arrivals by the age of the oldest request | It admits three times the capacity until that age is reached. The queue's length has no such lag. |
 
+The first version still refused a `BEGIN` at the socket after a keyed transaction. That left no failed block, so statements pipelined behind its
+Sync committed alone. A connection that has parsed `BEGIN` is now left to its session.
+
 A node with one core has no second thread, so there the system calls of refusals still come out of the commits' time. That case was not
 measured.
 
