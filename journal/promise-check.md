@@ -177,8 +177,9 @@ Sixteen one-core machines with TLS. Availability and refusals were not judged.
 | Commit | Faults | Transactions | Result |
 | --- | --- | --- | --- |
 | 692962f | Power loss of node i, then of node i + 1 with its disk erased; three partitions (one node, one way, two halves); a pause; power loss of all within 9 s | 326,925 | Passed. |
+| f7adeb4, on 32 machines with an MTU of 1,500 | Power loss of node i, then of node i + 1 with its disk erased; a one-way partition; two halves; a stalled disk; power loss of all at once | 225,198 | Passed. |
 
-Only the run at f7adeb4 includes the last two changes to the engine: a limit on how many nodes count as slow, and 40001 for a failover
+Only the runs at f7adeb4 include the last two changes to the engine: a limit on how many nodes count as slow, and 40001 for a failover
 during a large write.
 
 | New in the documents | Evidence |
