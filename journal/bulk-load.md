@@ -84,5 +84,6 @@ block of about 1.5 ms in every period of 4 ms. So COPY got a byte rate with a sl
 Sending segments outside the log was not built. The steady part of a load showed no delay for it to remove, and a second channel would need its own
 recovery at every failover. It would halve the disk writes of a load.
 
-No run on 8 nodes at 15,000 purchases/s had a quiet host. Three had a p99 of 100 ms to 15 s before the load began, and maxima of 0.6 to 19 s during it. Two more,
+On a quiet host, three runs on 8 nodes at 15,000 purchases/s had a p99 of 16, 16 and 26 ms during the load, and a maximum of 83 ms.
+Earlier ones shared the host with other work. Three had a p99 of 100 ms to 15 s before the load began, and maxima of 0.6 to 19 s during it. Two more,
 at load averages over 200, did not finish within their time limits, one of them 70 s into the load. A 4-node run beside a disk-bound benchmark had a maximum of 821 ms.
