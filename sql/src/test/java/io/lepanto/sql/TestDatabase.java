@@ -12,9 +12,9 @@ import static io.lepanto.common.type.DataType.TIMESTAMP;
 import static io.lepanto.common.type.DataType.UNKNOWN;
 
 import io.lepanto.common.type.DataType;
-import io.lepanto.sql.analyzer.AnalyzedDefinition;
-import io.lepanto.sql.analyzer.AnalyzedStatement;
 import io.lepanto.sql.analyzer.Analyzer;
+import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
+import io.lepanto.sql.analyzer.result.AnalyzedStatement;
 import io.lepanto.sql.ast.DataStatement;
 import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.ast.Statement;

@@ -1,7 +1,7 @@
 package io.lepanto.execution.catalog;
 
 import io.lepanto.execution.catalog.system.SystemTables;
-import io.lepanto.sql.analyzer.AnalyzedDefinition.CatalogChange;
+import io.lepanto.sql.analyzer.result.AnalyzedDefinition.CatalogChange;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.security.AccessPolicy;

@@ -3,7 +3,7 @@ package io.lepanto.execution.catalog;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.sql.analyzer.AnalyzedDefinition;
+import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.security.Principal;
 import java.util.LinkedHashMap;

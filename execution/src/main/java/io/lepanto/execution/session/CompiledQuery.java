@@ -3,7 +3,7 @@ package io.lepanto.execution.session;
 import io.lepanto.execution.catalog.RelationVersion;
 import io.lepanto.execution.keyed.KeyedStatement;
 import io.lepanto.execution.security.PlanPermits;
-import io.lepanto.sql.analyzer.AnalyzedStatement.Command;
+import io.lepanto.sql.analyzer.result.AnalyzedStatement.Command;
 import io.lepanto.sql.plan.Plan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.lepanto.execution.session;
 
 import io.lepanto.common.error.ErrorReport;
-import io.lepanto.sql.analyzer.ColumnOrigin;
+import io.lepanto.sql.analyzer.result.ColumnOrigin;
 import java.util.List;
 
 /** A message to an authenticated client, named as in the PostgreSQL protocol. */

@@ -5,7 +5,7 @@ import io.lepanto.common.format.TypeCodec;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeOids;
 import io.lepanto.execution.copy.TupleEncoder;
-import io.lepanto.sql.analyzer.ColumnOrigin;
+import io.lepanto.sql.analyzer.result.ColumnOrigin;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;

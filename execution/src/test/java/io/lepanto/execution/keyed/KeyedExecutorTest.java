@@ -12,7 +12,7 @@ import io.lepanto.common.type.Hashing;
 import io.lepanto.execution.catalog.RelationVersion;
 import io.lepanto.execution.expression.TestPlanner;
 import io.lepanto.execution.function.StatementContext;
-import io.lepanto.sql.analyzer.AnalyzedStatement;
+import io.lepanto.sql.analyzer.result.AnalyzedStatement;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.transaction.Cancellation;
 import io.lepanto.transaction.Transaction;

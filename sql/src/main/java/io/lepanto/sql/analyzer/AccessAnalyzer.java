@@ -1,15 +1,16 @@
 package io.lepanto.sql.analyzer;
 
-import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
+import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.sql.analyzer.AnalyzedDefinition.CatalogChange;
+import io.lepanto.sql.analyzer.result.AnalysisErrors;
+import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
+import io.lepanto.sql.analyzer.result.AnalyzedDefinition.CatalogChange;
 import io.lepanto.sql.ast.AccessStatement;
 import io.lepanto.sql.ast.AccessStatement.PrivilegeItem;
 import io.lepanto.sql.ast.AccessStatement.RoleName;
 import io.lepanto.sql.ast.DefinitionStatement;
-import io.lepanto.sql.ast.Identifier;
 import io.lepanto.sql.ast.RelationName;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.Relation;
@@ -210,18 +211,12 @@ public final class AccessAnalyzer {
     }
     List<Integer> columnIndexes =
         hasColumns
-            ? item.columns().stream().map(column -> resolveColumn(relation, column)).toList()
+            ? item.columns().stream()
+                .map(column -> WritePlanner.resolveColumn(relation, column))
+                .toList()
             : List.of(Grant.ALL_COLUMNS);
     for (Privilege privilege : privileges) {
       columnIndexes.forEach(index -> grants.add(new Grant(granteeId, privilege, index)));
     }
-  }
-
-  private static int resolveColumn(Relation relation, Identifier column) {
-    int index = WritePlanner.findColumn(relation.columns(), column.name());
-    if (index < 0) {
-      throw AnalysisErrors.createUndefinedColumn(column, relation.name());
-    }
-    return index;
   }
 }

@@ -1,10 +1,18 @@
 package io.lepanto.sql.analyzer;
 
-import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
+import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
 
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
-import io.lepanto.sql.analyzer.AnalyzedStatement.Command;
+import io.lepanto.sql.analyzer.query.QueryAnalyzer;
+import io.lepanto.sql.analyzer.result.AnalyzedCopy;
+import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
+import io.lepanto.sql.analyzer.result.AnalyzedStatement;
+import io.lepanto.sql.analyzer.result.AnalyzedStatement.Command;
+import io.lepanto.sql.analyzer.scope.AnalysisContext;
+import io.lepanto.sql.analyzer.scope.Scope;
+import io.lepanto.sql.analyzer.typing.Coercer;
+import io.lepanto.sql.analyzer.typing.OverloadResolver;
 import io.lepanto.sql.ast.DataStatement;
 import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.ast.Identifier;

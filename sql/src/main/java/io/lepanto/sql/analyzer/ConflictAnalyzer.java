@@ -1,9 +1,22 @@
 package io.lepanto.sql.analyzer;
 
-import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
+import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
 
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
+import io.lepanto.sql.analyzer.query.ExpressionAnalyzer;
+import io.lepanto.sql.analyzer.query.FunctionAnalyzer;
+import io.lepanto.sql.analyzer.query.WindowPlanner;
+import io.lepanto.sql.analyzer.query.WindowUse;
+import io.lepanto.sql.analyzer.result.AnalysisErrors;
+import io.lepanto.sql.analyzer.scope.AnalysisContext;
+import io.lepanto.sql.analyzer.scope.Clause;
+import io.lepanto.sql.analyzer.scope.Ordering;
+import io.lepanto.sql.analyzer.scope.Output;
+import io.lepanto.sql.analyzer.scope.QueryResult;
+import io.lepanto.sql.analyzer.scope.RangeVariable;
+import io.lepanto.sql.analyzer.scope.RowSource;
+import io.lepanto.sql.analyzer.scope.Scope;
 import io.lepanto.sql.ast.DataStatement;
 import io.lepanto.sql.ast.Identifier;
 import io.lepanto.sql.catalog.TableDescriptor;
@@ -165,7 +178,7 @@ final class ConflictAnalyzer {
    * Returns whether a counter over the proposed rows with an equal key is 1, or the key is NULL.
    */
   private Expression addCounterTest(String functionName, Arbiter arbiter, List<Ordering> order) {
-    List<Expression> key = WritePlanner.selectReferences(proposedRow, arbiter.columns());
+    List<Expression> key = Expressions.selectReferences(proposedRow, arbiter.columns());
     plan =
         WindowPlanner.addCounter(context, plan, functionName, new WindowUse.Definition(key, order));
     List<Expression> alternatives = new ArrayList<>(key.stream().map(IsNull::new).toList());

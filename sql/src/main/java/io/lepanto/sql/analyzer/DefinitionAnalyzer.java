@@ -1,12 +1,20 @@
 package io.lepanto.sql.analyzer;
 
-import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
+import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
-import io.lepanto.sql.analyzer.AnalyzedDefinition.CatalogChange;
+import io.lepanto.sql.analyzer.query.FromClauseAnalyzer;
+import io.lepanto.sql.analyzer.query.QueryAnalyzer;
+import io.lepanto.sql.analyzer.result.AnalysisErrors;
+import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
+import io.lepanto.sql.analyzer.result.AnalyzedDefinition.CatalogChange;
+import io.lepanto.sql.analyzer.result.AnalyzedStatement;
+import io.lepanto.sql.analyzer.scope.AnalysisContext;
+import io.lepanto.sql.analyzer.scope.QueryResult;
+import io.lepanto.sql.analyzer.scope.Scope;
 import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.ast.DefinitionStatement.AddColumn;
 import io.lepanto.sql.ast.DefinitionStatement.AddConstraint;

@@ -1,9 +1,19 @@
 package io.lepanto.sql.analyzer;
 
-import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
+import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
 
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
+import io.lepanto.sql.analyzer.query.ExpressionAnalyzer;
+import io.lepanto.sql.analyzer.query.QueryAnalyzer;
+import io.lepanto.sql.analyzer.result.AnalysisErrors;
+import io.lepanto.sql.analyzer.scope.AnalysisContext;
+import io.lepanto.sql.analyzer.scope.Clause;
+import io.lepanto.sql.analyzer.scope.Output;
+import io.lepanto.sql.analyzer.scope.QueryResult;
+import io.lepanto.sql.analyzer.scope.RangeVariable;
+import io.lepanto.sql.analyzer.scope.RowSource;
+import io.lepanto.sql.analyzer.scope.Scope;
 import io.lepanto.sql.ast.DataStatement;
 import io.lepanto.sql.ast.Query;
 import io.lepanto.sql.ast.ValueExpression;

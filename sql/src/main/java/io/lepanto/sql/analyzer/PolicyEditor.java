@@ -1,10 +1,12 @@
 package io.lepanto.sql.analyzer;
 
-import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
+import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.sql.analyzer.AnalyzedDefinition.CatalogChange;
+import io.lepanto.sql.analyzer.result.AnalysisErrors;
+import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
+import io.lepanto.sql.analyzer.result.AnalyzedDefinition.CatalogChange;
 import io.lepanto.sql.ast.AccessStatement.RoleName;
 import io.lepanto.sql.ast.RelationName;
 import io.lepanto.sql.catalog.Catalog;

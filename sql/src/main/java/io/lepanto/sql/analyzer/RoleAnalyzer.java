@@ -1,6 +1,6 @@
 package io.lepanto.sql.analyzer;
 
-import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
+import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;

@@ -1,6 +1,6 @@
 package io.lepanto.sql.analyzer;
 
-import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
+import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;
@@ -8,6 +8,11 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.table.TableSchema.ColumnSchema;
 import io.lepanto.common.type.DataType;
+import io.lepanto.sql.analyzer.result.AnalysisErrors;
+import io.lepanto.sql.analyzer.scope.AnalysisContext;
+import io.lepanto.sql.analyzer.scope.ColumnLimits;
+import io.lepanto.sql.analyzer.scope.Trees;
+import io.lepanto.sql.analyzer.typing.TypeResolver;
 import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.ast.DefinitionStatement.ColumnDefinition;
 import io.lepanto.sql.ast.DefinitionStatement.Constraint;

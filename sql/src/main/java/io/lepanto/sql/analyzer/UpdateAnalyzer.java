@@ -1,11 +1,21 @@
 package io.lepanto.sql.analyzer;
 
+import io.lepanto.sql.analyzer.query.FromClauseAnalyzer;
+import io.lepanto.sql.analyzer.query.SelectAnalyzer;
+import io.lepanto.sql.analyzer.query.WindowPlanner;
+import io.lepanto.sql.analyzer.query.WindowUse;
+import io.lepanto.sql.analyzer.scope.AnalysisContext;
+import io.lepanto.sql.analyzer.scope.QueryResult;
+import io.lepanto.sql.analyzer.scope.RangeVariable;
+import io.lepanto.sql.analyzer.scope.RowSource;
+import io.lepanto.sql.analyzer.scope.Scope;
 import io.lepanto.sql.ast.DataStatement;
 import io.lepanto.sql.ast.FromItem;
 import io.lepanto.sql.ast.ValueExpression;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.security.Privilege;
 import java.util.ArrayList;
@@ -39,7 +49,7 @@ final class UpdateAnalyzer {
     scope = fromScope.withVariables(source.variables());
     PlanNode matches = SelectAnalyzer.applyWhere(scope, source.plan(), where);
     // A row that has several join partners is written once, with an arbitrary one of them.
-    List<Expression> key = WritePlanner.selectReferences(oldRow, table.schema().keyColumns());
+    List<Expression> key = Expressions.selectReferences(oldRow, table.schema().keyColumns());
     matchingRows =
         from.isEmpty()
             ? matches

@@ -1,15 +1,27 @@
 package io.lepanto.sql.analyzer;
 
-import static io.lepanto.sql.analyzer.AnalysisErrors.createError;
+import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
 
 import io.lepanto.common.error.SqlState;
-import io.lepanto.sql.analyzer.AnalyzedStatement.Command;
+import io.lepanto.sql.analyzer.query.ExpressionAnalyzer;
+import io.lepanto.sql.analyzer.result.AnalysisErrors;
+import io.lepanto.sql.analyzer.result.AnalyzedStatement;
+import io.lepanto.sql.analyzer.result.AnalyzedStatement.Command;
+import io.lepanto.sql.analyzer.scope.AnalysisContext;
+import io.lepanto.sql.analyzer.scope.Clause;
+import io.lepanto.sql.analyzer.scope.Output;
+import io.lepanto.sql.analyzer.scope.ProjectionBuilder;
+import io.lepanto.sql.analyzer.scope.QueryResult;
+import io.lepanto.sql.analyzer.scope.RangeVariable;
+import io.lepanto.sql.analyzer.scope.Scope;
+import io.lepanto.sql.analyzer.typing.Operand;
 import io.lepanto.sql.ast.DataStatement;
 import io.lepanto.sql.ast.FromItem;
 import io.lepanto.sql.ast.Identifier;
 import io.lepanto.sql.ast.SelectItem;
 import io.lepanto.sql.ast.ValueExpression;
 import io.lepanto.sql.ast.ValueExpression.DefaultValue;
+import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor.CheckConstraint;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
@@ -59,10 +71,6 @@ final class WritePlanner {
     return indexes.stream().map(row::get).toList();
   }
 
-  static List<Expression> selectReferences(List<Column> row, List<Integer> indexes) {
-    return selectByIndex(row, indexes).stream().<Expression>map(ColumnReference::new).toList();
-  }
-
   static String getVariableName(FromItem.Table target) {
     return target.alias() == null ? target.name().name() : target.alias().name();
   }
@@ -76,9 +84,14 @@ final class WritePlanner {
   }
 
   int resolveColumn(Identifier name) {
-    int index = findColumn(table.columns(), name.name());
+    return resolveColumn(table, name);
+  }
+
+  /** Returns the index of the visible column {@code name}, or fails with 42703. */
+  static int resolveColumn(Relation relation, Identifier name) {
+    int index = findColumn(relation.columns(), name.name());
     if (index < 0) {
-      throw AnalysisErrors.createUndefinedColumn(name, table.name());
+      throw AnalysisErrors.createUndefinedColumn(name, relation.name());
     }
     return index;
   }

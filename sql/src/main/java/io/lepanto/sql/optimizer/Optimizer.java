@@ -1,6 +1,6 @@
 package io.lepanto.sql.optimizer;
 
-import io.lepanto.sql.analyzer.AnalyzedStatement;
+import io.lepanto.sql.analyzer.result.AnalyzedStatement;
 import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.Plan;
 import io.lepanto.sql.plan.PlanNode;

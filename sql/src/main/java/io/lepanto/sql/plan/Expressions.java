@@ -68,6 +68,11 @@ public final class Expressions {
     return columns.stream().<Expression>map(ColumnReference::new).toList();
   }
 
+  /** Returns references to the columns of {@code row} at {@code indexes}. */
+  public static List<Expression> selectReferences(List<Column> row, List<Integer> indexes) {
+    return createReferences(indexes.stream().map(row::get).toList());
+  }
+
   /** Replaces each column that is a key of {@code values} by its value. */
   public static Expression substituteColumns(
       Expression expression, Map<Column, Expression> values) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.TestDatabase;
+import io.lepanto.sql.analyzer.result.AnalyzedCopy;
 import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.TableDescriptor;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.sql.TestDatabase;
-import io.lepanto.sql.analyzer.AnalyzedStatement;
+import io.lepanto.sql.analyzer.result.AnalyzedStatement;
 import io.lepanto.sql.optimizer.StatisticsProvider.ColumnEstimate;
 import io.lepanto.sql.optimizer.StatisticsProvider.TableEstimate;
 import io.lepanto.sql.plan.Column;

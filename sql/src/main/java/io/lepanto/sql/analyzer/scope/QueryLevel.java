@@ -1,0 +1,143 @@
+package io.lepanto.sql.analyzer.scope;
+
+import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
+
+import io.lepanto.common.error.SqlState;
+import io.lepanto.sql.analyzer.query.WindowUse;
+import io.lepanto.sql.analyzer.result.AnalysisErrors;
+import io.lepanto.sql.ast.WindowSpecification;
+import io.lepanto.sql.function.FunctionSignature;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the expressions of one SELECT require from its plan. Aggregates, window functions and
+ * set-returning functions stand in expressions as references to the columns that are assigned here.
+ */
+public final class QueryLevel {
+  /** A call of an aggregate function. */
+  public record AggregateUse(
+      FunctionSignature function,
+      List<Expression> arguments,
+      boolean isDistinct,
+      @Nullable Expression filter,
+      List<Ordering> orderBy) {}
+
+  /**
+   * A number that aggregates may use, for each input row: its rank by {@code key} within its group,
+   * or if {@code isRank} is false, the number of rows in the group whose key is not NULL.
+   */
+  public record GroupPositionUse(Ordering key, boolean isRank) {}
+
+  /** The most frequent value of {@code key} in a row's group; of several, the first. */
+  public record GroupModeUse(Ordering key) {}
+
+  /** The kinds of column that an expression of this level can refer to. */
+  public enum Origin {
+    INPUT,
+    AGGREGATE,
+    WINDOW,
+    SET_RETURNING
+  }
+
+  private final AnalysisContext context;
+  private final Map<Column, Origin> origins = new HashMap<>();
+  private final IdentityHashMap<Expression, Integer> positions = new IdentityHashMap<>();
+  private final Map<Object, Column> columnsByUse = new HashMap<>();
+  private final Map<Column, Object> usesByColumn = new LinkedHashMap<>();
+  private final Map<String, WindowSpecification> namedWindows = new HashMap<>();
+  private final List<PlanNode.Scan> scans = new ArrayList<>();
+
+  /** A call of GROUPING. */
+  public record GroupingUse(List<Expression> arguments) {}
+
+  QueryLevel(AnalysisContext context) {
+    this.context = context;
+  }
+
+  AnalysisContext getContext() {
+    return context;
+  }
+
+  ColumnReference createInputReference(Column column, int position) {
+    return createReference(column, Origin.INPUT, position);
+  }
+
+  private ColumnReference createReference(Column column, Origin origin, int position) {
+    ColumnReference reference = new ColumnReference(column);
+    origins.put(column, origin);
+    positions.put(reference, position);
+    return reference;
+  }
+
+  /**
+   * Registers a call and returns a reference to its result.
+   *
+   * @param use one of the records of this class, a {@link WindowUse}, or a set-returning {@link
+   *     Call}
+   * @param isVolatile whether the call must not share its result with an equal call
+   */
+  public ColumnReference addUse(
+      Object use, Origin origin, Column output, boolean isVolatile, int position) {
+    Column column = isVolatile ? output : columnsByUse.computeIfAbsent(use, _ -> output);
+    usesByColumn.put(column, use);
+    return createReference(column, origin, position);
+  }
+
+  /** Returns the registered calls of one kind by their result columns, in order of appearance. */
+  public <T> Map<Column, T> getUses(Class<T> useClass) {
+    Map<Column, T> uses = new LinkedHashMap<>();
+    usesByColumn.forEach(
+        (column, use) -> {
+          if (useClass.isInstance(use)) {
+            uses.put(column, useClass.cast(use));
+          }
+        });
+    return uses;
+  }
+
+  public void treatAsInput(Column column) {
+    origins.put(column, Origin.INPUT);
+  }
+
+  public boolean hasColumns(Origin origin) {
+    return origins.containsValue(origin);
+  }
+
+  /** Returns the origin of a referenced column of this level, and null for any other column. */
+  public @Nullable Origin getOrigin(Column column) {
+    return origins.get(column);
+  }
+
+  public int getPosition(Expression reference) {
+    return positions.getOrDefault(reference, AnalysisErrors.NO_POSITION);
+  }
+
+  /** Fails with the given error if one of {@code expressions} uses a column of {@code origin}. */
+  public void rejectOrigin(
+      List<Expression> expressions, Origin origin, SqlState sqlState, String message) {
+    for (ColumnReference reference : Trees.listReferences(expressions)) {
+      if (origins.get(reference.column()) == origin) {
+        throw createError(sqlState, message, getPosition(reference));
+      }
+    }
+  }
+
+  public Map<String, WindowSpecification> getNamedWindows() {
+    return namedWindows;
+  }
+
+  /** Returns the tables in FROM, whose primary keys determine their other columns. */
+  public List<PlanNode.Scan> getScans() {
+    return scans;
+  }
+}
