@@ -44,3 +44,20 @@ gave their shares beforehand:
   spill; the test now raises `work_mem`.
 - Sampling needs the input buffered once more, also for windows that turn out to have no large partition. That cost was not
   measured separately.
+
+## A block that failed by chance
+
+`LargeWindowTest` failed once with 53200 for a `lag` with seven offsets under a 64 kB limit. The account was 19 MB overcommitted by the
+blocks of the other drivers, which is intended, so each block lived on the 4 MiB that a reservation is guaranteed. That block needs about
+4 MiB, and the boundaries of its pieces follow a sample of rows whose order depends on timing.
+
+| Option | Verdict |
+| --- | --- |
+| A larger guarantee | Moves the boundary to a query with more offsets. Not built. |
+| Wait until other drivers release their blocks | Does not help a block that exceeds the limit by itself. Not built. |
+| Halve the targets until their block fits | Chosen. A half probes again, among the pieces that were fetched for the whole. |
+
+Halving stops at three pieces for each call, since one row can need as many, and single rows would each load whole pieces.
+
+Two other users of the guarantee shared it with memory that is never refused: the string results of a frame with their block, and an
+aggregation group with the tables of all other drivers. Each now has a guarantee of its own.

@@ -34,10 +34,18 @@ public final class MemoryReservation implements AutoCloseable {
     return (account.getAvailableBytes() + reservedBytes) / 3 * 2 - reservedBytes;
   }
 
-  /** Reserves memory for data that cannot spill, or fails with 53200 and names {@code purpose}. */
+  /**
+   * Reserves memory for data that cannot spill, or fails with 53200 and names {@code purpose}. That
+   * data must be all that this reservation holds, or other data would use up its guarantee.
+   */
   public synchronized void reserve(long byteCount, String purpose) {
+    reserveGrowth(reservedBytes, byteCount, purpose);
+  }
+
+  /** Like {@link #reserve}, for data that has only {@code heldBytes} of this reservation. */
+  public synchronized void reserveGrowth(long heldBytes, long byteCount, String purpose) {
     long availableBytes = account.getAvailableBytes();
-    if (byteCount > Math.max(0, Math.max(availableBytes, GUARANTEED_BYTES - reservedBytes))) {
+    if (byteCount > Math.max(0, Math.max(availableBytes, GUARANTEED_BYTES - heldBytes))) {
       throw new DatabaseException(
           SqlState.OUT_OF_MEMORY,
           "out of query memory for %s: requestedBytes=%d, availableBytes=%d, limitBytes=%d"

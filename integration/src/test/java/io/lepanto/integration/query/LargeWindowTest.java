@@ -49,6 +49,9 @@ class LargeWindowTest {
               "lag(id, coarse * 3001), first_value(label), nth_value(id, 20000)",
               "ORDER BY label, id"),
           List.of(
+              "lag(id, id % 12 * 3001), lead(label, id % 5 * 5003), nth_value(id, id % 3 * 999 + 1)",
+              "ORDER BY id RANGE BETWEEN 9000 PRECEDING AND 2 PRECEDING"),
+          List.of(
               "rank(), dense_rank(), percent_rank(), cume_dist(), sum(amount)", "ORDER BY coarse"),
           List.of(
               "rank(), dense_rank(), avg(amount), last_value(fine)", "ORDER BY fine NULLS FIRST"),

@@ -64,7 +64,7 @@ final class AccountedTable {
   /** Accounts for the growth of a table that cannot be divided, or fails with 53200. */
   void reserveGrowth() {
     long growthBytes = table.getRetainedBytes() - reservedBytes;
-    reservation.reserve(growthBytes, "the state of one aggregation group");
+    reservation.reserveGrowth(reservedBytes, growthBytes, "the state of one aggregation group");
     reservedBytes += growthBytes;
   }
 

@@ -47,15 +47,22 @@ record BlockEvaluator(OperatorContext context, PlanNode.Window node) {
   }
 
   /** Emits the targets of {@code block} with their results. */
-  void evaluateBlock(WindowBlock block, MemoryReservation reservation, BatchConsumer consumer) {
-    List<ColumnVector> resultColumns = new ArrayList<>();
-    for (WindowCall call : node.calls()) {
-      context.checkpoint();
-      resultColumns.add(
-          FrameAggregator.isAggregate(call)
-              ? FrameAggregator.aggregateFrames(context, reservation, node, block, call)
-              : WindowFunctions.evaluateCall(block, call));
+  void evaluateBlock(WindowBlock block, BatchConsumer consumer) {
+    try (MemoryReservation reservation = context.getMemoryAccount().createReservation()) {
+      List<ColumnVector> resultColumns = new ArrayList<>();
+      for (WindowCall call : node.calls()) {
+        context.checkpoint();
+        resultColumns.add(
+            FrameAggregator.isAggregate(call)
+                ? FrameAggregator.aggregateFrames(context, reservation, node, block, call)
+                : WindowFunctions.evaluateCall(block, call));
+      }
+      emitTargets(block, resultColumns, consumer);
     }
+  }
+
+  private void emitTargets(
+      WindowBlock block, List<ColumnVector> resultColumns, BatchConsumer consumer) {
     int targetCount = block.getTargetEnd() - block.getTargetStart();
     RowBatch results = new RowBatch(resultColumns.toArray(ColumnVector[]::new), targetCount);
     RowBatch rowSlice = RowBatch.create(block.getRows().getRepresentations());

@@ -140,7 +140,7 @@ public final class Window extends ForwardingConsumer {
           evaluator.context().getMemoryAccount().createReservation()) {
         reservation.forceReserve(
             evaluator.estimateBytes(rows.getRowCount(), rows.getRetainedBytes()));
-        evaluator.evaluateBlock(new WindowBlock(evaluator.node(), rows), reservation, downstream);
+        evaluator.evaluateBlock(new WindowBlock(evaluator.node(), rows), downstream);
       }
     }
     rows = RowBatch.create(rows.getRepresentations());

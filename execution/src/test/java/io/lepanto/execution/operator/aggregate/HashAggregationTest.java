@@ -18,6 +18,7 @@ import io.lepanto.common.type.Hashing;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.type.Values;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.execution.memory.MemoryReservation;
 import io.lepanto.execution.operator.RowBuffer;
 import io.lepanto.execution.operator.RowSource;
 import io.lepanto.execution.operator.RowSources;
@@ -275,6 +276,31 @@ class HashAggregationTest {
                   BigDecimal.ONE,
                   ByteString.encodeUtf8("c,b,a"),
                   ByteString.encodeUtf8("a,b,b,c")));
+    }
+  }
+
+  /** The groups of all drivers together exceed 4 MiB, but no single one does. */
+  @Test
+  void guaranteesMemoryForSmallGroupOfEachDriver() {
+    List<Representation> columns = List.of(BYTES, BYTES);
+    List<DataType> types = List.of(DataType.TEXT, DataType.TEXT);
+    AggregationSpecification specification =
+        new AggregationSpecification(
+            columns,
+            new int[0],
+            List.of(createCall("string_agg", types, new int[] {0, 1}, NO_FILTER)));
+    RowBatch rows = RowBatch.create(columns);
+    rows.appendValues(
+        List.of(ByteString.encodeUtf8("x".repeat(500_000)), ByteString.encodeUtf8(",")));
+    try (TestContext context = new TestContext(directory, 1, 1)) {
+      MemoryReservation reservation = context.getMemoryAccount().createReservation();
+      for (int driver = 0; driver < 16; driver++) {
+        AccountedTable table = new AccountedTable(context, specification, reservation);
+        table.getTable().addRows(rows, RowSink.Kind.RAW);
+        assertThat(table.tryReserveGrowth()).isFalse();
+        table.reserveGrowth();
+      }
+      assertThat(context.getMemoryAccount().getReservedBytes()).isGreaterThan(16 * 500_000);
     }
   }
 

@@ -5,9 +5,11 @@ import static io.lepanto.execution.operator.TestContext.collectRows;
 import static io.lepanto.execution.operator.TestContext.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.execution.operator.Columns;
 import io.lepanto.execution.operator.OperatorFunctions;
+import io.lepanto.execution.operator.RowSource;
 import io.lepanto.execution.operator.TestContext;
 import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.Column;
@@ -24,6 +26,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -168,6 +172,77 @@ class WindowTest {
     assertThat(evaluateCall(createCall("sum", DEFAULT_FRAME, DataType.BIGINT, VALUE), rows, 1, 1))
         .hasSameSizeAs(rows)
         .allMatch(row -> row.getLast().equals((Long) row.get(1) + 1));
+  }
+
+  /** The offsets of neighbouring rows lie in {@code offsetCount} pieces, which exceed 4 MiB. */
+  @ParameterizedTest
+  @ValueSource(ints = {12, 120})
+  void readsScatteredRowsWithoutAvailableMemory(int offsetCount) {
+    int rowCount = 80_000;
+    LongUnaryOperator offsets =
+        id -> id < 4000 && id % 10 == 0 ? id / 10 % offsetCount * (rowCount / offsetCount) : 0;
+    List<List<Object>> rows =
+        LongStream.range(0, rowCount)
+            .mapToObj(id -> createRow(0L, id, id, offsets.applyAsLong(id), 7L))
+            .toList();
+    LongFunction<Long> expectedIds =
+        id -> id + offsets.applyAsLong(id) < rowCount ? id + offsets.applyAsLong(id) : null;
+    assertThat(
+            evaluateCall(
+                createCall("lead", DEFAULT_FRAME, DataType.BIGINT, VALUE, START_OPERAND),
+                rows,
+                1,
+                1))
+        .hasSameSizeAs(rows)
+        .allMatch(row -> Objects.equals(row.getLast(), expectedIds.apply((Long) row.get(1))));
+    // A value at a distance from a frame bound takes two rounds of probes.
+    Frame frame =
+        new Frame(
+            FrameUnit.ROWS,
+            new Bound(BoundKind.FOLLOWING, START_OPERAND),
+            new Bound(BoundKind.UNBOUNDED_FOLLOWING, null));
+    assertThat(
+            evaluateCall(
+                createCall("nth_value", frame, DataType.BIGINT, VALUE, END_OPERAND), rows, 1, 1))
+        .hasSameSizeAs(rows)
+        .allMatch(
+            row -> {
+              long expectedId = (Long) row.get(1) + (Long) row.get(3) + 6;
+              return Objects.equals(row.getLast(), expectedId < rowCount ? expectedId : null);
+            });
+  }
+
+  /** The block has 32,768 rows, whose working set alone exceeds 4 MiB. */
+  @Test
+  void aggregatesStringsWhileAnotherQueryHoldsThePool() {
+    Column label = new Column(2, "label", DataType.TEXT);
+    List<Column> columns = List.of(PARTITION, KEY, label);
+    FunctionSignature maximum =
+        OperatorFunctions.getSignatures().stream()
+            .filter(signature -> signature.name().equals("max"))
+            .filter(signature -> signature.argumentTypes().equals(List.of(DataType.UNKNOWN)))
+            .findFirst()
+            .orElseThrow();
+    WindowCall call =
+        new WindowCall(
+            new Column(9, "max", DataType.TEXT), maximum, List.of(label), null, DEFAULT_FRAME);
+    PlanNode.Window node =
+        new PlanNode.Window(
+            new PlanNode.Values(columns, List.of()),
+            List.of(PARTITION),
+            List.of(new SortKey(KEY, false, false)),
+            List.of(call));
+    List<List<Object>> rows =
+        LongStream.range(100_000, 200_000)
+            .mapToObj(id -> createRow(0L, id, ByteString.encodeUtf8("an ascending label " + id)))
+            .toList();
+    try (TestContext context = new TestContext(directory, 1, TestContext.AMPLE_BYTES)) {
+      context.getMemoryAccount().createReservation().forceReserve(TestContext.AMPLE_BYTES);
+      RowSource input = context.createSource(Columns.getRepresentations(columns), rows);
+      assertThat(collectRows(Window.evaluate(context, node, input)))
+          .hasSameSizeAs(rows)
+          .allMatch(row -> row.getLast().equals(row.get(2)));
+    }
   }
 
   private List<List<Object>> evaluateCall(
