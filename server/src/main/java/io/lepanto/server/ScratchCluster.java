@@ -7,7 +7,7 @@ import io.lepanto.common.io.RateLimiter;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,11 +33,17 @@ final class ScratchCluster implements AutoCloseable {
   /** Long enough for a failover, and for the repetition of the requests that it interrupts. */
   private static final Duration PAUSE_DURATION = Duration.ofMillis(250);
 
+  private static final boolean CAN_LISTEN_ON_RESERVED_PORT =
+      System.getProperty("os.name").equals("Linux");
+
   private final Path directory;
   private final Disk disk;
   private final String password = UUID.randomUUID().toString();
   private final List<NodeConfiguration> configurations = new ArrayList<>();
   private final List<Node> nodes = new ArrayList<>();
+
+  /** Bound sockets that do not listen. They keep other processes from being given the ports. */
+  private final List<Socket> reservations = new ArrayList<>();
 
   ScratchCluster(Path parentDirectory) {
     directory = parentDirectory.resolve(DIRECTORY_NAME);
@@ -58,7 +64,7 @@ final class ScratchCluster implements AutoCloseable {
     disk.createDirectories(DIRECTORY_NAME);
     Path secretFile = Files.writeString(directory.resolve("secret"), password);
     String host = NodeConfiguration.LOOPBACK_ADDRESS;
-    List<Integer> ports = chooseFreePorts();
+    List<Integer> ports = reservePorts();
     List<InetSocketAddress> rpcAddresses =
         ports.stream()
             .skip(2 * NODE_COUNT)
@@ -106,8 +112,9 @@ final class ScratchCluster implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     nodes.forEach(Node::close);
+    releasePorts();
     disk.deletePath(DIRECTORY_NAME);
   }
 
@@ -128,17 +135,23 @@ final class ScratchCluster implements AutoCloseable {
   }
 
   /** Returns the client, HTTP and RPC ports of all nodes, in that order. */
-  private static List<Integer> chooseFreePorts() throws IOException {
-    List<ServerSocket> sockets = new ArrayList<>();
-    try {
-      while (sockets.size() < PORTS_PER_NODE * NODE_COUNT) {
-        sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-      }
-      return sockets.stream().map(ServerSocket::getLocalPort).toList();
-    } finally {
-      for (ServerSocket socket : sockets) {
-        socket.close();
-      }
+  private List<Integer> reservePorts() throws IOException {
+    while (reservations.size() < PORTS_PER_NODE * NODE_COUNT) {
+      Socket socket = new Socket();
+      reservations.add(socket);
+      socket.setReuseAddress(true);
+      socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    }
+    List<Integer> ports = reservations.stream().map(Socket::getLocalPort).toList();
+    if (!CAN_LISTEN_ON_RESERVED_PORT) {
+      releasePorts();
+    }
+    return ports;
+  }
+
+  private void releasePorts() throws IOException {
+    for (Socket socket : reservations) {
+      socket.close();
     }
   }
 }

@@ -29,7 +29,9 @@ public final class SimulatedNetwork {
   private final boolean[][] isBlocked;
   private final boolean[] isSilent;
   private final long[] sentMessageCounts;
+  private final long[] sendQueueEndNanos;
   private long latencyNanos = 200_000;
+  private long sendCostNanos;
   private double duplicationProbability;
 
   SimulatedNetwork(Simulation simulation, int nodeCount) {
@@ -38,11 +40,20 @@ public final class SimulatedNetwork {
     isBlocked = new boolean[nodeCount][nodeCount];
     isSilent = new boolean[nodeCount];
     sentMessageCounts = new long[nodeCount];
+    sendQueueEndNanos = new long[nodeCount];
   }
 
   /** Sets the typical one-way delay of later messages. */
   public void setLatency(Duration latency) {
     latencyNanos = latency.toNanos();
+  }
+
+  /**
+   * Makes each node send its later {@link TrafficClass#COMMIT} messages in sequence, one for each
+   * {@code cost}, as a slow core does.
+   */
+  public void setSendCost(Duration cost) {
+    sendCostNanos = cost.toNanos();
   }
 
   /** Delivers this share of messages twice, which a real transport never does. */
@@ -205,9 +216,22 @@ public final class SimulatedNetwork {
 
     void addMessage(byte[] message) {
       long delayNanos =
-          source.nodeId == destinationNodeId ? 0 : simulation.drawLatencyNanos(latencyNanos);
+          source.nodeId == destinationNodeId
+              ? 0
+              : reserveSendTime() + simulation.drawLatencyNanos(latencyNanos);
       packets.add(new Packet(message.clone(), simulation.getNanos() + delayNanos));
       scheduleDelivery(delayNanos);
+    }
+
+    /** Returns the nanoseconds until the next message has left its node. */
+    private long reserveSendTime() {
+      if (trafficClass != TrafficClass.COMMIT) {
+        return 0;
+      }
+      long nowNanos = simulation.getNanos();
+      long endNanos = Math.max(sendQueueEndNanos[source.nodeId], nowNanos) + sendCostNanos;
+      sendQueueEndNanos[source.nodeId] = endNanos;
+      return endNanos - nowNanos;
     }
 
     void scheduleDelivery(long delayNanos) {

@@ -35,7 +35,11 @@ public final class Gateway implements TransactionManager {
   public Gateway(NodeContext node) {
     this.node = node;
     scheduler = node.scheduler();
-    state = new GatewayState(node.getNodeId(), node.environment().random().nextLong());
+    state =
+        new GatewayState(
+            node.getNodeId(),
+            node.environment().random().nextLong(),
+            new FanOutPolicy(scheduler, node.environment().nodeCount()));
     snapshots = new SnapshotService(node);
   }
 
@@ -99,6 +103,7 @@ public final class Gateway implements TransactionManager {
     private final Cancellation cancellation;
     private final long priority = node.clock().generateTimestamp();
     private final long startNanos = scheduler.getNanos();
+    private boolean isRetry;
 
     RetriedCommit(List<Part> parts, Cancellation cancellation) {
       this.parts = parts;
@@ -120,12 +125,13 @@ public final class Gateway implements TransactionManager {
               false,
               parts);
       cancellation.setAction(coordinator::requestAbort);
-      scheduler.addCallbacks(coordinator.commit(), result::complete, this::handleFailure);
+      scheduler.addCallbacks(coordinator.commit(isRetry), result::complete, this::handleFailure);
     }
 
     private void handleFailure(DatabaseException error) {
       if (error.getSqlState() == SqlState.SERIALIZATION_FAILURE
           && !scheduler.hasElapsed(startNanos, RETRY_TIMEOUT)) {
+        isRetry = true;
         scheduler.schedule(RETRY_DELAY, this::startAttempt);
       } else {
         result.completeExceptionally(error);

@@ -18,11 +18,17 @@ final class GatewayState {
   private final Set<TransactionId> activeTransactionIds = new HashSet<>();
   private final Set<TransactionId> preemptibleTransactionIds = new HashSet<>();
   private final SequencedSet<Long> openCommitSequences = new LinkedHashSet<>();
+  private final FanOutPolicy fanOutPolicy;
   private long lastCommitSequence;
 
-  GatewayState(int nodeId, long incarnation) {
+  GatewayState(int nodeId, long incarnation, FanOutPolicy fanOutPolicy) {
+    this.fanOutPolicy = fanOutPolicy;
     this.nodeId = nodeId;
     this.incarnation = incarnation;
+  }
+
+  FanOutPolicy getFanOutPolicy() {
+    return fanOutPolicy;
   }
 
   TransactionId createTransactionId() {

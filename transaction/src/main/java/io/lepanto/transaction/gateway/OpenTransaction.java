@@ -63,6 +63,9 @@ final class OpenTransaction implements Transaction {
   private boolean isExported;
   private boolean hasLastStatement;
 
+  /** The most fragments that one statement has involved. */
+  private int maxFanOut;
+
   /** Ends the pin of a snapshot that covers only the participants; null for any other. */
   private @Nullable Runnable partialPinRelease;
 
@@ -133,12 +136,14 @@ final class OpenTransaction implements Transaction {
 
   @Override
   public CompletableFuture<List<ProcedureResult>> execute(List<ProcedureCall> calls) {
-    return runOperation(() -> runCalls(calls, this::executeCall));
+    return runOperation(() -> executeCalls(calls));
   }
 
   @Override
   public CompletableFuture<List<ProcedureResult>> readSnapshot(List<ProcedureCall> calls) {
-    return runWithSnapshot(current -> runCalls(calls, call -> readCall(call, current)));
+    return runWithSnapshot(
+        current ->
+            Futures.collectAll(calls.stream().map(call -> readCall(call, current)).toList()));
   }
 
   @Override
@@ -174,6 +179,7 @@ final class OpenTransaction implements Transaction {
   private CompletableFuture<TransactionHandle> addParticipants(
       List<Integer> fragmentIds, Snapshot current) {
     hasHandle = true;
+    maxFanOut = Math.max(maxFanOut, fragmentIds.size());
     List<CompletableFuture<Executed>> answers = new ArrayList<>();
     for (int fragmentId : fragmentIds) {
       if (!participantFragmentIds.contains(fragmentId)) {
@@ -227,7 +233,7 @@ final class OpenTransaction implements Transaction {
     CommitCoordinator coordinator =
         new CommitCoordinator(
             node, state, id, priority, getSnapshotTimestamp(), hasHandle, createParts());
-    return coordinator.commit().whenComplete((_, _) -> releaseSnapshot()).thenRun(() -> {});
+    return coordinator.commit(false).whenComplete((_, _) -> releaseSnapshot()).thenRun(() -> {});
   }
 
   /** Lists the fragments that were only read, and then the participants. */
@@ -321,13 +327,14 @@ final class OpenTransaction implements Transaction {
     return snapshot == null ? Messages.NO_TIMESTAMP : snapshot.timestamp();
   }
 
-  private CompletableFuture<List<ProcedureResult>> runCalls(
-      List<ProcedureCall> calls,
-      Function<ProcedureCall, CompletableFuture<ProcedureResult>> runner) {
-    return Futures.collectAll(calls.stream().map(runner).toList());
+  private CompletableFuture<List<ProcedureResult>> executeCalls(List<ProcedureCall> calls) {
+    maxFanOut = Math.max(maxFanOut, calls.size());
+    boolean isOrdered = state.getFanOutPolicy().needsLockOrder(calls.size());
+    return FanOutPolicy.sendRequests(calls, isOrdered, this::executeCall);
   }
 
   private CompletableFuture<ProcedureResult> executeCall(ProcedureCall call) {
+    checkOpen(); // The first call of an ordered statement can be answered after a rollback.
     return sendExecute(call.fragmentId(), call.request())
         .thenApply(answer -> Objects.requireNonNull(answer.result()));
   }
@@ -359,7 +366,9 @@ final class OpenTransaction implements Transaction {
             procedure,
             ReadSet.EMPTY,
             new Step.Continue(
-                snapshot != null && snapshot.skippedFragmentIds().isEmpty(), isLongRetry));
+                snapshot != null && snapshot.skippedFragmentIds().isEmpty(),
+                isLongRetry,
+                state.getFanOutPolicy().getAllowanceMillis(maxFanOut)));
     return node.router()
         .sendOnce(Messages.EXECUTE, request, PrimaryRouter.REQUEST_TIMEOUT)
         .thenApply(
@@ -383,6 +392,7 @@ final class OpenTransaction implements Transaction {
   private void abort(DatabaseException cause) {
     if (endError == null) {
       endError = GatewayErrors.translateLostContact(cause);
+      state.getFanOutPolicy().recordAbort(maxFanOut, cause);
       state.deactivateTransaction(id);
       releaseSnapshot();
       for (int fragmentId : participantFragmentIds) {

@@ -74,8 +74,10 @@ public final class Messages {
      *
      * @param hasCompleteSnapshot whether the transaction has a snapshot that skipped no fragment
      * @param isLongRetry whether an earlier attempt of the transaction ran for long and was aborted
+     * @param allowanceMillis how long the gateway may be too busy with other fragments to answer
      */
-    record Continue(boolean hasCompleteSnapshot, boolean isLongRetry) implements Step {}
+    record Continue(boolean hasCompleteSnapshot, boolean isLongRetry, int allowanceMillis)
+        implements Step {}
 
     /** Ends without committing, because another fragment's procedure has failed. */
     record Discard() implements Step {}
@@ -84,7 +86,8 @@ public final class Messages {
     record Validate() implements Step {}
 
     /** Logs its writes and locks, and waits for the decision of {@code deciderFragmentId}. */
-    record Prepare(long commitSequence, int deciderFragmentId, int fragmentCount) implements Step {}
+    record Prepare(long commitSequence, int deciderFragmentId, int allowanceMillis)
+        implements Step {}
 
     /**
      * Logs its writes together with the decision, and then informs {@code preparedFragmentIds}.

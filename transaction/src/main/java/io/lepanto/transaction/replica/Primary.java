@@ -52,7 +52,9 @@ record Primary(
     CompletableFuture<Executed> answer = commits.executeRequest(request);
     supervisor.recordContact(request.transactionId());
     if (request.step() instanceof Step.Prepare prepare) {
-      supervisor.recordFragmentCount(request.transactionId(), prepare.fragmentCount());
+      supervisor.recordAllowance(request.transactionId(), prepare.allowanceMillis());
+    } else if (request.step() instanceof Step.Continue step) {
+      supervisor.recordAllowance(request.transactionId(), step.allowanceMillis());
     }
     return answer;
   }

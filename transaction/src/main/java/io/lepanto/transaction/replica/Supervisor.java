@@ -42,12 +42,6 @@ final class Supervisor {
   private static final int CONTENDED_PROBE_TICKS = 2;
   private static final int CONTENDED_SILENCE_TICKS = 5;
 
-  /**
-   * A commit on many fragments keeps its gateway busy. Probes from all of them would overload it,
-   * and then abort the commit for its silence. See journal/node-count.md.
-   */
-  private static final int FRAGMENTS_PER_ALLOWANCE_TICK = 10;
-
   private final Term term;
   private final Scheduler scheduler;
   private final ParticipantTable participants;
@@ -81,11 +75,11 @@ final class Supervisor {
     ensureRunning();
   }
 
-  /** Extends the timeouts of a transaction that commits on {@code fragmentCount} fragments. */
-  void recordFragmentCount(TransactionId id, int fragmentCount) {
+  /** Extends the timeouts of a transaction by the time that its gateway has asked for. */
+  void recordAllowance(TransactionId id, int allowanceMillis) {
     Participant participant = participants.findParticipant(id);
     if (participant != null) {
-      participant.allowanceTicks = fragmentCount / FRAGMENTS_PER_ALLOWANCE_TICK;
+      participant.allowanceTicks = (int) (allowanceMillis / TICK.toMillis());
     }
   }
 

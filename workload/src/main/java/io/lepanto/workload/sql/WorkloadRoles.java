@@ -58,7 +58,7 @@ record WorkloadRoles(ClusterEndpoints endpoints) {
         new ClusterEndpoints(urls, endpoints.getProperties())
             .withProperty("user", roleName)
             .withProperty("password", password);
-    // Concurrent changes of the catalog abort each other, so only the first process makes them.
+    // Each change of the catalog involves every fragment, so only the first process makes them.
     if (!isPrepared(login)) {
       Database.executeStatements(
           connection, List.of(String.join(";\n", WorkloadSql.getRoleStatements())));
