@@ -151,10 +151,10 @@ final class DrawNightCommand implements Callable<Integer> {
       names = "--phases",
       split = ",",
       paramLabel = "PHASE",
-      description = "Any of create, load, prepare, sell, report, verify. Default: all.")
-  Set<Phase> phases = EnumSet.allOf(Phase.class);
+      description = "Any of create, load, prepare, sell, report, verify (default: all), or expect.")
+  Set<Phase> phases = EnumSet.copyOf(Phase.DEFAULT);
 
-  @Option(names = "--parts", paramLabel = "N", description = "Processes that load or sell.")
+  @Option(names = "--parts", paramLabel = "N", description = "Processes that load, sell or expect.")
   int partCount = 1;
 
   @Option(names = "--part", paramLabel = "I", description = "This process's index among them.")
@@ -163,7 +163,7 @@ final class DrawNightCommand implements Callable<Integer> {
   @Option(
       names = "--run-dir",
       paramLabel = "D",
-      description = "Where sell and report leave their records for verify.")
+      description = "Where expect, sell and report leave their files for verify.")
   @Nullable Path runDirectory;
 
   @Option(names = "--print-rows", paramLabel = "N", description = "Print N rows of each answer.")
@@ -174,6 +174,10 @@ final class DrawNightCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
+    if (phases.contains(Phase.EXPECT)) {
+      DrawNight.summarizeHistory(data.createDataset(), createPlan());
+      return ExitCode.OK;
+    }
     target.checkOptions();
     if (faultKind == NodeFault.Kind.EXTERNAL) {
       if (target.servers.clusterDirectory == null) {

@@ -91,6 +91,10 @@ class BenchCommandTest {
     String common = benchmark + " --rate 200 --terminals 8 --run-dir " + directory + " --phases ";
     String load = common + "load --load-batch-tickets 5000 --parts 2 --part ";
     String sell = common + "sell --warm-up-seconds 0 --parts 2 --part ";
+    String expect = "bench draw-night --phases expect --run-dir " + directory + DATA_OPTIONS;
+    for (int part = 0; part < 3; part++) {
+      runCommand(expect + " --parts 3 --part " + part);
+    }
     runCommand(common + "create");
     runConcurrently(load + 0, load + 1);
     runCommand(common + "prepare");
@@ -105,6 +109,15 @@ class BenchCommandTest {
         .isEqualTo(server.queryLong("SELECT count(*) FROM purchases WHERE purchase_id > 50000"));
     // Without the second ledger, its purchases are rows that nobody sold.
     assertThat(LepantoCommand.createCommandLine().execute((common + "verify").split(" "))).isOne();
+
+    Files.delete(directory.resolve("history-1-of-3.summary"));
+    StringWriter errors = new StringWriter();
+    int exitCode =
+        LepantoCommand.createCommandLine()
+            .setErr(new PrintWriter(errors))
+            .execute((common + "verify --parts 2").split(" "));
+    assertThat(exitCode).isOne();
+    assertThat(errors.toString()).contains("lacks history-1-of-3.summary");
   }
 
   /** Stubs replace the extension, so this covers the dialect's SQL but not Citus itself. */
@@ -153,6 +166,7 @@ class BenchCommandTest {
         "--nodes 3 --memory lots | 'lots' is not a size",
         "--nodes 3 --dialect citus | --dialect applies only to --url",
         "--nodes 3 --phases report | --run-dir is required",
+        "--phases expect | the phase expect needs --run-dir and no other phase",
         "--dialect duckdb --fault kill | --fault needs a local cluster",
         "--url other | does not have the form"
       },

@@ -7,6 +7,7 @@ import io.lepanto.workload.data.DatasetParameters;
 import io.lepanto.workload.data.Timestamps;
 import io.lepanto.workload.load.Loader;
 import io.lepanto.workload.load.Progress;
+import io.lepanto.workload.oracle.GeneratorOracle;
 import io.lepanto.workload.sales.Ledger;
 import io.lepanto.workload.sales.Sales;
 import io.lepanto.workload.sql.Database;
@@ -62,11 +63,23 @@ public final class DrawNight {
     settings.put("terminals", plan.sales().terminalCount());
   }
 
+  /** Runs {@link Phase#EXPECT}, the one phase that needs no database. */
+  public static void summarizeHistory(Dataset dataset, RunPlan plan) throws IOException {
+    Path directory = Files.createDirectories(Objects.requireNonNull(plan.runDirectory()));
+    printStep(
+        "Summarizing part %d of %d for %s"
+            .formatted(
+                plan.part().index(), plan.part().count(), dataset.getParameters().formatOptions()));
+    Path file = GeneratorOracle.writeSummary(dataset, plan.part(), directory);
+    printStep("Wrote %s, %d bytes".formatted(file, Files.size(file)));
+  }
+
   /** Returns the result if the plan includes {@link Phase#VERIFY}. */
   public Optional<RunResult> runPhases() throws SQLException, IOException, InterruptedException {
     if (plan.runDirectory() != null) {
       Files.createDirectories(plan.runDirectory());
     }
+    GeneratorOracle oracle = openOracle(); // A bad summary file must not waste a run.
     setUpTables();
     if (hasPhase(Phase.SELL) && plan.sales().rate() > 0) {
       sellTickets();
@@ -85,7 +98,13 @@ public final class DrawNight {
         ledger.writeFile(getLedgerFile(plan.part().index()));
       }
     }
-    return hasPhase(Phase.VERIFY) ? Optional.of(verifyRun()) : Optional.empty();
+    return hasPhase(Phase.VERIFY) ? Optional.of(verifyRun(oracle)) : Optional.empty();
+  }
+
+  private GeneratorOracle openOracle() throws IOException {
+    return hasPhase(Phase.VERIFY) && plan.runDirectory() != null
+        ? GeneratorOracle.openOracle(dataset, plan.runDirectory())
+        : GeneratorOracle.createOracle(dataset);
   }
 
   private void setUpTables() throws SQLException, InterruptedException {
@@ -188,7 +207,8 @@ public final class DrawNight {
         ticketCount, startMicros, loadedMicros, Timestamps.getCurrentMicros());
   }
 
-  private RunResult verifyRun() throws SQLException, IOException, InterruptedException {
+  private RunResult verifyRun(GeneratorOracle oracle)
+      throws SQLException, IOException, InterruptedException {
     printStep("Checking the answers and reading back every purchase");
     NightRecord finished =
         night != null ? night : Json.readFile(resolveRunFile(NIGHT_FILE), NightRecord.class);
@@ -199,7 +219,7 @@ public final class DrawNight {
     }
     List<CheckResult> checks =
         new Verifier(database, dataset, plan.sales().receiptBytes())
-            .runChecks(finished.answers(), ledgers);
+            .runChecks(finished.answers(), ledgers, oracle);
     return new RunResult(settings, plan.sales().rate(), finished, ledgers, checks);
   }
 

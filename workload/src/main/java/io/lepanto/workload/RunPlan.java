@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one process does in a run.
  *
- * @param part this process's share of the phases {@code LOAD} and {@code SELL}
+ * @param part this process's share of the phases {@code EXPECT}, {@code LOAD} and {@code SELL}
  * @param salesDuration the minimum time to sell for, counted from the first sale
  * @param gatewayNode the node that settles the draw and starts the report
  * @param reportRepeatCount how often the report runs again after the run that counts
@@ -28,6 +28,9 @@ public record RunPlan(
     @Nullable Path runDirectory) {
   public RunPlan {
     phases = Set.copyOf(phases);
+    if (phases.contains(Phase.EXPECT) && (phases.size() > 1 || runDirectory == null)) {
+      throw new IllegalArgumentException("the phase expect needs --run-dir and no other phase");
+    }
     boolean hasSales = sales.rate() > 0;
     boolean sells = hasSales && phases.contains(Phase.SELL);
     boolean isSelfContained =

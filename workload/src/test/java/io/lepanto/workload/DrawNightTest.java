@@ -72,7 +72,7 @@ class DrawNightTest {
           };
       Database proxied = createDatabase(server.getPort(), proxy.getPort());
       result =
-          new DrawNight(proxied, DATASET, createPlan(EnumSet.allOf(Phase.class)), fault)
+          new DrawNight(proxied, DATASET, createPlan(Phase.DEFAULT), fault)
               .runPhases()
               .orElseThrow();
     }

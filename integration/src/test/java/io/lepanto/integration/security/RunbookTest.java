@@ -24,7 +24,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.EnumSet;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -147,7 +146,7 @@ final class RunbookTest {
             true, RetryPolicy.DEFAULT.hedgeDelay(), RetryPolicy.DEFAULT.attemptTimeout(), TIMEOUT);
     RunPlan plan =
         new RunPlan(
-            EnumSet.allOf(Phase.class),
+            Phase.DEFAULT,
             new Part(0, 1),
             LoadOptions.DEFAULT,
             new SalesOptions(

@@ -22,14 +22,16 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 /**
  * Reads every row above the history's ids. Each acknowledged purchase must be there whole, receipts
  * included. One with an unknown outcome must be whole or absent. Nothing else may be there.
+ *
+ * <p>A receipt is compared by its SHA-256 digest, which the node that stores it computes.
  */
 final class PurchaseReadBack {
-  private static final int RANGE_BYTES = 24 << 20;
+  /** Every node takes part in a range's queries, and their rows take about 50 MB of heap here. */
+  private static final int SALES_PER_RANGE = 20_000;
+
   private static final int MAX_SESSION_COUNT = 32;
   private static final int NODES_PER_SESSION = 8;
   private static final int MIN_SESSION_COUNT = 8;
-  private static final int ROW_OVERHEAD_BYTES = 200;
-  private static final int MEAN_TICKETS_PER_PURCHASE = 3;
 
   private final Dataset dataset;
   private final int receiptBytes;
@@ -61,15 +63,16 @@ final class PurchaseReadBack {
 
   /** Returns ranges that cover all live ids without a gap, so that an unsold row is found too. */
   private List<IdRange> splitIntoRanges(List<Sale> sales) {
-    List<Sale> sorted = new ArrayList<>(sales);
-    sorted.sort(Comparator.comparingLong(sale -> sale.purchase().purchaseId()));
-    int rangeSize = RANGE_BYTES / (MEAN_TICKETS_PER_PURCHASE * (receiptBytes + ROW_OVERHEAD_BYTES));
+    List<Sale> sorted =
+        sales.parallelStream()
+            .sorted(Comparator.comparingLong(sale -> sale.purchase().purchaseId()))
+            .toList();
     List<IdRange> ranges = new ArrayList<>();
     long firstId = PurchaseIds.FIRST_LIVE_ID;
     int start = 0;
-    for (; start + rangeSize < sorted.size(); start += rangeSize) {
-      long nextId = sorted.get(start + rangeSize).purchase().purchaseId();
-      ranges.add(new IdRange(firstId, nextId - 1, sorted.subList(start, start + rangeSize)));
+    for (; start + SALES_PER_RANGE < sorted.size(); start += SALES_PER_RANGE) {
+      long nextId = sorted.get(start + SALES_PER_RANGE).purchase().purchaseId();
+      ranges.add(new IdRange(firstId, nextId - 1, sorted.subList(start, start + SALES_PER_RANGE)));
       firstId = nextId;
     }
     ranges.add(new IdRange(firstId, Long.MAX_VALUE, sorted.subList(start, sorted.size())));

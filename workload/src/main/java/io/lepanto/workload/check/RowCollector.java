@@ -4,11 +4,16 @@ import io.lepanto.workload.data.RowWriter;
 import io.lepanto.workload.data.Timestamps;
 import io.lepanto.workload.sql.QueryResult;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Adds generated rows to a list, with the value types of {@link QueryResult}. */
+/**
+ * Adds generated rows to a list, with the value types of {@link QueryResult}. Bytes are replaced by
+ * their SHA-256 digest.
+ */
 record RowCollector(List<List<Object>> rows) implements RowWriter {
   @Override
   public void beginRow() {
@@ -32,7 +37,7 @@ record RowCollector(List<List<Object>> rows) implements RowWriter {
 
   @Override
   public void writeBytes(byte[] value) {
-    rows.getLast().add(ByteBuffer.wrap(value.clone()));
+    rows.getLast().add(ByteBuffer.wrap(computeDigest(value)));
   }
 
   @Override
@@ -47,4 +52,12 @@ record RowCollector(List<List<Object>> rows) implements RowWriter {
 
   @Override
   public void endRow() {}
+
+  private static byte[] computeDigest(byte[] value) {
+    try {
+      return MessageDigest.getInstance("SHA-256").digest(value);
+    } catch (NoSuchAlgorithmException error) {
+      throw new IllegalStateException("every JDK must provide SHA-256", error);
+    }
+  }
 }

@@ -28,13 +28,21 @@ public record Verifier(Database database, Dataset dataset, int receiptBytes) {
   private static final String SEALED_TOTALS = "sealed_totals";
   private static final String PRIZE_TOTALS = "prize_totals";
 
+  /** Runs every check, with an oracle that regenerates the whole history. */
+  public List<CheckResult> runChecks(Map<String, Answer> answers, List<Ledger> ledgers)
+      throws SQLException, InterruptedException {
+    return runChecks(answers, ledgers, GeneratorOracle.createOracle(dataset));
+  }
+
   /**
-   * Runs every check.
+   * Runs every check, first those that need the database.
    *
    * @param answers the report's answers, and {@code sealed_totals} as read just after the close
    */
-  public List<CheckResult> runChecks(Map<String, Answer> answers, List<Ledger> ledgers)
+  public List<CheckResult> runChecks(
+      Map<String, Answer> answers, List<Ledger> ledgers, GeneratorOracle oracle)
       throws SQLException, InterruptedException {
+    long startNanos = System.nanoTime();
     List<Sale> sales = ledgers.stream().flatMap(ledger -> ledger.sales().stream()).toList();
     List<CheckResult> results = new ArrayList<>();
     PurchaseReadBack readBack = new PurchaseReadBack(dataset, receiptBytes);
@@ -56,10 +64,16 @@ public record Verifier(Database database, Dataset dataset, int receiptBytes) {
               ledgers.stream().flatMap(ledger -> ledger.claims().stream()).toList()));
     }
 
-    // At full size the oracle takes minutes, for which the cluster need not be kept.
-    System.err.println("Computing the expected answers, without the cluster");
-    Map<String, List<List<String>>> expected =
-        GeneratorOracle.computeAnswers(dataset, closingDrawPurchases);
+    System.err.printf(
+        "Checked the tables in %.1f s. Computing the expected answers from %s, without the cluster%n",
+        computeElapsedSeconds(startNanos),
+        oracle.getSummaryFileCount() == 0
+            ? "the whole history"
+            : oracle.getSummaryFileCount() + " summary files");
+    long oracleStartNanos = System.nanoTime();
+    Map<String, List<List<String>>> expected = oracle.computeAnswers(closingDrawPurchases);
+    System.err.printf(
+        "Computed the expected answers in %.1f s%n", computeElapsedSeconds(oracleStartNanos));
     results.add(compareAnswers("sealed_totals", List.of(SEALED_TOTALS), expected, answers));
     results.add(
         compareAnswers("report", WorkloadSql.getReportQueries().keySet(), expected, answers));
@@ -75,6 +89,10 @@ public record Verifier(Database database, Dataset dataset, int receiptBytes) {
       results.add(check.getResult());
     }
     return results;
+  }
+
+  private static double computeElapsedSeconds(long startNanos) {
+    return (System.nanoTime() - startNanos) / 1e9;
   }
 
   private static CheckResult compareAnswers(

@@ -1,6 +1,6 @@
 package io.lepanto.workload.data;
 
-/** One of {@code count} processes that divide the loading or the sales among themselves. */
+/** One of {@code count} processes that divide a phase among themselves. */
 public record Part(int index, int count) {
   public static final Part WHOLE = new Part(0, 1);
 

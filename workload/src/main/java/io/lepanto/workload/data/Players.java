@@ -12,6 +12,9 @@ public final class Players {
   /** The {@code player_id} of an anonymous sale, which is stored as NULL. */
   public static final long ANONYMOUS = 0;
 
+  /** The reason index of a player who is not on the watch list. */
+  public static final int NOT_WATCHED = -1;
+
   /** The opening balance of most accounts, which no run can spend. */
   public static final long USUAL_BALANCE_CENTS = 1_000_000_000_000L;
 
@@ -87,6 +90,14 @@ public final class Players {
   /** Returns an index into {@link #WATCH_REASONS}. */
   public static int getWatchReasonIndex(int entryIndex) {
     return entryIndex % WATCH_REASONS.size();
+  }
+
+  /** Returns the player's index into {@link #WATCH_REASONS}, or {@link #NOT_WATCHED}. */
+  public int findWatchReasonIndex(long playerId) {
+    int entryIndex = getPlayerIndex(playerId) / PLAYERS_PER_WATCH_ENTRY;
+    return getWatchedPlayerId(entryIndex) == playerId && entryIndex < getWatchEntryCount()
+        ? getWatchReasonIndex(entryIndex)
+        : NOT_WATCHED;
   }
 
   static LocalDate getListingDate(int entryIndex) {

@@ -13,6 +13,7 @@ public final class PurchaseBatch {
   private final int[] amountsCents;
   private final long[] soldAtMicros;
   private final int[] firstTickets;
+  private final int[] purchaseIndexes;
   private final long[] numbers;
   private final int[] stakesCents;
   private int drawId;
@@ -27,6 +28,7 @@ public final class PurchaseBatch {
     amountsCents = new int[purchaseCapacity];
     soldAtMicros = new long[purchaseCapacity];
     firstTickets = new int[purchaseCapacity + 1];
+    purchaseIndexes = new int[ticketCapacity];
     numbers = new long[ticketCapacity];
     stakesCents = new int[ticketCapacity];
   }
@@ -73,6 +75,10 @@ public final class PurchaseBatch {
     return ticket - firstTickets[purchase] + 1;
   }
 
+  public int getPurchaseIndex(int ticket) {
+    return purchaseIndexes[ticket];
+  }
+
   public long getNumbers(int ticket) {
     return numbers[ticket];
   }
@@ -108,6 +114,7 @@ public final class PurchaseBatch {
 
   /** Adds a ticket to the last purchase. */
   void addTicket(long ticketNumbers, int stakeCents) {
+    purchaseIndexes[ticketCount] = purchaseCount - 1;
     numbers[ticketCount] = ticketNumbers;
     stakesCents[ticketCount] = stakeCents;
     amountsCents[purchaseCount - 1] += stakeCents;

@@ -4,53 +4,56 @@ import static io.lepanto.workload.data.Draws.CLOSING_DRAW;
 
 import io.lepanto.workload.data.Combinations;
 import io.lepanto.workload.data.Draws;
+import io.lepanto.workload.data.Players;
 import io.lepanto.workload.data.PurchaseBatch;
 import io.lepanto.workload.data.Retailers;
+import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.LongAccumulator;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /**
- * The oracles of the queries about the combinations played in the closing draw. Some need the
- * number of tickets for each combination, which an earlier pass counts.
+ * The oracles of the queries about the combinations played in the closing draw. Those that take
+ * {@link CombinationCounts} need them complete, and must see only the closing draw's batches.
  */
 final class CombinationOracles {
   private static final int ROW_LIMIT = 20;
 
   private CombinationOracles() {}
 
-  /** An oracle that sees each ticket of the closing draw. */
-  abstract static class TicketOracle implements QueryOracle {
-    abstract void addTicket(PurchaseBatch batch, int purchase, int ticket);
+  static final class SealedTotals implements MergeableOracle {
+    private final Counters ticketCount = new Counters(1);
+    private final Counters stakeCents = new Counters(1);
+    private final Counters checksum = new Counters(1, Counters.Operator.BIT_XOR);
 
     @Override
-    public final void addBatch(PurchaseBatch batch) {
-      if (batch.getDrawId() == CLOSING_DRAW) {
-        batch.forEachTicket((purchase, ticket) -> addTicket(batch, purchase, ticket));
+    public void addBatch(PurchaseBatch batch) {
+      if (batch.getDrawId() != CLOSING_DRAW) {
+        return;
       }
+      long batchStakeCents = 0;
+      long batchChecksum = 0;
+      for (int ticket = 0; ticket < batch.getTicketCount(); ticket++) {
+        batchStakeCents += batch.getStakeCents(ticket);
+        batchChecksum ^= batch.getNumbers(ticket);
+      }
+      ticketCount.addValue(0, batch.getTicketCount());
+      stakeCents.addValue(0, batchStakeCents);
+      checksum.addValue(0, batchChecksum);
     }
-  }
-
-  static final class SealedTotals extends TicketOracle {
-    private final LongAdder ticketCount = new LongAdder();
-    private final LongAdder stakeCents = new LongAdder();
-    private final LongAccumulator checksum = new LongAccumulator((left, right) -> left ^ right, 0);
 
     @Override
-    void addTicket(PurchaseBatch batch, int purchase, int ticket) {
-      ticketCount.increment();
-      stakeCents.add(batch.getStakeCents(ticket));
-      checksum.accumulate(batch.getNumbers(ticket));
+    public List<Aggregate> getAggregates() {
+      return List.of(ticketCount, stakeCents, checksum);
     }
 
     @Override
     public List<List<Object>> buildRows() {
-      return List.of(List.of(ticketCount.sum(), stakeCents.sum(), checksum.get()));
+      return List.of(
+          List.of(ticketCount.getValue(0), stakeCents.getValue(0), checksum.getValue(0)));
     }
   }
 
-  record ReplayedWinningCombinations(Draws draws, Counters closingDrawCounts)
+  record ReplayedWinningCombinations(Draws draws, CombinationCounts closingDrawCounts)
       implements QueryOracle {
     @Override
     public void addBatch(PurchaseBatch batch) {}
@@ -59,7 +62,7 @@ final class CombinationOracles {
     public List<List<Object>> buildRows() {
       return IntStream.rangeClosed(1, CLOSING_DRAW)
           .mapToLong(draws::getWinningNumbers)
-          .filter(numbers -> closingDrawCounts.getValue(Combinations.computeIndex(numbers)) > 0)
+          .filter(numbers -> closingDrawCounts.getTicketCount(numbers) > 0)
           .distinct()
           .sorted()
           .mapToObj(numbers -> List.<Object>of(numbers))
@@ -67,24 +70,31 @@ final class CombinationOracles {
     }
   }
 
-  static final class PopularCombinations extends TicketOracle {
-    private final Counters closingDrawCounts;
-    private final long[] topNumbers;
-    private final DistinctPlayers players = new DistinctPlayers(ROW_LIMIT);
+  static final class PopularCombinations implements QueryOracle {
+    private static final int FILTER_SIZE = 4093;
 
-    PopularCombinations(Counters closingDrawCounts) {
+    private final CombinationCounts closingDrawCounts;
+    private final long[] topNumbers;
+    private final List<PlayerSet> playersByRank;
+
+    /** Whether any of {@code topNumbers} has the index as its remainder. */
+    private final boolean[] filter = new boolean[FILTER_SIZE];
+
+    PopularCombinations(Players players, CombinationCounts closingDrawCounts) {
       this.closingDrawCounts = closingDrawCounts;
-      topNumbers =
-          closingDrawCounts.selectTopGroups(ROW_LIMIT).stream()
-              .mapToLong(Combinations::computeNumbers)
-              .toArray();
+      topNumbers = closingDrawCounts.selectTopNumbers(ROW_LIMIT);
+      playersByRank = Arrays.stream(topNumbers).mapToObj(_ -> new PlayerSet(players)).toList();
+      for (long numbers : topNumbers) {
+        filter[(int) (numbers % FILTER_SIZE)] = true;
+      }
     }
 
     @Override
-    void addTicket(PurchaseBatch batch, int purchase, int ticket) {
-      for (int rank = 0; rank < topNumbers.length; rank++) {
-        if (topNumbers[rank] == batch.getNumbers(ticket)) {
-          players.addPlayer(rank, batch.getPlayerId(purchase));
+    public void addBatch(PurchaseBatch batch) {
+      for (int ticket = 0; ticket < batch.getTicketCount(); ticket++) {
+        long numbers = batch.getNumbers(ticket);
+        if (filter[(int) (numbers % FILTER_SIZE)]) {
+          addTicket(numbers, batch.getPlayerId(batch.getPurchaseIndex(ticket)));
         }
       }
     }
@@ -94,28 +104,44 @@ final class CombinationOracles {
       return IntStream.range(0, topNumbers.length).mapToObj(this::buildRow).toList();
     }
 
+    private void addTicket(long numbers, long playerId) {
+      for (int rank = 0; rank < topNumbers.length; rank++) {
+        if (topNumbers[rank] == numbers) {
+          playersByRank.get(rank).addPlayer(playerId);
+          return;
+        }
+      }
+    }
+
     private List<Object> buildRow(int rank) {
-      long ticketCount = closingDrawCounts.getValue(Combinations.computeIndex(topNumbers[rank]));
-      return List.of(topNumbers[rank], ticketCount, players.countPlayers(rank));
+      return List.of(
+          topNumbers[rank],
+          closingDrawCounts.getTicketCount(topNumbers[rank]),
+          playersByRank.get(rank).countPlayers());
     }
   }
 
-  static final class RepeatedCombinations extends TicketOracle {
+  static final class RepeatedCombinations implements QueryOracle {
     private final Counters previousDrawCounts;
     private final Counters ticketCounts = new Counters(Retailers.RETAILER_COUNT + 1);
     private final Counters previousTicketCounts = new Counters(Retailers.RETAILER_COUNT + 1);
 
-    RepeatedCombinations(Counters previousDrawCounts) {
-      this.previousDrawCounts = previousDrawCounts;
+    RepeatedCombinations(CombinationCounts previousDrawCounts) {
+      this.previousDrawCounts = previousDrawCounts.counts();
     }
 
     @Override
-    void addTicket(PurchaseBatch batch, int purchase, int ticket) {
-      long previousCount =
-          previousDrawCounts.getValue(Combinations.computeIndex(batch.getNumbers(ticket)));
-      if (previousCount > 0) {
-        ticketCounts.addValue(batch.getRetailerId(purchase), 1);
-        previousTicketCounts.addValue(batch.getRetailerId(purchase), previousCount);
+    public void addBatch(PurchaseBatch batch) {
+      int[] indexes = new int[batch.getTicketCount()];
+      Arrays.setAll(indexes, ticket -> Combinations.computeIndex(batch.getNumbers(ticket)));
+      previousDrawCounts.prefetchGroups(indexes, indexes.length);
+      for (int ticket = 0; ticket < indexes.length; ticket++) {
+        long previousCount = previousDrawCounts.getValue(indexes[ticket]);
+        if (previousCount > 0) {
+          int retailerId = batch.getRetailerId(batch.getPurchaseIndex(ticket));
+          ticketCounts.addValue(retailerId, 1);
+          previousTicketCounts.addValue(retailerId, previousCount);
+        }
       }
     }
 

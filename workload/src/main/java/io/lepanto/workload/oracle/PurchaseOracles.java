@@ -4,6 +4,7 @@ import static io.lepanto.workload.data.Draws.CLOSING_DRAW;
 import static io.lepanto.workload.data.Retailers.CHAIN_COUNT;
 import static io.lepanto.workload.data.Retailers.REGION_COUNT;
 
+import io.lepanto.workload.data.Dataset;
 import io.lepanto.workload.data.Players;
 import io.lepanto.workload.data.PurchaseBatch;
 import io.lepanto.workload.data.Retailers;
@@ -14,15 +15,15 @@ final class PurchaseOracles {
   private PurchaseOracles() {}
 
   /** The purchase count, amount and distinct players of groups that have two key columns. */
-  abstract static class GroupedSales implements QueryOracle {
+  abstract static class GroupedSales implements MergeableOracle {
     private final Counters purchaseCounts;
     private final Counters amounts;
-    private final DistinctPlayers players;
+    private final PlayerLists players;
 
     GroupedSales(int groupCount) {
       purchaseCounts = new Counters(groupCount);
       amounts = new Counters(groupCount);
-      players = new DistinctPlayers(groupCount);
+      players = new PlayerLists(groupCount);
     }
 
     abstract String formatFirstKey(int group);
@@ -36,6 +37,11 @@ final class PurchaseOracles {
     }
 
     @Override
+    public final List<Aggregate> getAggregates() {
+      return List.of(purchaseCounts, amounts, players);
+    }
+
+    @Override
     public final List<List<Object>> buildRows() {
       return purchaseCounts.streamNonZeroGroups().parallel().mapToObj(this::buildRow).toList();
     }
@@ -46,7 +52,7 @@ final class PurchaseOracles {
           formatSecondKey(group),
           purchaseCounts.getValue(group),
           amounts.getValue(group),
-          players.countPlayers(group));
+          players.countDistinctPlayers(group));
     }
   }
 
@@ -85,19 +91,19 @@ final class PurchaseOracles {
 
   static final class WatchedPurchases extends GroupedSales {
     private final Retailers retailers;
-    private final WatchList watchList;
+    private final Players players;
 
-    WatchedPurchases(Retailers retailers, WatchList watchList) {
+    WatchedPurchases(Dataset dataset) {
       super(Players.WATCH_REASONS.size() * REGION_COUNT);
-      this.retailers = retailers;
-      this.watchList = watchList;
+      retailers = dataset.getRetailers();
+      players = dataset.getPlayers();
     }
 
     @Override
     public void addBatch(PurchaseBatch batch) {
       for (int purchase = 0; purchase < batch.getPurchaseCount(); purchase++) {
-        int reasonIndex = watchList.getReasonIndex(batch.getPlayerId(purchase));
-        if (reasonIndex != WatchList.NOT_WATCHED) {
+        int reasonIndex = players.findWatchReasonIndex(batch.getPlayerId(purchase));
+        if (reasonIndex != Players.NOT_WATCHED) {
           int regionIndex = retailers.getRegionIndex(batch.getRetailerId(purchase));
           addPurchase(reasonIndex * REGION_COUNT + regionIndex, batch, purchase);
         }
@@ -115,15 +121,15 @@ final class PurchaseOracles {
     }
   }
 
-  static final class ReturningPlayers implements QueryOracle {
-    private static final long BOTH_DRAWS = (1L << CLOSING_DRAW) | (1L << (CLOSING_DRAW - 1));
+  static final class ReturningPlayers implements MergeableOracle {
+    private final Players players;
+    private final PlayerSet previousDrawPlayers;
+    private final PlayerSet closingDrawPlayers;
 
-    private final WatchList watchList;
-    private final Counters drawMasks;
-
-    ReturningPlayers(Players players, WatchList watchList) {
-      this.watchList = watchList;
-      drawMasks = new Counters(players.getPlayerCount());
+    ReturningPlayers(Players players) {
+      this.players = players;
+      previousDrawPlayers = new PlayerSet(players);
+      closingDrawPlayers = new PlayerSet(players);
     }
 
     @Override
@@ -131,56 +137,73 @@ final class PurchaseOracles {
       if (batch.getDrawId() < CLOSING_DRAW - 1) {
         return;
       }
+      PlayerSet drawPlayers =
+          batch.getDrawId() == CLOSING_DRAW ? closingDrawPlayers : previousDrawPlayers;
       for (int purchase = 0; purchase < batch.getPurchaseCount(); purchase++) {
-        long playerId = batch.getPlayerId(purchase);
-        if (playerId != Players.ANONYMOUS
-            && watchList.getReasonIndex(playerId) == WatchList.NOT_WATCHED) {
-          drawMasks.setBits(Players.getPlayerIndex(playerId), 1L << batch.getDrawId());
+        if (players.findWatchReasonIndex(batch.getPlayerId(purchase)) == Players.NOT_WATCHED) {
+          drawPlayers.addPlayer(batch.getPlayerId(purchase));
         }
       }
     }
 
     @Override
+    public List<Aggregate> getAggregates() {
+      return List.of(previousDrawPlayers.words(), closingDrawPlayers.words());
+    }
+
+    @Override
     public List<List<Object>> buildRows() {
-      long playerCount =
-          drawMasks
-              .streamNonZeroGroups()
-              .filter(index -> drawMasks.getValue(index) == BOTH_DRAWS)
-              .count();
-      return List.of(List.of(playerCount));
+      return List.of(List.of(closingDrawPlayers.countCommonPlayers(previousDrawPlayers)));
     }
   }
 
-  static final class TopSpenders implements QueryOracle {
+  static final class TopSpenders implements MergeableOracle {
     private final Players players;
-    private final Counters amounts;
-    private final Counters purchaseCounts;
+
+    /** Player i has the amount at 2i and the purchase count at 2i + 1, so one miss loads both. */
+    private final Counters totals;
 
     TopSpenders(Players players) {
       this.players = players;
-      amounts = new Counters(players.getPlayerCount());
-      purchaseCounts = new Counters(players.getPlayerCount());
+      totals = new Counters(2 * players.getPlayerCount());
     }
 
     @Override
     public void addBatch(PurchaseBatch batch) {
-      for (int purchase = 0; purchase < batch.getPurchaseCount(); purchase++) {
-        if (batch.getPlayerId(purchase) != Players.ANONYMOUS) {
-          int playerIndex = Players.getPlayerIndex(batch.getPlayerId(purchase));
-          amounts.addValue(playerIndex, batch.getAmountCents(purchase));
-          purchaseCounts.addValue(playerIndex, 1);
-        }
+      int[] groups = new int[batch.getPurchaseCount()];
+      int[] amountsCents = new int[groups.length];
+      int count = 0;
+      for (int purchase = 0; purchase < groups.length; purchase++) {
+        groups[count] = 2 * Players.getPlayerIndex(batch.getPlayerId(purchase));
+        amountsCents[count] = batch.getAmountCents(purchase);
+        count += batch.getPlayerId(purchase) == Players.ANONYMOUS ? 0 : 1;
+      }
+      totals.prefetchGroups(groups, count);
+      for (int position = 0; position < count; position++) {
+        totals.addValue(groups[position], amountsCents[position]);
+        totals.addValue(groups[position] + 1, 1);
       }
     }
 
     @Override
-    public List<List<Object>> buildRows() {
-      return amounts.selectTopGroups(100).stream().map(this::buildRow).toList();
+    public List<Aggregate> getAggregates() {
+      return List.of(totals);
     }
 
-    private List<Object> buildRow(int index) {
+    @Override
+    public List<List<Object>> buildRows() {
+      return Counters.selectTopGroups(
+              players.getPlayerCount(), 100, playerIndex -> totals.getValue(2 * playerIndex))
+          .stream()
+          .map(this::buildRow)
+          .toList();
+    }
+
+    private List<Object> buildRow(int playerIndex) {
       return List.of(
-          players.getPlayerId(index), amounts.getValue(index), purchaseCounts.getValue(index));
+          players.getPlayerId(playerIndex),
+          totals.getValue(2 * playerIndex),
+          totals.getValue(2 * playerIndex + 1));
     }
   }
 }

@@ -5,7 +5,7 @@ import java.util.List;
 
 /** Computes one query's answer directly from generated purchases, without SQL. */
 interface QueryOracle {
-  /** Called from many threads, once for each batch of draws 1 to 40, in any order. */
+  /** Called from many threads, once for each batch that the query reads, in any order. */
   void addBatch(PurchaseBatch batch);
 
   /** Called once, after all batches. Returns the rows in the query's order. */

@@ -43,17 +43,16 @@ final class WinnerOracles {
         return;
       }
       long winningNumbers = draws.getWinningNumbers(batch.getDrawId());
-      batch.forEachTicket(
-          (purchase, ticket) -> {
-            int matchCount = Combinations.countMatches(batch.getNumbers(ticket), winningNumbers);
-            if (matchCount >= minMatches) {
-              addWinner(batch, purchase, ticket, matchCount);
-            }
-          });
+      for (int ticket = 0; ticket < batch.getTicketCount(); ticket++) {
+        int matchCount = Combinations.countMatches(batch.getNumbers(ticket), winningNumbers);
+        if (matchCount >= minMatches) {
+          addWinner(batch, batch.getPurchaseIndex(ticket), ticket, matchCount);
+        }
+      }
     }
   }
 
-  static final class PrizeTiers extends WinnerOracle {
+  static final class PrizeTiers extends WinnerOracle implements MergeableOracle {
     private final Counters ticketCounts = new Counters(2 * MATCH_COUNT_RANGE);
     private final Counters stakes = new Counters(2 * MATCH_COUNT_RANGE);
 
@@ -70,6 +69,11 @@ final class WinnerOracles {
     }
 
     @Override
+    public List<Aggregate> getAggregates() {
+      return List.of(ticketCounts, stakes);
+    }
+
+    @Override
     public List<List<Object>> buildRows() {
       return ticketCounts.streamNonZeroGroups().mapToObj(this::buildRow).toList().reversed();
     }
@@ -81,16 +85,16 @@ final class WinnerOracles {
 
   static final class TopWinners extends WinnerOracle {
     private final Retailers retailers;
-    private final WatchList watchList;
+    private final Players players;
     private final Queue<Winner> winners = new ConcurrentLinkedQueue<>();
 
     private record Winner(
         long purchaseId, int lineNumber, int matchCount, int retailerId, long playerId) {}
 
-    TopWinners(Dataset dataset, WatchList watchList) {
+    TopWinners(Dataset dataset) {
       super(dataset, CLOSING_DRAW, 5);
       retailers = dataset.getRetailers();
-      this.watchList = watchList;
+      players = dataset.getPlayers();
     }
 
     @Override
@@ -117,7 +121,7 @@ final class WinnerOracles {
     }
 
     private List<Object> buildRow(Winner winner) {
-      int reasonIndex = watchList.getReasonIndex(winner.playerId());
+      int reasonIndex = players.findWatchReasonIndex(winner.playerId());
       return List.of(
           winner.purchaseId(),
           winner.lineNumber(),
@@ -125,64 +129,72 @@ final class WinnerOracles {
           Retailers.formatRetailer(winner.retailerId()),
           Retailers.formatRegion(retailers.getRegionIndex(winner.retailerId())),
           winner.playerId() == Players.ANONYMOUS ? QueryResult.NULL : winner.playerId(),
-          reasonIndex == WatchList.NOT_WATCHED
+          reasonIndex == Players.NOT_WATCHED
               ? QueryResult.NULL
               : Players.WATCH_REASONS.get(reasonIndex));
     }
   }
 
-  static final class FrequentWinners extends WinnerOracle {
-    private static final int DRAW_COUNT_SHIFT = 48;
+  static final class FrequentWinners extends WinnerOracle implements MergeableOracle {
+    private static final long ONE_DRAW = 1L << 48;
 
     private final Players players;
-    private final Counters drawMasks;
-    private final Counters ticketCounts;
+
+    /** The player of each winning ticket, by draw. */
+    private final PlayerLists winners = new PlayerLists(CLOSING_DRAW + 1);
 
     FrequentWinners(Dataset dataset) {
       super(dataset, 1, 4);
       players = dataset.getPlayers();
-      drawMasks = new Counters(players.getPlayerCount());
-      ticketCounts = new Counters(players.getPlayerCount());
     }
 
     @Override
     void addWinner(PurchaseBatch batch, int purchase, int ticket, int matchCount) {
-      if (batch.getPlayerId(purchase) != Players.ANONYMOUS) {
-        int playerIndex = Players.getPlayerIndex(batch.getPlayerId(purchase));
-        drawMasks.setBits(playerIndex, 1L << batch.getDrawId());
-        ticketCounts.addValue(playerIndex, 1);
-      }
+      winners.addPlayer(batch.getDrawId(), batch.getPlayerId(purchase));
+    }
+
+    @Override
+    public List<Aggregate> getAggregates() {
+      return List.of(winners);
     }
 
     @Override
     public List<List<Object>> buildRows() {
-      return Counters.selectTopGroups(players.getPlayerCount(), 100, this::computeScore).stream()
+      long[] scores = computeScores();
+      return Counters.selectTopGroups(
+              scores.length, 100, index -> scores[index] < 2 * ONE_DRAW ? 0 : scores[index])
+          .stream()
           .map(
               index ->
                   List.<Object>of(
-                      players.getPlayerId(index), countDraws(index), ticketCounts.getValue(index)))
+                      players.getPlayerId(index),
+                      scores[index] / ONE_DRAW,
+                      scores[index] % ONE_DRAW))
           .toList();
     }
 
-    private long countDraws(int playerIndex) {
-      return Long.bitCount(drawMasks.getValue(playerIndex));
-    }
-
-    private long computeScore(int playerIndex) {
-      long drawCount = countDraws(playerIndex);
-      return drawCount < 2
-          ? 0
-          : (drawCount << DRAW_COUNT_SHIFT) + ticketCounts.getValue(playerIndex);
+    /** Returns each player's draw count in the high bits, and ticket count in the low bits. */
+    private long[] computeScores() {
+      long[] scores = new long[players.getPlayerCount()];
+      for (int drawId = 1; drawId <= CLOSING_DRAW; drawId++) {
+        int previousIndex = -1;
+        for (int playerIndex : winners.sortIndexes(drawId)) {
+          scores[playerIndex] += playerIndex == previousIndex ? 1 : ONE_DRAW + 1;
+          previousIndex = playerIndex;
+        }
+      }
+      return scores;
     }
   }
 
   /** The totals of the table {@code prizes}, by draw and match count. */
-  static final class PrizeTotals extends WinnerOracle {
+  static final class PrizeTotals extends WinnerOracle implements MergeableOracle {
     private static final int GROUP_COUNT = (CLOSING_DRAW + 1) * MATCH_COUNT_RANGE;
 
     private final Counters ticketCounts = new Counters(GROUP_COUNT);
     private final Counters prizes = new Counters(GROUP_COUNT);
-    private final Counters purchaseIdChecksums = new Counters(GROUP_COUNT);
+    private final Counters purchaseIdChecksums =
+        new Counters(GROUP_COUNT, Counters.Operator.BIT_XOR);
     private final Counters lineNumbers = new Counters(GROUP_COUNT);
 
     PrizeTotals(Dataset dataset) {
@@ -195,8 +207,13 @@ final class WinnerOracles {
       ticketCounts.addValue(group, 1);
       prizes.addValue(
           group, Combinations.computePrizeCents(batch.getStakeCents(ticket), matchCount));
-      purchaseIdChecksums.toggleBits(group, batch.getPurchaseId(purchase));
+      purchaseIdChecksums.addValue(group, batch.getPurchaseId(purchase));
       lineNumbers.addValue(group, batch.getLineNumber(purchase, ticket));
+    }
+
+    @Override
+    public List<Aggregate> getAggregates() {
+      return List.of(ticketCounts, prizes, purchaseIdChecksums, lineNumbers);
     }
 
     @Override

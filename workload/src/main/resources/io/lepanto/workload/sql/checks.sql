@@ -27,7 +27,7 @@ SELECT purchase_id, draw_id, retailer_id, terminal_id, player_id, amount_cents, 
 FROM purchases WHERE purchase_id BETWEEN :first_id AND :last_id;
 
 -- name: read_tickets
-SELECT purchase_id, line_number, draw_id, numbers, stake_cents, receipt
+SELECT purchase_id, line_number, draw_id, numbers, stake_cents, sha256(receipt)
 FROM tickets WHERE purchase_id BETWEEN :first_id AND :last_id;
 
 -- name: read_raffle_entries
