@@ -24,8 +24,4 @@ public record KeyRange(ByteString low, ByteString high) {
   public int getSlice() {
     return low.getBytes()[0];
   }
-
-  public boolean containsKey(ByteString key) {
-    return low.compareTo(key) <= 0 && key.compareTo(high) < 0;
-  }
 }

@@ -9,8 +9,6 @@ import io.lepanto.common.table.ScanConstraint;
 public interface StagedSegment {
   long getTableId();
 
-  boolean isDeletion();
-
   int getRowCount();
 
   /** Returns false only if no key lies in {@code range}. Does not block. */

@@ -461,7 +461,7 @@ final class FragmentStoreTest {
       TableStatistics statistics = view.computeStatistics(TABLE_ID);
       assertThat(statistics.rowCount()).isEqualTo(30_000);
       assertThat(statistics.columns().get(0).estimateDistinctCount()).isBetween(27_000L, 33_000L);
-      ColumnStatistics values = statistics.merge(statistics).columns().get(1);
+      ColumnStatistics values = statistics.columns().get(1).merge(statistics.columns().get(1));
       assertThat(List.of(values.minimum(), values.maximum(), values.estimateDistinctCount()))
           .containsExactly(1L, 5L, 2L);
     }

@@ -126,4 +126,11 @@ public final class BinaryReader {
     int offset = skipBytes(count * width);
     Packing.unpackBits(buffer, offset, width * Byte.SIZE, minimum, count, values, 0);
   }
+
+  /** Reads what {@link BinaryWriter#writeLongArray} has written. */
+  public long[] readLongArray() {
+    long[] values = new long[readVarInt()];
+    readLongs(values, values.length);
+    return values;
+  }
 }

@@ -180,4 +180,10 @@ public final class BinaryWriter {
       size -= Packing.SLACK_BYTES;
     }
   }
+
+  /** Writes the length of {@code values}, and then its elements. */
+  public void writeLongArray(long[] values) {
+    writeVarInt(values.length);
+    writeLongs(values, values.length);
+  }
 }

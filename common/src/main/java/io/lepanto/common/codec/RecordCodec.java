@@ -38,12 +38,12 @@ public final class RecordCodec {
           defineBasic(Long.class, BinaryWriter::writeVarLong, BinaryReader::readVarLong),
           defineBasic(String.class, BinaryWriter::writeString, BinaryReader::readString),
           defineBasic(byte[].class, BinaryWriter::writeBytes, BinaryReader::readBytes),
-          defineBasic(long[].class, RecordCodec::writeLongArray, RecordCodec::readLongArray),
+          defineBasic(long[].class, BinaryWriter::writeLongArray, BinaryReader::readLongArray),
           defineBasic(
               int[].class,
               (writer, values) ->
-                  writeLongArray(writer, Arrays.stream(values).asLongStream().toArray()),
-              reader -> Arrays.stream(readLongArray(reader)).mapToInt(Math::toIntExact).toArray()),
+                  writer.writeLongArray(Arrays.stream(values).asLongStream().toArray()),
+              reader -> Arrays.stream(reader.readLongArray()).mapToInt(Math::toIntExact).toArray()),
           defineBasic(Double.class, BinaryWriter::writeDouble, BinaryReader::readDouble),
           defineBasic(
               ByteString.class,
@@ -157,17 +157,6 @@ public final class RecordCodec {
         type,
         new LambdaCodec(
             (writer, value) -> encoder.accept(writer, type.cast(value)), decoder::apply));
-  }
-
-  private static void writeLongArray(BinaryWriter writer, long[] values) {
-    writer.writeVarInt(values.length);
-    writer.writeLongs(values, values.length);
-  }
-
-  private static long[] readLongArray(BinaryReader reader) {
-    long[] values = new long[reader.readVarInt()];
-    reader.readLongs(values, values.length);
-    return values;
   }
 
   private record LambdaCodec(

@@ -191,10 +191,6 @@ public abstract sealed class ColumnVector permits LongVector, DecimalVector, Byt
   public abstract long getSizeInBytes();
 
   /** Writes the values, but not their count. */
-  public final void write(BinaryWriter writer) {
-    write(writer, null);
-  }
-
   final void write(BinaryWriter writer, @Nullable StringPool localPool) {
     writer.writeBoolean(mayHaveNulls);
     if (mayHaveNulls) {
@@ -205,10 +201,6 @@ public abstract sealed class ColumnVector permits LongVector, DecimalVector, Byt
   }
 
   /** Replaces the content with {@code count} values. It may share the reader's buffer. */
-  public final void read(BinaryReader reader, int count) {
-    read(reader, count, null);
-  }
-
   final void read(BinaryReader reader, int count, @Nullable StringPool localPool) {
     reset(count);
     if (reader.readBoolean()) {

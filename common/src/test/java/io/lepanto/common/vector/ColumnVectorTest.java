@@ -50,8 +50,8 @@ class ColumnVectorTest {
         }
       }
       BinaryWriter writer = new BinaryWriter();
-      vector.write(writer);
-      scratch.read(new BinaryReader(writer.toByteArray()), vector.getSize());
+      vector.write(writer, null);
+      scratch.read(new BinaryReader(writer.toByteArray()), vector.getSize(), null);
       assertThat(listValues(vector)).isEqualTo(expected);
       assertThat(listValues(scratch)).isEqualTo(expected);
     }

@@ -1,5 +1,6 @@
 package io.lepanto.execution.catalog;
 
+import io.lepanto.execution.catalog.system.SystemContext;
 import io.lepanto.execution.catalog.system.SystemTables;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition.CatalogChange;
 import io.lepanto.sql.catalog.Catalog;
@@ -14,7 +15,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable state of the catalog. */
-public final class CatalogSnapshot implements Catalog {
+public final class CatalogSnapshot implements SystemContext.CatalogState {
   public static final CatalogSnapshot EMPTY = new CatalogSnapshot(Map.of(), AccessPolicy.EMPTY);
 
   private final Map<String, Relation> relationsByName;
@@ -79,6 +80,7 @@ public final class CatalogSnapshot implements Catalog {
         : new CatalogSnapshot(relationsByName, policy.applyChanges(changes));
   }
 
+  @Override
   public AccessPolicy getPolicy() {
     return policy;
   }

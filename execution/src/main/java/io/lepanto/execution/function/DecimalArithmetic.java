@@ -97,8 +97,8 @@ final class DecimalArithmetic {
     long[] leftValues = left.getUnscaledValues();
     long[] rightValues = right.getUnscaledValues();
     long[] sums = result.getUnscaledValues();
-    if (hasRoomForSum(leftValues, count, leftFactor)
-        && hasRoomForSum(rightValues, count, rightFactor)) {
+    if (isSumOverflowFree(leftValues, count, leftFactor)
+        && isSumOverflowFree(rightValues, count, rightFactor)) {
       for (int index = 0; index < count; index++) {
         sums[index] = leftValues[index] * leftFactor + rightValues[index] * rightFactor;
       }
@@ -113,7 +113,7 @@ final class DecimalArithmetic {
   }
 
   /** Returns whether every scaled value is below 2^62, so that the unchecked loop is exact. */
-  private static boolean hasRoomForSum(long[] values, int count, long factor) {
+  private static boolean isSumOverflowFree(long[] values, int count, long factor) {
     return IntegerArithmetic.countSignificantBits(values, count)
         < Long.numberOfLeadingZeros(Math.abs(factor)) - 1;
   }

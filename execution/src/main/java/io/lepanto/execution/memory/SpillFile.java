@@ -1,5 +1,6 @@
 package io.lepanto.execution.memory;
 
+import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.DiskFile;
@@ -32,13 +33,13 @@ public final class SpillFile implements AutoCloseable {
     long position = sizeBytes.getAndAdd(length);
     file.write(position, ByteBuffer.wrap(bytes, 0, length), IoPriority.QUERY);
     space.addSpilledBytes(length);
-    return new Block(position, length, computeChecksum(bytes, length));
+    return new Block(position, length, Checksums.computeChecksum(bytes, 0, length));
   }
 
   /** Reads {@code block} to the start of {@code bytes}, or fails with XX001. */
   public void readBlock(Block block, byte[] bytes) {
     file.read(block.position(), ByteBuffer.wrap(bytes, 0, block.length()), IoPriority.QUERY);
-    int checksum = computeChecksum(bytes, block.length());
+    int checksum = Checksums.computeChecksum(bytes, 0, block.length());
     if (checksum != block.checksum()) {
       throw new DatabaseException(
           SqlState.DATA_CORRUPTED,
@@ -51,11 +52,5 @@ public final class SpillFile implements AutoCloseable {
   @Override
   public void close() {
     space.deleteFile(this, path, file);
-  }
-
-  private static int computeChecksum(byte[] bytes, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, 0, length);
-    return (int) checksum.getValue();
   }
 }

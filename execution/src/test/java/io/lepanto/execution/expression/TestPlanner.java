@@ -33,7 +33,7 @@ public final class TestPlanner implements Catalog {
       new Optimizer(
           SIGNATURES,
           expression -> ExpressionEvaluator.evaluateConstant(expression, StatementContext.DEFAULT),
-          StatisticsProvider.NONE);
+          _ -> null);
 
   private final Map<String, Relation> relations = new LinkedHashMap<>();
   private long lastId;

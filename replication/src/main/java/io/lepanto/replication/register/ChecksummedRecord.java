@@ -1,5 +1,6 @@
 package io.lepanto.replication.register;
 
+import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
@@ -19,7 +20,7 @@ public record ChecksummedRecord(int magic, int version) {
     writer.writeInt(version);
     bodyWriter.accept(writer);
     int length = writer.getSize() - PREFIX_BYTES;
-    writer.overwriteInt(0, computeChecksum(writer.getBuffer(), length));
+    writer.overwriteInt(0, Checksums.computeChecksum(writer.getBuffer(), PREFIX_BYTES, length));
     writer.overwriteInt(Integer.BYTES, length);
     return writer.toByteArray();
   }
@@ -34,7 +35,7 @@ public record ChecksummedRecord(int magic, int version) {
     int length = reader.readInt();
     if (length < 2 * Integer.BYTES
         || length > reader.getRemainingBytes()
-        || checksum != computeChecksum(bytes, length)
+        || checksum != Checksums.computeChecksum(bytes, PREFIX_BYTES, length)
         || reader.readInt() != magic) {
       return null;
     }
@@ -46,11 +47,5 @@ public record ChecksummedRecord(int magic, int version) {
               .formatted(magic, actualVersion, version));
     }
     return reader;
-  }
-
-  private static int computeChecksum(byte[] bytes, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, PREFIX_BYTES, length);
-    return (int) checksum.getValue();
   }
 }

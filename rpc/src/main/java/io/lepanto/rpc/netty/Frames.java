@@ -1,5 +1,6 @@
 package io.lepanto.rpc.netty;
 
+import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.io.Network;
 import io.netty.buffer.ByteBuf;
@@ -15,7 +16,7 @@ final class Frames {
   static void writeFrame(ByteBuf output, byte[] message, int length) {
     output
         .writeInt(length)
-        .writeInt(computeChecksum(message, length))
+        .writeInt(Checksums.computeChecksum(message, 0, length))
         .writeBytes(message, 0, length);
   }
 
@@ -36,7 +37,7 @@ final class Frames {
     message.clear();
     message.reserveBytes(length);
     input.readBytes(message.getBuffer(), 0, length);
-    int actualChecksum = computeChecksum(message.getBuffer(), length);
+    int actualChecksum = Checksums.computeChecksum(message.getBuffer(), 0, length);
     if (actualChecksum != expectedChecksum) {
       throw new DecoderException(
           "corrupt frame: expectedChecksum=%08x, actualChecksum=%08x"
@@ -49,11 +50,5 @@ final class Frames {
     byte[] bytes = new byte[length];
     input.readBytes(bytes);
     return bytes;
-  }
-
-  private static int computeChecksum(byte[] message, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(message, 0, length);
-    return (int) checksum.getValue();
   }
 }

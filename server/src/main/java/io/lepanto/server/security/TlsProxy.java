@@ -61,7 +61,7 @@ final class TlsProxy implements AutoCloseable {
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    channel.pipeline().addLast(new Greeter());
+                    channel.pipeline().addLast(new ProtocolDetector());
                   }
                 })
             .bind(address)
@@ -88,7 +88,7 @@ final class TlsProxy implements AutoCloseable {
   }
 
   /** Tells TLS from plaintext by the first byte, and connects to the server after the handshake. */
-  private final class Greeter extends ClosingHandler {
+  private final class ProtocolDetector extends ClosingHandler {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf input = (ByteBuf) message;

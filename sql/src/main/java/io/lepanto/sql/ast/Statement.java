@@ -19,7 +19,7 @@ public sealed interface Statement
         Statement.Maintenance {
 
   /** {@code EXPLAIN}. The parser refuses options that these components do not express. */
-  record Explain(DataStatement statement, boolean isAnalyze, boolean isVerbose, boolean showsCosts)
+  record Explain(DataStatement statement, boolean isAnalyze, boolean isVerbose)
       implements Statement {}
 
   /**

@@ -25,17 +25,6 @@ public record TableDescriptor(
     boolean isIndex)
     implements Relation {
 
-  /** Creates an ordinary table that has no UNIQUE constraint. */
-  public TableDescriptor(
-      String name,
-      long version,
-      TableSchema schema,
-      List<ColumnDescriptor> columns,
-      String primaryKeyName,
-      List<CheckConstraint> checks) {
-    this(name, version, schema, columns, primaryKeyName, checks, List.of(), false);
-  }
-
   public TableDescriptor withVersion(long newVersion) {
     return new TableDescriptor(
         name, newVersion, schema, columns, primaryKeyName, checks, uniqueIndexes, isIndex);

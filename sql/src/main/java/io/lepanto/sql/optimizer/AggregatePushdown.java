@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * results, or becomes a projection if the join leaves one row for each group.
  */
 final class AggregatePushdown {
-  /** The least number of rows for each partial group at which the extra aggregate is worthwhile. */
+  /** The least number of rows for each partial group at which the extra aggregate is beneficial. */
   private static final double MIN_REDUCTION = 5;
 
   private final PlanningContext context;
@@ -104,7 +104,7 @@ final class AggregatePushdown {
             Expressions.listColumns(
                 Plans.concatenate(Expressions.splitConjuncts(join.condition()), groupValues)),
             inputColumns::contains);
-    if (!areArgumentsMovable || !isWorthwhile(input, keys, join, isLeft)) {
+    if (!areArgumentsMovable || !isBeneficial(input, keys, join, isLeft)) {
       return null;
     }
 
@@ -139,7 +139,7 @@ final class AggregatePushdown {
     return mergePartials(aggregate, groupValues, partialCalls, joined, isPadded);
   }
 
-  private boolean isWorthwhile(PlanNode input, List<Column> keys, Join join, boolean isLeft) {
+  private boolean isBeneficial(PlanNode input, List<Column> keys, Join join, boolean isLeft) {
     Estimate rows = estimator.estimatePlan(input);
     if (keys.isEmpty()
         || rows.isReplicated()

@@ -129,8 +129,8 @@ final class JoinEnumerator {
     return tree;
   }
 
-  private static Candidate chooseCheaper(@Nullable Candidate current, Candidate challenger) {
-    return current == null || challenger.cost() < current.cost() ? challenger : current;
+  private static Candidate chooseCheaper(@Nullable Candidate current, Candidate alternative) {
+    return current == null || alternative.cost() < current.cost() ? alternative : current;
   }
 
   private Candidate createJoin(Candidate probe, Candidate build) {

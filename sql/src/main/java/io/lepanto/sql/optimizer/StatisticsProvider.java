@@ -7,8 +7,6 @@ import org.jspecify.annotations.Nullable;
 /** The source of the statistics that join ordering uses. They never affect a result. */
 @FunctionalInterface
 public interface StatisticsProvider {
-  /** A provider that knows nothing, so that the optimizer uses its defaults. */
-  StatisticsProvider NONE = _ -> null;
 
   /**
    * Returns the statistics of {@code table}, or null if there are none. It may block. The optimizer

@@ -95,13 +95,12 @@ public final class Parser {
     tokens.expectTokens("explain");
     boolean isAnalyze = tokens.acceptAny("analyze", "analyse");
     boolean isVerbose = tokens.acceptTokens("verbose");
-    boolean showsCosts = true;
     if (tokens.isAt("(") && !tokens.isAtParenthesizedQuery() && !tokens.isAt("(", "(")) {
       for (Option option : OptionParser.parseOptionList(tokens)) {
         switch (option.name()) {
           case "analyze", "analyse" -> isAnalyze = OptionParser.getBooleanValue(option);
           case "verbose" -> isVerbose = OptionParser.getBooleanValue(option);
-          case "costs" -> showsCosts = OptionParser.getBooleanValue(option);
+          case "costs" -> OptionParser.getBooleanValue(option); // Plans show no costs either way.
           default -> {
             if (!option.name().equals("format") || !option.values().equals(List.of("text"))) {
               throw OptionParser.createUnsupported("EXPLAIN", option);
@@ -112,7 +111,7 @@ public final class Parser {
     }
     tokens.refuseFeature(tokens.isAt("create"), "EXPLAIN of CREATE");
     return new Statement.Explain(
-        dataStatements.parseDataStatement(), isAnalyze, isVerbose, showsCosts);
+        dataStatements.parseDataStatement(), isAnalyze, isVerbose);
   }
 
   private Statement parseCall() {

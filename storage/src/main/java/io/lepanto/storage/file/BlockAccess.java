@@ -1,5 +1,6 @@
 package io.lepanto.storage.file;
 
+import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.io.IoPriority;
 import java.util.function.IntFunction;
 
@@ -51,7 +52,7 @@ public enum BlockAccess {
   public void verifyBlock(DataFile file, Block block, byte[] data, int offset) {
     if (mayBlock()) {
       file.verifyBlock(block, data, offset);
-    } else if (FileFormat.computeChecksum(data, offset, block.length()) != block.checksum()) {
+    } else if (Checksums.computeChecksum(data, offset, block.length()) != block.checksum()) {
       throw new ColdBlockException();
     }
   }

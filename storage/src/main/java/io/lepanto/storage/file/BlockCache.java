@@ -109,7 +109,7 @@ public final class BlockCache {
   }
 
   /** Returns whether it is less than half full, so that a block is worth adding unasked. */
-  public boolean hasSpareRoom() {
+  public boolean hasSpareCapacity() {
     return usedBytes < computeLimitBytes() / 2;
   }
 

@@ -1,5 +1,6 @@
 package io.lepanto.storage.file;
 
+import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.Clock;
@@ -201,7 +202,7 @@ public final class DataFile {
 
   /** Fails with XX001 unless {@code data} holds the content of {@code block} at {@code offset}. */
   public void verifyBlock(Block block, byte[] data, int offset) {
-    int checksum = FileFormat.computeChecksum(data, offset, block.length());
+    int checksum = Checksums.computeChecksum(data, offset, block.length());
     checkChecksum(block.offset(), checksum, block.checksum());
   }
 

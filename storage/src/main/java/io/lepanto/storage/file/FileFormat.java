@@ -1,5 +1,6 @@
 package io.lepanto.storage.file;
 
+import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
@@ -37,7 +38,7 @@ public enum FileFormat {
     writer.writeInt(magic);
     writer.writeInt(VERSION);
     payloadWriter.accept(writer);
-    writer.writeInt(computeChecksum(writer.getBuffer(), 0, writer.getSize()));
+    writer.writeInt(Checksums.computeChecksum(writer.getBuffer(), 0, writer.getSize()));
     return writer.toByteArray();
   }
 
@@ -49,7 +50,7 @@ public enum FileFormat {
     }
     checkEqual(path, "magic", LittleEndian.getInt(envelope, 0), magic);
     checkEqual(
-        path, "checksum", computeChecksum(envelope, 0, end), LittleEndian.getInt(envelope, end));
+        path, "checksum", Checksums.computeChecksum(envelope, 0, end), LittleEndian.getInt(envelope, end));
     int version = LittleEndian.getInt(envelope, Integer.BYTES);
     if (version != VERSION) {
       throw new DatabaseException(
@@ -58,12 +59,6 @@ public enum FileFormat {
               .formatted(path, version, VERSION));
     }
     return new BinaryReader(envelope, HEADER_BYTES, end - HEADER_BYTES);
-  }
-
-  public static int computeChecksum(byte[] data, int offset, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(data, offset, length);
-    return (int) checksum.getValue();
   }
 
   /** Fails with XX001 unless the {@code property} of the file at {@code path} is as expected. */

@@ -222,11 +222,6 @@ public final class StoreView implements ReadView {
     }
 
     @Override
-    public boolean isDeletion() {
-      return segment.getFooter().isDeletion();
-    }
-
-    @Override
     public int getRowCount() {
       return segment.getRowCount();
     }

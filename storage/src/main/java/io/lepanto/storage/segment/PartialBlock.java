@@ -2,6 +2,7 @@ package io.lepanto.storage.segment;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.vector.LongVector;
 import io.lepanto.storage.encoding.ColumnBlock;
 import io.lepanto.storage.encoding.ColumnDecoder;
@@ -55,7 +56,7 @@ final class PartialBlock {
     for (int chunk = 0; chunk < checksums.length; chunk++) {
       int start = chunk * CHUNK_BYTES;
       checksums[chunk] =
-          FileFormat.computeChecksum(data, offset + start, Math.min(CHUNK_BYTES, length - start));
+          Checksums.computeChecksum(data, offset + start, Math.min(CHUNK_BYTES, length - start));
     }
     return checksums;
   }
@@ -168,7 +169,7 @@ final class PartialBlock {
       Block block = current.getChunk(chunk);
       int offset = chunk * CHUNK_BYTES;
       access.verifyBlock(file, block, buffer, offset);
-      if (access.mayBlock() || cache.hasSpareRoom()) {
+      if (access.mayBlock() || cache.hasSpareCapacity()) {
         cache.addBlock(file, block, Arrays.copyOfRange(buffer, offset, offset + block.length()));
       }
       loadedChunks.set(chunk);

@@ -2,6 +2,7 @@ package io.lepanto.storage.segment;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.io.IoPriority;
 import io.lepanto.common.table.TableSchema;
@@ -251,7 +252,7 @@ public final class SegmentWriter {
   /** Returns the block that the buffer holds from {@code start}. */
   private Block finishBlock(int start) {
     int length = buffer.getSize() - start;
-    int checksum = FileFormat.computeChecksum(buffer.getBuffer(), start, length);
+    int checksum = Checksums.computeChecksum(buffer.getBuffer(), start, length);
     Block block = new Block(drainedBytes + start, length, checksum);
     drainBuffer(DRAIN_BYTES);
     return block;

@@ -2,6 +2,7 @@ package io.lepanto.storage.table;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.table.Partitioning;
@@ -110,7 +111,7 @@ public final class Memtable extends Run implements ValueFileResolver {
             slice.setBytes(column, reader.getBuffer(), offset, length);
           } else {
             addValueFile(file);
-            int checksum = FileFormat.computeChecksum(reader.getBuffer(), offset, length);
+            int checksum = Checksums.computeChecksum(reader.getBuffer(), offset, length);
             Block block = new Block((long) location.payloadOffset() + offset, length, checksum);
             slice.setReference(column, new ValueReference(file.getFileId(), block));
           }

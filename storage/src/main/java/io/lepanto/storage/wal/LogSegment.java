@@ -72,7 +72,7 @@ final class LogSegment {
     return Math.max(file.getCapacityBytes(), endOffsets[entryCount]);
   }
 
-  boolean hasRoomFor(LogEntry entry) {
+  boolean hasCapacityFor(LogEntry entry) {
     return endOffsets[entryCount] + LogFormat.getRecordBytes(entry) <= file.getCapacityBytes();
   }
 

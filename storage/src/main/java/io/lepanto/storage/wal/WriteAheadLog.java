@@ -360,7 +360,7 @@ public final class WriteAheadLog {
   private void writeGroup() {
     List<LogEntry> entries = getCachedEntries(writtenIndex + 1, Long.MAX_VALUE, MAX_GROUP_BYTES);
     boolean startsSegment =
-        !canContinueSegment || !segments.getLast().hasRoomFor(entries.getFirst());
+        !canContinueSegment || !segments.getLast().hasCapacityFor(entries.getFirst());
     if (startsSegment) {
       LogPosition previous = getOutline().getPosition(writtenIndex);
       LogFormat.Header header =
@@ -382,7 +382,7 @@ public final class WriteAheadLog {
     int entryCount = 0;
     int byteCount = 0;
     while (entryCount < entries.size()
-        && (entryCount == 0 || segment.hasRoomFor(entries.get(entryCount)))) {
+        && (entryCount == 0 || segment.hasCapacityFor(entries.get(entryCount)))) {
       byteCount += LogFormat.getRecordBytes(entries.get(entryCount));
       segment.addEntry(entries.get(entryCount++));
     }

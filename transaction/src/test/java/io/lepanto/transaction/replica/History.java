@@ -79,10 +79,6 @@ final class History {
     return entries.size();
   }
 
-  long countCommitted() {
-    return entries.stream().filter(entry -> entry.status == Status.COMMITTED).count();
-  }
-
   /** Checks the history, given the writers of every row that exists at the end. */
   void checkAgainst(Map<RowId, List<Integer>> finalWriters) {
     finalWriters.forEach(this::checkWriters);

@@ -1,8 +1,9 @@
 package io.lepanto.execution.catalog.system;
 
+import io.lepanto.sql.security.AccessPolicy;
+import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.execution.catalog.CatalogSnapshot;
 import io.lepanto.execution.monitor.ClusterMonitor;
 import io.lepanto.execution.security.SessionRole;
 import io.lepanto.sql.security.Principal;
@@ -15,14 +16,19 @@ import org.jspecify.annotations.Nullable;
  * so that the state of the cluster stays visible while no fragment is available. Thread-safe.
  */
 public final class SystemContext {
-  private final Supplier<CatalogSnapshot> catalogReader;
+  /** The relations and the roles of one state of the catalog. */
+  public interface CatalogState extends Catalog {
+    AccessPolicy getPolicy();
+  }
+
+  private final Supplier<CatalogState> catalogReader;
   private final Map<String, String> settings;
   private final ClusterMonitor monitor;
   private final SessionRole role;
-  private @Nullable CatalogSnapshot catalog;
+  private @Nullable CatalogState catalog;
 
   public SystemContext(
-      Supplier<CatalogSnapshot> catalogReader,
+      Supplier<CatalogState> catalogReader,
       Map<String, String> settings,
       ClusterMonitor monitor,
       SessionRole role) {
@@ -32,7 +38,7 @@ public final class SystemContext {
     this.role = role;
   }
 
-  synchronized CatalogSnapshot getCatalog() {
+  synchronized CatalogState getCatalog() {
     if (catalog == null) {
       catalog = catalogReader.get();
     }

@@ -54,23 +54,12 @@ final class BloomFilter {
   }
 
   static BloomFilter read(BinaryReader reader) {
-    return new BloomFilter(readLongs(reader), readLongs(reader));
+    return new BloomFilter(reader.readLongArray(), reader.readLongArray());
   }
 
   void write(BinaryWriter writer) {
-    writeLongs(blocks, writer);
-    writeLongs(sliceRegions, writer);
-  }
-
-  static long[] readLongs(BinaryReader reader) {
-    long[] values = new long[reader.readVarInt()];
-    reader.readLongs(values, values.length);
-    return values;
-  }
-
-  static void writeLongs(long[] values, BinaryWriter writer) {
-    writer.writeVarInt(values.length);
-    writer.writeLongs(values, values.length);
+    writer.writeLongArray(blocks);
+    writer.writeLongArray(sliceRegions);
   }
 
   /** Adds {@code hashes[0, count)} to a filter of one piece. */

@@ -129,7 +129,7 @@ public final class RuntimeFilter {
     boolean isSingleLong = reader.readBoolean();
     Content content =
         reader.readBoolean()
-            ? new Exact(BloomFilter.readLongs(reader))
+            ? new Exact(reader.readLongArray())
             : new Approximate(BloomFilter.read(reader));
     return new RuntimeFilter(List.of(ranges), isSingleLong, content);
   }
@@ -141,7 +141,7 @@ public final class RuntimeFilter {
     writer.writeBoolean(isSingleLong);
     if (content instanceof Exact(long[] words) && words.length <= MAX_SENT_EXACT_KEY_COUNT) {
       writer.writeBoolean(true);
-      BloomFilter.writeLongs(words, writer);
+      writer.writeLongArray(words);
     } else {
       writer.writeBoolean(false);
       convertToBloomFilter().write(writer);
