@@ -1,6 +1,5 @@
 package io.lepanto.storage;
 
-import java.util.ArrayList;
 import java.util.List;
 
 /** Approximate statistics of a table, or of its part in one fragment. */

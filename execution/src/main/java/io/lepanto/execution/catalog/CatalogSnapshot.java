@@ -3,7 +3,6 @@ package io.lepanto.execution.catalog;
 import io.lepanto.execution.catalog.system.SystemContext;
 import io.lepanto.execution.catalog.system.SystemTables;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition.CatalogChange;
-import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.security.AccessPolicy;
 import io.lepanto.sql.security.SecurityEntry;

@@ -7,7 +7,6 @@ import io.lepanto.common.io.DiskFile;
 import io.lepanto.common.io.IoPriority;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.zip.CRC32C;
 
 /**
  * A temporary file of encoded row batches. It never outlives its process, so lengths and checksums

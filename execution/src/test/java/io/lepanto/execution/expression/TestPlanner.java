@@ -12,7 +12,6 @@ import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.optimizer.Optimizer;
-import io.lepanto.sql.optimizer.StatisticsProvider;
 import io.lepanto.sql.parser.Parser;
 import io.lepanto.sql.plan.Plan;
 import java.util.Collection;

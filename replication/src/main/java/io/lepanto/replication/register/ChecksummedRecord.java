@@ -1,12 +1,11 @@
 package io.lepanto.replication.register;
 
-import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** The envelope of a small piece of durable state: CRC32C, length, magic, version, body. */

@@ -1,11 +1,10 @@
 package io.lepanto.rpc.netty;
 
-import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.io.Network;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.DecoderException;
-import java.util.zip.CRC32C;
 
 /** The framing of messages: length (4 bytes), CRC32C of the message (4 bytes), message. */
 final class Frames {

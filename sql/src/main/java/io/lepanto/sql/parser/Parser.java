@@ -110,8 +110,7 @@ public final class Parser {
       }
     }
     tokens.refuseFeature(tokens.isAt("create"), "EXPLAIN of CREATE");
-    return new Statement.Explain(
-        dataStatements.parseDataStatement(), isAnalyze, isVerbose);
+    return new Statement.Explain(dataStatements.parseDataStatement(), isAnalyze, isVerbose);
   }
 
   private Statement parseCall() {

@@ -1,14 +1,13 @@
 package io.lepanto.storage.file;
 
-import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.storage.encoding.LittleEndian;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 
 /**
  * The envelope of every metadata structure on disk.
@@ -50,7 +49,10 @@ public enum FileFormat {
     }
     checkEqual(path, "magic", LittleEndian.getInt(envelope, 0), magic);
     checkEqual(
-        path, "checksum", Checksums.computeChecksum(envelope, 0, end), LittleEndian.getInt(envelope, end));
+        path,
+        "checksum",
+        Checksums.computeChecksum(envelope, 0, end),
+        LittleEndian.getInt(envelope, end));
     int version = LittleEndian.getInt(envelope, Integer.BYTES);
     if (version != VERSION) {
       throw new DatabaseException(

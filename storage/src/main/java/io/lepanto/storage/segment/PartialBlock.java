@@ -11,7 +11,6 @@ import io.lepanto.storage.file.Block;
 import io.lepanto.storage.file.BlockAccess;
 import io.lepanto.storage.file.BlockCache;
 import io.lepanto.storage.file.DataFile;
-import io.lepanto.storage.file.FileFormat;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;

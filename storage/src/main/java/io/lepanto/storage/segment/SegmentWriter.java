@@ -2,8 +2,8 @@ package io.lepanto.storage.segment;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.io.IoPriority;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
@@ -19,7 +19,6 @@ import io.lepanto.storage.encoding.KeyFilter;
 import io.lepanto.storage.file.Block;
 import io.lepanto.storage.file.DataFile;
 import io.lepanto.storage.file.DataFileWriter;
-import io.lepanto.storage.file.FileFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.lepanto.storage.table;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.table.Partitioning;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
@@ -20,7 +20,6 @@ import io.lepanto.storage.encoding.ColumnBlock;
 import io.lepanto.storage.encoding.RowSelection;
 import io.lepanto.storage.file.Block;
 import io.lepanto.storage.file.DataFile;
-import io.lepanto.storage.file.FileFormat;
 import io.lepanto.storage.segment.KeyEncoder;
 import io.lepanto.storage.segment.KeySeeker;
 import io.lepanto.storage.segment.SegmentReader;

@@ -1,11 +1,11 @@
 package io.lepanto.execution.catalog.system;
 
-import io.lepanto.sql.security.AccessPolicy;
-import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.execution.monitor.ClusterMonitor;
 import io.lepanto.execution.security.SessionRole;
+import io.lepanto.sql.catalog.Catalog;
+import io.lepanto.sql.security.AccessPolicy;
 import io.lepanto.sql.security.Principal;
 import java.util.Map;
 import java.util.function.Supplier;

@@ -1,0 +1,2 @@
+/** The errors that clients see: {@link DatabaseException} and its {@link SqlState}. */
+package io.lepanto.common.error;

@@ -1,0 +1,2 @@
+/** PostgreSQL's text and binary formats of each data type, starting at {@link TypeCodec}. */
+package io.lepanto.common.format;

@@ -1,0 +1,2 @@
+/** Failure detection by heartbeats, in {@link FailureDetector}. */
+package io.lepanto.replication.membership;

@@ -1,0 +1,2 @@
+/** The HTTP endpoints of the web console. */
+package io.lepanto.server.console;

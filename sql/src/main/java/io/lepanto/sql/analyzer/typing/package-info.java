@@ -1,0 +1,2 @@
+/** PostgreSQL's rules for type names, literals, coercion and overload resolution. */
+package io.lepanto.sql.analyzer.typing;

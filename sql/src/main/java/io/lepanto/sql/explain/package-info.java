@@ -1,0 +1,2 @@
+/** Prints plans and expressions for EXPLAIN. */
+package io.lepanto.sql.explain;

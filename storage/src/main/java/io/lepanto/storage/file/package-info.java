@@ -1,0 +1,2 @@
+/** Immutable, checksummed data files and their caches. */
+package io.lepanto.storage.file;

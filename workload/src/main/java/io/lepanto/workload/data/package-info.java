@@ -1,0 +1,2 @@
+/** The seeded generator of the lottery's rows, starting at {@link Dataset}. */
+package io.lepanto.workload.data;

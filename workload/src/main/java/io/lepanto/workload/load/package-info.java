@@ -1,0 +1,2 @@
+/** Loads generated rows with COPY, or exports them as CSV. */
+package io.lepanto.workload.load;

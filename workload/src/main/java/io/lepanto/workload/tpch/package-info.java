@@ -1,0 +1,2 @@
+/** TPC-H: its data, its queries and the comparison with DuckDB. */
+package io.lepanto.workload.tpch;
