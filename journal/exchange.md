@@ -109,6 +109,36 @@ These were chosen by reasoning. The minimum and the target were measured, in thr
 Not measured: the adaptive budget on separate machines, on 64 nodes, on links of 1 Gbit/s, with narrow rows, or with concurrent
 queries. Shrinking after a single late chunk was not built, because a collector pause looks the same.
 
+## 4 to 16 nodes
+
+These runs predate chunks that follow the link's rate.
+
+```sh
+bin/switched-cluster 16 8 128 256m bench exchange --megabytes 3 --repeats 3 --warm-ups 1 --set statement_timeout=40s
+bin/switched-cluster 8 100 128 512m bench exchange --megabytes 20 --repeats 3 --warm-ups 1 --set statement_timeout=20s
+bin/lepanto bench exchange --nodes 4 --memory 2g --megabytes 150 --repeats 21 --warm-ups 5
+bin/lepanto bench exchange --nodes 12 --memory 768m --megabytes 40 --repeats 15 --warm-ups 5
+```
+
+Rows have 512 bytes. Goodput is MB/s for each receiver over the whole query. The roofline is the link: 0.96 MB/s at 8 Mbit/s,
+2.87 at 24 and 12.0 at 100, and about a tenth less when it also carries the acknowledgements of the other direction.
+
+These local nodes share 6 cores of a busy 32-core machine, and skip their warm-up (`-Dlepanto.warmUpMillis=0` and
+`-Dlepanto.queryWarmUpMillis=0`). Switch ports queue 128 KiB. The adaptive and the fixed budget alternate. Each cell has the median
+goodput, the worst, and the retransmits of the median run.
+
+| Nodes and links | Traffic | Adaptive, the default | Of the best single flow | Fixed 1 MiB | A window for each sender |
+| --- | --- | --- | --- | --- | --- |
+| 16, 8 Mbit/s | One flow | 0.85 (0.84), 0 | 98% | 0.86 (0.86), 12 | |
+| | All to one | 0.85 (0.64), 100 | 98% | 0.87 (0.71), 1,078 | 0.68 (0.61), 866 |
+| | All to all | 0.75 (0.73), 19 | 86% | 0.38 (0.23), 2,576 | Fails: nodes are declared down |
+| | All to all, the first on new connections | 0.60, 424 | 70% | | |
+| 8, 100 Mbit/s | One flow | 11.1 (11.1), 0 | 97% | 11.5 (11.2), 0 | |
+| | All to one | 11.1 (11.0), 674 | 97% | 11.4 (10.7), 1,790 | 10.9 (8.7), 1,755 |
+| | All to all | 9.5 (8.4), 14 | 83% | 9.4 (9.1), 3,131 | 9.7 (9.2), 5,092 |
+| 4, loopback | All to all | 265 (192) | | 256 (195) | 235 (192) |
+| 12, loopback | All to all | 74 (61) | | 75 (63) | 91 (71) |
+
 ## 64 nodes
 
 With the adaptive budget, chunks of 2 ms and one connection for both directions, all-to-all on 64 local nodes at 8 Mbit/s reaches 0.69 MB/s,

@@ -69,6 +69,59 @@ could carry its epoch, and a later primary could then answer from its outcome ta
 The report was slowest when node 1 failed, in both rounds and with both faults. A run with a tenth of the data showed no difference
 between nodes 1 and 2, and the cause is unknown.
 
+## Runs with a fault
+
+One run each at commit 2ff7050, with the command of the [benchmarks](../docs/benchmarks.md#with-a-failure).
+
+| Fault | Result time | p99 | Maximum | Over 200 ms | Rejoin | Its maximum | Over 200 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Pause node 0 | 1.94 s | 85 ms | 131 ms | 0 | 1.8 s | 28 ms | 0 |
+| Pause node 1 | 3.05 s | 84 ms | 151 ms | 0 | 1.9 s | 44 ms | 0 |
+| Pause node 2 | 2.29 s | 84 ms | 129 ms | 0 | 1.8 s | 32 ms | 0 |
+| Pause node 3 | 2.09 s | 85 ms | 174 ms | 0 | 1.8 s | 27 ms | 0 |
+| Pause node 4 | 1.91 s | 83 ms | 106 ms | 0 | 1.7 s | 37 ms | 0 |
+| Pause node 5 | 1.98 s | 84 ms | 122 ms | 0 | 1.7 s | 39 ms | 0 |
+| Pause node 6 | 2.07 s | 85 ms | 125 ms | 0 | 1.8 s | 33 ms | 0 |
+| Pause node 7 | 1.86 s | 84 ms | 109 ms | 0 | 1.7 s | 28 ms | 0 |
+| Kill node 0 | 1.81 s | 67 ms | 131 ms | 0 | 20.1 s | 40 ms | 0 |
+| Kill node 1 | 4.67 s | 50 ms | 180 ms | 0 | 21.1 s | 58 ms | 0 |
+| Kill node 2 | 2.56 s | 79 ms | 173 ms | 0 | 21.1 s | 64 ms | 0 |
+| Kill node 3 | 2.51 s | 55 ms | 147 ms | 0 | 20.6 s | 38 ms | 0 |
+| Kill node 4 | 2.72 s | 47 ms | 135 ms | 0 | 21.3 s | 56 ms | 0 |
+| Kill node 5 | 2.19 s | 57 ms | 135 ms | 0 | 20.7 s | 29 ms | 0 |
+| Kill node 6 | 2.25 s | 42 ms | 140 ms | 0 | 20.1 s | 43 ms | 0 |
+| Kill node 7 | 1.92 s | 66 ms | 155 ms | 0 | 20.0 s | 31 ms | 0 |
+
+Every run was verified and held at least 14,998 purchases/s, and no purchase failed or took over 200 ms. The p99 of a pause is the
+hedge delay of the paused node's own terminals. The two runs that hit node 1 took 1.58 and 2.42 times the mean healthy result time of 1.93 s.
+In the second, the virtual cores waited 50 s for the host, against at most 11 s in the other fifteen. The other fourteen took at most 1.41 times as long.
+
+Node 1 again, at commit f7adeb4, in the order of the runs. All were verified, and no purchase failed or took over 200 ms, during the rejoin either.
+The last column is the time that the virtual cores waited for the host in the whole run.
+
+| Fault | Result time | Ratio to the healthy run | Achieved rate | p99 | Maximum | Rejoin | Its maximum | Wait for the host |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Kill node 1 | 3.75 s | **1.88** | 14,976/s | 45 ms | 145 ms | 21.3 s | 46 ms | 67 s |
+| None | 1.99 s | 1 | 14,988/s | 24 ms | 53 ms | | | 13 s |
+| Pause node 1 | 2.60 s | 1.31 | 14,997/s | 85 ms | 140 ms | 1.9 s | 36 ms | 6 s |
+| Kill node 1 | 1.74 s | 0.87 | 14,980/s | 54 ms | 122 ms | 20.1 s | 132 ms | 2 s |
+| Pause node 1 | 2.45 s | 1.23 | 14,994/s | 77 ms | 122 ms | 1.8 s | 30 ms | 3 s |
+
+**The limit of 1.5 times the healthy result time is met in 17 of the 20 runs with a fault, and missed in three of the six that hit node 1.** Two of the misses are the
+kills with waits of 50 and 67 s for the host. The third, the pause at 1.58, had no such wait and did not recur in two repeats.
+
+## A new cluster
+
+`bin/bench-cold-start`: pgbench offers eight new nodes 15,000 purchases/s from their first second, with no ramp. **That misses the limit of 200 ms in three of four
+runs**, including the one on an idle machine. A single node that returns to a running cluster meets it.
+
+| Run | Maximum in each of the first four seconds | Over 200 ms |
+| --- | --- | --- |
+| Commit f7adeb4, with nothing else on the machine | 763, 622, 28, 17 ms | 7,980 of 55,925 |
+| Three earlier runs, at a load average above 100 | 937, 815, 376, 34 ms | 12,647 |
+| | 95, 40, 36, 30 ms | 0 |
+| | 282, 75, 22, 43 ms | 315 |
+
 ## The healthy p99
 
 It is 22.5 to 24.4 ms during the report, against a target of 20. One purchase in eight needs two commits in sequence, so the floor is

@@ -35,7 +35,7 @@ a load, was led by the search for each segment's key filter, so a segment now ke
 two runs reads rose from 4,600 to 9,300 a second and inserts from 9,600 to 26,400, but compaction had also cut the segments to 18,
 so that is not the change's own gain.
 
-Against PostgreSQL ([figures](../docs/benchmarks.md#random-keys-and-steady-state)), claims and inserts have the higher rate and reads
+Against PostgreSQL ([figures](../docs/benchmarks.md#random-keys)), claims and inserts have the higher rate and reads
 a fifth of it. A row of five columns is still about 15 chunks where PostgreSQL reads two pages, and a cold read runs three times: on
 the event loop until the first miss, in the background, and on the event loop again. What would help and was not built: smaller key
 pages, passing the background result to lock-free readers, and reading from the page cache on the event loop with `RWF_NOWAIT`.
