@@ -5,6 +5,7 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.CommitId;
+import io.lepanto.transaction.protocol.Futures;
 import io.lepanto.transaction.protocol.Messages;
 import io.lepanto.transaction.protocol.Messages.Abort;
 import io.lepanto.transaction.protocol.Messages.Execute;
@@ -73,16 +74,12 @@ final class CommitCoordinator {
     commitSequence = state.startCommit(id);
   }
 
-  /**
-   * Returns the results of the parts that have procedures; it has committed unless one failed.
-   *
-   * @param expectsConflict whether it may be worth a further log sync to lock one fragment first
-   */
-  CompletableFuture<List<ProcedureResult>> commit(boolean expectsConflict) {
+  /** Returns the results of the parts that have procedures; it has committed unless one failed. */
+  CompletableFuture<List<ProcedureResult>> commit() {
     if (parts.size() == 1) {
       decide(Messages.NO_TIMESTAMP, List.of());
     } else {
-      prepare(expectsConflict && state.getFanOutPolicy().needsLockOrder(parts.size()));
+      prepare();
     }
     return completion;
   }
@@ -98,31 +95,22 @@ final class CommitCoordinator {
     }
   }
 
-  private void prepare(boolean isOrdered) {
+  private void prepare() {
     List<Part> preparers = parts.subList(0, parts.size() - 1);
-    Step step =
-        new Step.Prepare(
-            commitSequence,
-            decider.fragmentId(),
-            state.getFanOutPolicy().getAllowanceMillis(parts.size()));
+    Step step = new Step.Prepare(commitSequence, decider.fragmentId(), state.getFanOutPolicy().getAllowanceMillis(parts.size()));
+    List<CompletableFuture<Executed>> answers = new ArrayList<>();
     List<Integer> preparedFragmentIds = new ArrayList<>();
     for (Part part : preparers) {
+      answers.add(send(part, step));
       preparedFragmentIds.add(part.fragmentId());
     }
-    int deciderId = decider.fragmentId();
-    CompletableFuture<List<Executed>> answers =
-        FanOutPolicy.sendRequests(
-            hasSlowValidation ? parts : preparers,
-            isOrdered,
-            part ->
-                isAbortRequested
-                    ? CompletableFuture.failedFuture(GatewayErrors.createCancellationError())
-                    : send(part, part.fragmentId() == deciderId ? new Step.Validate() : step));
     if (hasSlowValidation) {
-      decider = new Part(deciderId, false, null, ReadSet.EMPTY);
+      answers.add(send(decider, new Step.Validate()));
+      decider = new Part(decider.fragmentId(), false, null, ReadSet.EMPTY);
     }
     node.scheduler()
-        .addCallbacks(answers, all -> onPrepared(all, preparedFragmentIds), this::abort);
+        .addCallbacks(
+            Futures.collectAll(answers), all -> onPrepared(all, preparedFragmentIds), this::abort);
   }
 
   private void onPrepared(List<Executed> answers, List<Integer> preparedFragmentIds) {

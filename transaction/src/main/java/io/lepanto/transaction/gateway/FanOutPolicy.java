@@ -2,26 +2,19 @@ package io.lepanto.transaction.gateway;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.transaction.protocol.Futures;
 import io.lepanto.transaction.protocol.Scheduler;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * Lets a gateway's transactions on many fragments make progress, however slowly it sends their
  * requests. Confined to the event loop. See journal/contended-fan-out.md.
  *
- * <p><b>Lock order.</b> Writers of every fragment's copy of a row first lock one copy, the same for
- * all. Otherwise each would lock some copies, and the queued requests of an aborted attempt would
- * go on wounding its successors.
- *
  * <p><b>Allowance.</b> A participant aborts a transaction for which others wait if its gateway is
  * silent, as a gateway also is while it sends to all other participants. So each request states how
  * long that may take, and that time grows with each abort.
+ *
+ * <p><b>Lock order.</b> An open transaction that writes every fragment locks one of them first, the
+ * same for all. Concurrent ones then queue there, and do not each lock some and abort each other.
  */
 final class FanOutPolicy {
   private static final int MIN_FRAGMENT_COUNT = 10;
@@ -40,27 +33,6 @@ final class FanOutPolicy {
   FanOutPolicy(Scheduler scheduler, int totalFragmentCount) {
     this.scheduler = scheduler;
     this.totalFragmentCount = totalFragmentCount;
-  }
-
-  /**
-   * Sends {@code requests}, and returns their answers in order. If {@code isOrdered}, the others
-   * are sent only once the first has been answered without an error.
-   */
-  static <Q, R> CompletableFuture<List<R>> sendRequests(
-      List<Q> requests, boolean isOrdered, Function<Q, CompletableFuture<R>> sender) {
-    List<CompletableFuture<R>> answers = new ArrayList<>(requests.size());
-    Supplier<CompletableFuture<List<R>>> sendRemaining =
-        () -> {
-          for (int index = answers.size(); index < requests.size(); index++) {
-            answers.add(sender.apply(requests.get(index)));
-          }
-          return Futures.collectAll(answers);
-        };
-    if (!isOrdered) {
-      return sendRemaining.get();
-    }
-    answers.add(sender.apply(requests.getFirst()));
-    return answers.getFirst().thenCompose(_ -> sendRemaining.get());
   }
 
   /** Returns whether a statement on {@code fragmentCount} fragments locks its first one first. */

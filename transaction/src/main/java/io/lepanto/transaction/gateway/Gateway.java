@@ -103,7 +103,6 @@ public final class Gateway implements TransactionManager {
     private final Cancellation cancellation;
     private final long priority = node.clock().generateTimestamp();
     private final long startNanos = scheduler.getNanos();
-    private boolean isRetry;
 
     RetriedCommit(List<Part> parts, Cancellation cancellation) {
       this.parts = parts;
@@ -125,13 +124,12 @@ public final class Gateway implements TransactionManager {
               false,
               parts);
       cancellation.setAction(coordinator::requestAbort);
-      scheduler.addCallbacks(coordinator.commit(isRetry), result::complete, this::handleFailure);
+      scheduler.addCallbacks(coordinator.commit(), result::complete, this::handleFailure);
     }
 
     private void handleFailure(DatabaseException error) {
       if (error.getSqlState() == SqlState.SERIALIZATION_FAILURE
           && !scheduler.hasElapsed(startNanos, RETRY_TIMEOUT)) {
-        isRetry = true;
         scheduler.schedule(RETRY_DELAY, this::startAttempt);
       } else {
         result.completeExceptionally(error);

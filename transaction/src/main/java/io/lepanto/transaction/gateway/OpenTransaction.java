@@ -1,5 +1,6 @@
 package io.lepanto.transaction.gateway;
 
+import java.util.stream.Stream;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.table.ScanConstraint;
@@ -142,8 +143,7 @@ final class OpenTransaction implements Transaction {
   @Override
   public CompletableFuture<List<ProcedureResult>> readSnapshot(List<ProcedureCall> calls) {
     return runWithSnapshot(
-        current ->
-            Futures.collectAll(calls.stream().map(call -> readCall(call, current)).toList()));
+        current -> runCalls(calls, call -> readCall(call, current)));
   }
 
   @Override
@@ -233,7 +233,7 @@ final class OpenTransaction implements Transaction {
     CommitCoordinator coordinator =
         new CommitCoordinator(
             node, state, id, priority, getSnapshotTimestamp(), hasHandle, createParts());
-    return coordinator.commit(false).whenComplete((_, _) -> releaseSnapshot()).thenRun(() -> {});
+    return coordinator.commit().whenComplete((_, _) -> releaseSnapshot()).thenRun(() -> {});
   }
 
   /** Lists the fragments that were only read, and then the participants. */
@@ -329,12 +329,25 @@ final class OpenTransaction implements Transaction {
 
   private CompletableFuture<List<ProcedureResult>> executeCalls(List<ProcedureCall> calls) {
     maxFanOut = Math.max(maxFanOut, calls.size());
-    boolean isOrdered = state.getFanOutPolicy().needsLockOrder(calls.size());
-    return FanOutPolicy.sendRequests(calls, isOrdered, this::executeCall);
+    if (!state.getFanOutPolicy().needsLockOrder(calls.size())) {
+      return runCalls(calls, this::executeCall);
+    }
+    return executeCall(calls.getFirst())
+        .thenCompose(
+            first -> {
+              checkOpen(); // It may have been rolled back meanwhile.
+              return runCalls(calls.subList(1, calls.size()), this::executeCall)
+                  .thenApply(others -> Stream.concat(Stream.of(first), others.stream()).toList());
+            });
+  }
+
+  private CompletableFuture<List<ProcedureResult>> runCalls(
+      List<ProcedureCall> calls,
+      Function<ProcedureCall, CompletableFuture<ProcedureResult>> runner) {
+    return Futures.collectAll(calls.stream().map(runner).toList());
   }
 
   private CompletableFuture<ProcedureResult> executeCall(ProcedureCall call) {
-    checkOpen(); // The first call of an ordered statement can be answered after a rollback.
     return sendExecute(call.fragmentId(), call.request())
         .thenApply(answer -> Objects.requireNonNull(answer.result()));
   }
