@@ -17,7 +17,7 @@ public final class NodeMain {
   private static final int EXIT_START_FAILED = 1;
 
   /** A smaller heap suggests a test cluster, for which a quick start matters more. */
-  public static final int MIN_QUERY_WARM_UP_HEAP_MEGABYTES = 1100;
+  public static final int MIN_QUERY_WARM_UP_HEAP_MEGABYTES = 600;
 
   private static final int EXIT_USAGE = 2;
   private static final int EXIT_FATAL_ERROR = 3;
@@ -98,6 +98,7 @@ public final class NodeMain {
     } finally {
       System.setErr(log);
     }
+    System.gc(); // The scratch cluster would otherwise be collected during the first traffic.
     LoggerFactory.getLogger(NodeMain.class).info("Warm-up ended: {}", outcome);
   }
 

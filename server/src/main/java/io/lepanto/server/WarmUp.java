@@ -150,7 +150,7 @@ final class WarmUp implements AutoCloseable {
 
   /** Runs for {@code duration}, and for up to as long again until {@code isSettled}. */
   private void runRounds(Duration duration, BooleanSupplier isSettled) throws IOException {
-    long startNanos = System.nanoTime();
+    WarmUpTimer timer = new WarmUpTimer();
     do {
       sendRound();
       if (roundCount % ROUNDS_PER_LOAD == 1 && cluster.isInSync()) {
@@ -163,8 +163,7 @@ final class WarmUp implements AutoCloseable {
       if (++roundCount % ROUNDS_PER_LOGIN == 0) {
         reconnectClient(random.nextInt(MAIN_GATEWAY_CLIENT_COUNT));
       }
-    } while (System.nanoTime() - startNanos
-        < (isSettled.getAsBoolean() ? 1 : 2) * duration.toNanos());
+    } while (!timer.hasElapsed(duration.multipliedBy(isSettled.getAsBoolean() ? 1 : 2)));
   }
 
   /** The first disconnections of a real client would otherwise discard the compiled socket code. */

@@ -109,10 +109,14 @@ final class WarmUpQueries {
 
   private WarmUpQueries() {}
 
+  static boolean isHeapSufficient() {
+    return Runtime.getRuntime().maxMemory() >> 20 >= NodeMain.MIN_QUERY_WARM_UP_HEAP_MEGABYTES;
+  }
+
   /** Returns the time limit, which the JVM option {@code -Dlepanto.queryWarmUpMillis} overrides. */
   static Duration chooseDuration() {
     long defaultMillis =
-        Runtime.getRuntime().maxMemory() >> 20 < NodeMain.MIN_QUERY_WARM_UP_HEAP_MEGABYTES
+        !isHeapSufficient()
             ? 0
             : Math.clamp(
                 CPU_MILLIS / Runtime.getRuntime().availableProcessors(),
@@ -129,7 +133,7 @@ final class WarmUpQueries {
     if (duration.isZero()) {
       return;
     }
-    long deadlineNanos = System.nanoTime() + duration.toNanos();
+    WarmUpTimer timer = new WarmUpTimer();
     try (LoopbackClient client = new LoopbackClient(port)) {
       client.logIn(SessionManager.USER_NAME, password);
       boolean hasSucceeded = client.runQuery(SCHEMA) && client.runQuery(CHANGES);
@@ -138,9 +142,7 @@ final class WarmUpQueries {
         for (String query : QUERIES) {
           hasSucceeded = hasSucceeded && client.runQuery(query);
         }
-      } while (hasSucceeded
-          && ++roundCount < MAX_ROUND_COUNT
-          && System.nanoTime() - deadlineNanos < 0);
+      } while (hasSucceeded && ++roundCount < MAX_ROUND_COUNT && !timer.hasElapsed(duration));
     }
   }
 }

@@ -30,6 +30,7 @@ public record ClusterSettings(int nodeCount, int basePort, ResourceLimits limits
   private static final int PORT_SEARCH_ATTEMPTS = 50;
   private static final int MIN_DEFAULT_MEMORY_MEGABYTES = 256;
   private static final int MAX_DEFAULT_MEMORY_MEGABYTES = 3072;
+  private static final int MANY_NODE_COUNT = 16;
 
   /** Above the HTTP ports of an automatically placed cluster. */
   private static final int RESERVATION_PORT_OFFSET = 1500;
@@ -80,10 +81,14 @@ public record ClusterSettings(int nodeCount, int basePort, ResourceLimits limits
     return usesTls ? node.withTlsDirectory(node.dataDirectory().resolveSibling("tls")) : node;
   }
 
-  /** Returns one node's share of the cores, but at least two if the machine has them. */
+  /**
+   * Returns one node's share of the cores. It is at least two unless many nodes have at most one
+   * each, where a second thread for queries or the collector would only wait for a core.
+   */
   int getProcessorsPerNode() {
     int processorCount = Runtime.getRuntime().availableProcessors();
-    return Math.min(processorCount, Math.max(2, Math.ceilDiv(processorCount, nodeCount)));
+    int minCount = nodeCount >= Math.max(MANY_NODE_COUNT, processorCount) ? 1 : 2;
+    return Math.min(processorCount, Math.max(minCount, Math.ceilDiv(processorCount, nodeCount)));
   }
 
   /** Returns the memory of this machine, or the limit of its container. */

@@ -97,7 +97,11 @@ final class CommitCoordinator {
 
   private void prepare() {
     List<Part> preparers = parts.subList(0, parts.size() - 1);
-    Step step = new Step.Prepare(commitSequence, decider.fragmentId(), state.getFanOutPolicy().getAllowanceMillis(parts.size()));
+    Step step =
+        new Step.Prepare(
+            commitSequence,
+            decider.fragmentId(),
+            state.getFanOutPolicy().getAllowanceMillis(parts.size()));
     List<CompletableFuture<Executed>> answers = new ArrayList<>();
     List<Integer> preparedFragmentIds = new ArrayList<>();
     for (Part part : preparers) {

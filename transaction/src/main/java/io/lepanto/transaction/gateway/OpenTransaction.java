@@ -1,6 +1,5 @@
 package io.lepanto.transaction.gateway;
 
-import java.util.stream.Stream;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.table.ScanConstraint;
@@ -35,6 +34,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,8 +142,7 @@ final class OpenTransaction implements Transaction {
 
   @Override
   public CompletableFuture<List<ProcedureResult>> readSnapshot(List<ProcedureCall> calls) {
-    return runWithSnapshot(
-        current -> runCalls(calls, call -> readCall(call, current)));
+    return runWithSnapshot(current -> runCalls(calls, call -> readCall(call, current)));
   }
 
   @Override
