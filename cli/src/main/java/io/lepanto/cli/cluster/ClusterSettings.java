@@ -26,7 +26,11 @@ import java.util.stream.IntStream;
  */
 public record ClusterSettings(int nodeCount, int basePort, ResourceLimits limits, boolean usesTls) {
   private static final int FIRST_AUTOMATIC_PORT = 12_000;
-  private static final int AUTOMATIC_PORT_RANGE = 480;
+
+  /** A block has 500 ports each for clients, RPC, HTTP and reservations. */
+  private static final int BLOCK_PORT_COUNT = 2000;
+
+  private static final int ATTEMPTS_PER_BLOCK = 6;
   private static final int PORT_SEARCH_ATTEMPTS = 50;
   private static final int MIN_DEFAULT_MEMORY_MEGABYTES = 256;
   private static final int MAX_DEFAULT_MEMORY_MEGABYTES = 3072;
@@ -57,9 +61,10 @@ public record ClusterSettings(int nodeCount, int basePort, ResourceLimits limits
    */
   public static ClusterSettings createOnFreePorts(int nodeCount, ResourceLimits limits) {
     for (int attempt = 0; attempt < PORT_SEARCH_ATTEMPTS; attempt++) {
-      // Later attempts search further, but stay below the ephemeral ports.
-      int range = AUTOMATIC_PORT_RANGE * Math.max(1, attempt - 15);
-      int basePort = FIRST_AUTOMATIC_PORT + ThreadLocalRandom.current().nextInt(range);
+      // Later attempts try higher blocks, but stay below the ephemeral ports.
+      int blockPort = FIRST_AUTOMATIC_PORT + attempt / ATTEMPTS_PER_BLOCK * BLOCK_PORT_COUNT;
+      int range = Math.max(1, NodeConfiguration.RPC_PORT_OFFSET - nodeCount + 1);
+      int basePort = blockPort + ThreadLocalRandom.current().nextInt(range);
       ClusterSettings settings = new ClusterSettings(nodeCount, basePort, limits);
       if (IntStream.range(0, nodeCount)
           .allMatch(
