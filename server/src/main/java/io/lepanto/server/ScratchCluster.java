@@ -4,10 +4,9 @@ import io.lepanto.common.io.Disk;
 import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.io.LocalDisk;
 import io.lepanto.common.io.RateLimiter;
+import io.lepanto.common.io.ReservedPorts;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,17 +32,12 @@ final class ScratchCluster implements AutoCloseable {
   /** Long enough for a failover, and for the repetition of the requests that it interrupts. */
   private static final Duration PAUSE_DURATION = Duration.ofMillis(250);
 
-  private static final boolean CAN_LISTEN_ON_RESERVED_PORT =
-      System.getProperty("os.name").equals("Linux");
-
   private final Path directory;
   private final Disk disk;
   private final String password = UUID.randomUUID().toString();
   private final List<NodeConfiguration> configurations = new ArrayList<>();
   private final List<Node> nodes = new ArrayList<>();
-
-  /** Bound sockets that do not listen. They keep other processes from being given the ports. */
-  private final List<Socket> reservations = new ArrayList<>();
+  private final ReservedPorts reservedPorts = new ReservedPorts();
 
   ScratchCluster(Path parentDirectory) {
     directory = parentDirectory.resolve(DIRECTORY_NAME);
@@ -64,7 +58,8 @@ final class ScratchCluster implements AutoCloseable {
     disk.createDirectories(DIRECTORY_NAME);
     Path secretFile = Files.writeString(directory.resolve("secret"), password);
     String host = NodeConfiguration.LOOPBACK_ADDRESS;
-    List<Integer> ports = reservePorts();
+    // The client, HTTP and RPC ports of all nodes, in that order.
+    List<Integer> ports = reservedPorts.reservePorts(PORTS_PER_NODE * NODE_COUNT);
     List<InetSocketAddress> rpcAddresses =
         ports.stream()
             .skip(2 * NODE_COUNT)
@@ -114,7 +109,7 @@ final class ScratchCluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     nodes.forEach(Node::close);
-    releasePorts();
+    reservedPorts.close();
     disk.deletePath(DIRECTORY_NAME);
   }
 
@@ -132,26 +127,5 @@ final class ScratchCluster implements AutoCloseable {
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
     return true;
-  }
-
-  /** Returns the client, HTTP and RPC ports of all nodes, in that order. */
-  private List<Integer> reservePorts() throws IOException {
-    while (reservations.size() < PORTS_PER_NODE * NODE_COUNT) {
-      Socket socket = new Socket();
-      reservations.add(socket);
-      socket.setReuseAddress(true);
-      socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-    }
-    List<Integer> ports = reservations.stream().map(Socket::getLocalPort).toList();
-    if (!CAN_LISTEN_ON_RESERVED_PORT) {
-      releasePorts();
-    }
-    return ports;
-  }
-
-  private void releasePorts() throws IOException {
-    for (Socket socket : reservations) {
-      socket.close();
-    }
   }
 }

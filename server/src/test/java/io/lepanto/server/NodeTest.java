@@ -3,6 +3,7 @@ package io.lepanto.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lepanto.common.io.ReservedPorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,13 +34,14 @@ final class NodeTest {
   private final List<Node> nodes = new ArrayList<>();
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
 
+  @AutoClose private final ReservedPorts reservedPorts = new ReservedPorts();
   @TempDir Path directory;
 
   @BeforeEach
   void configureNodes() throws IOException {
     Path secretFile = Files.writeString(directory.resolve("secret"), "sixteen characters");
     Path passwordFile = Files.writeString(directory.resolve("password"), PASSWORD + "\n");
-    List<Integer> ports = findFreePorts(6);
+    List<Integer> ports = reservedPorts.reservePorts(6);
     List<InetSocketAddress> rpcAddresses =
         ports.subList(0, 2).stream()
             .map(port -> InetSocketAddress.createUnresolved("127.0.0.1", port))
@@ -141,16 +144,5 @@ final class NodeTest {
     assertThatThrownBy(action)
         .isInstanceOfSatisfying(
             SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo(expectedCode));
-  }
-
-  private static List<Integer> findFreePorts(int count) throws IOException {
-    List<Integer> ports = new ArrayList<>();
-    if (count > 0) {
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        ports.add(socket.getLocalPort());
-        ports.addAll(findFreePorts(count - 1));
-      }
-    }
-    return ports;
   }
 }

@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.io.Network;
 import io.lepanto.common.io.RateLimiter;
+import io.lepanto.common.io.ReservedPorts;
 import io.lepanto.common.io.TrafficClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +22,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -33,6 +34,7 @@ class NettyNetworkTest {
   private record Delivery(byte[] message, boolean isInEventLoop) {}
 
   private final List<InetSocketAddress> addresses = new ArrayList<>();
+  @AutoClose private final ReservedPorts reservedPorts = new ReservedPorts();
   private final List<TestNode> nodes = new ArrayList<>();
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
 
@@ -68,10 +70,8 @@ class NettyNetworkTest {
 
   @BeforeEach
   void chooseAddresses() throws IOException {
-    try (ServerSocket first = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        ServerSocket second = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      addresses.add((InetSocketAddress) first.getLocalSocketAddress());
-      addresses.add((InetSocketAddress) second.getLocalSocketAddress());
+    for (int port : reservedPorts.reservePorts(2)) {
+      addresses.add(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
     }
   }
 
