@@ -16,6 +16,7 @@ import io.lepanto.workload.load.LoadOptions;
 import io.lepanto.workload.sales.Ledger;
 import io.lepanto.workload.sales.Ledger.Claim;
 import io.lepanto.workload.sales.Ledger.Sale;
+import io.lepanto.workload.sales.Purchase;
 import io.lepanto.workload.sales.Result;
 import io.lepanto.workload.sales.SalesOptions;
 import io.lepanto.workload.sql.Answer;
@@ -113,6 +114,15 @@ class DrawNightTest {
             + LAST_SALE,
         "purchases_read_back | tickets | UPDATE tickets SET receipt = sha256(receipt) WHERE "
             + LAST_SALE,
+        "purchases_read_back | tickets | UPDATE tickets"
+            + " SET receipt = set_bit(receipt, 799, 1 - get_bit(receipt, 799)) WHERE "
+            + LAST_SALE,
+        "purchases_read_back | tickets | UPDATE tickets SET receipt = NULL WHERE " + LAST_SALE,
+        "purchases_read_back | purchases | UPDATE purchases SET player_id = 0"
+            + " WHERE player_id IS NULL AND purchase_id > 100000",
+        "purchases_read_back | purchases | UPDATE purchases"
+            + " SET sold_at = sold_at + interval '1 microsecond' WHERE "
+            + LAST_SALE,
         "purchases_read_back | purchases | DELETE FROM purchases WHERE " + LAST_SALE,
         "purchases_read_back | purchases | INSERT INTO purchases"
             + " VALUES (1::bigint << 50, 41, 1, 1, NULL, 200, now())",
@@ -164,6 +174,20 @@ class DrawNightTest {
       throws Exception {
     assertThat(findFailedChecks(result.night().answers(), replaceResults(actual, recorded)))
         .contains(expectedCheck);
+  }
+
+  /** Rejected purchases with ids just below the others move half of those to a second range. */
+  @Test
+  void readsBackSeveralRangesOfIds() throws Exception {
+    List<Sale> sales = new ArrayList<>(getLedger().sales());
+    long firstId =
+        sales.stream().mapToLong(sale -> sale.purchase().purchaseId()).min().orElseThrow();
+    for (int offset = 1; offset <= 40_000 - getLedger().sales().size() / 2; offset++) {
+      Purchase purchase = new Purchase(firstId - offset, 40, false, Purchase.NO_SERIAL_NUMBER);
+      sales.add(new Sale(purchase, Result.DRAW_CLOSED, 0, 0, 1));
+    }
+    Ledger ledger = new Ledger(sales, getLedger().claims(), 0, List.of());
+    assertThat(findFailedChecks(result.night().answers(), ledger)).isEmpty();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.lepanto.workload.check;
 
+import io.lepanto.workload.check.PackedRows.Row;
 import io.lepanto.workload.data.Dataset;
 import io.lepanto.workload.data.GeneratedTable;
 import io.lepanto.workload.data.PurchaseBatch;
@@ -7,111 +8,99 @@ import io.lepanto.workload.data.PurchaseIds;
 import io.lepanto.workload.sales.Ledger.Sale;
 import io.lepanto.workload.sales.Purchase;
 import io.lepanto.workload.sales.Result;
-import io.lepanto.workload.sql.Database;
 import io.lepanto.workload.sql.Database.Session;
-import io.lepanto.workload.sql.ParallelSessions;
+import io.lepanto.workload.sql.SqlTemplate;
+import io.lepanto.workload.sql.WorkloadSql;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * Reads every row above the history's ids. Each acknowledged purchase must be there whole, receipts
- * included. One with an unknown outcome must be whole or absent. Nothing else may be there.
+ * The rows of one range of live purchase ids, which are first read and later compared without the
+ * database. Each acknowledged purchase must be there whole, receipts included. One with an unknown
+ * outcome must be whole or absent. Nothing else may be there.
  *
  * <p>A receipt is compared by its SHA-256 digest, which the node that stores it computes.
  */
 final class PurchaseReadBack {
-  /** Every node takes part in a range's queries, and their rows take about 50 MB of heap here. */
-  private static final int SALES_PER_RANGE = 20_000;
+  /** Every node takes part in a range's queries, and the driver buffers 30 MB of their rows. */
+  private static final int SALES_PER_RANGE = 40_000;
 
-  private static final int MAX_SESSION_COUNT = 32;
-  private static final int NODES_PER_SESSION = 8;
-  private static final int MIN_SESSION_COUNT = 8;
+  private final Map<String, Long> bounds;
+  private final List<Sale> sales;
+  private final List<PackedRows> storedRows = new ArrayList<>();
 
-  private final Dataset dataset;
-  private final int receiptBytes;
-  private final Check check = new Check("purchases_read_back");
-  private final Queue<Purchase> committedPurchases = new ConcurrentLinkedQueue<>();
-
-  private record IdRange(long firstId, long lastId, List<Sale> sales) {}
-
-  PurchaseReadBack(Dataset dataset, int receiptBytes) {
-    this.dataset = dataset;
-    this.receiptBytes = receiptBytes;
-  }
-
-  CheckResult checkSales(Database database, List<Sale> sales)
-      throws SQLException, InterruptedException {
-    int sessionCount =
-        Math.clamp(
-            database.getNodeCount() / NODES_PER_SESSION,
-            Math.min(MIN_SESSION_COUNT, Runtime.getRuntime().availableProcessors()),
-            MAX_SESSION_COUNT);
-    ParallelSessions.processItems(database, sessionCount, splitIntoRanges(sales), this::checkRange);
-    return check.getResult();
-  }
-
-  /** Returns the acknowledged purchases, and those with an unknown outcome that were found. */
-  List<Purchase> getCommittedPurchases() {
-    return List.copyOf(committedPurchases);
+  private PurchaseReadBack(long firstId, long lastId, List<Sale> sales) {
+    bounds = Map.of("first_id", firstId, "last_id", lastId);
+    this.sales = sales;
   }
 
   /** Returns ranges that cover all live ids without a gap, so that an unsold row is found too. */
-  private List<IdRange> splitIntoRanges(List<Sale> sales) {
+  static List<PurchaseReadBack> splitIntoRanges(List<Sale> sales) {
     List<Sale> sorted =
         sales.parallelStream()
             .sorted(Comparator.comparingLong(sale -> sale.purchase().purchaseId()))
             .toList();
-    List<IdRange> ranges = new ArrayList<>();
+    List<PurchaseReadBack> ranges = new ArrayList<>();
     long firstId = PurchaseIds.FIRST_LIVE_ID;
     int start = 0;
-    for (; start + SALES_PER_RANGE < sorted.size(); start += SALES_PER_RANGE) {
-      long nextId = sorted.get(start + SALES_PER_RANGE).purchase().purchaseId();
-      ranges.add(new IdRange(firstId, nextId - 1, sorted.subList(start, start + SALES_PER_RANGE)));
+    for (int end = SALES_PER_RANGE; end < sorted.size(); end += SALES_PER_RANGE) {
+      long nextId = sorted.get(end).purchase().purchaseId();
+      ranges.add(new PurchaseReadBack(firstId, nextId - 1, sorted.subList(start, end)));
       firstId = nextId;
+      start = end;
     }
-    ranges.add(new IdRange(firstId, Long.MAX_VALUE, sorted.subList(start, sorted.size())));
+    ranges.add(new PurchaseReadBack(firstId, Long.MAX_VALUE, sorted.subList(start, sorted.size())));
     return ranges;
   }
 
-  private void checkRange(Session session, IdRange range)
-      throws SQLException, InterruptedException {
-    Map<String, Long> bounds = Map.of("first_id", range.firstId(), "last_id", range.lastId());
-    Map<Object, List<List<Object>>> storedRows = new HashMap<>();
+  void readRows(Session session) throws SQLException, InterruptedException {
     for (String queryName : List.of("read_purchases", "read_tickets")) {
-      for (List<Object> row : session.runQuery(queryName, bounds).rows()) {
-        storedRows.computeIfAbsent(row.getFirst(), _ -> new ArrayList<>()).add(row);
-      }
+      SqlTemplate query = WorkloadSql.getStatement(queryName);
+      storedRows.add(
+          session.runTask(
+              connection -> query.executeQuery(connection, bounds, PackedRows::readResult)));
     }
-    for (Sale sale : range.sales()) {
-      List<List<Object>> actualRows = storedRows.remove(sale.purchase().purchaseId());
-      checkSale(sale, actualRows == null ? List.of() : actualRows);
-    }
-    storedRows.forEach(
-        (purchaseId, _) -> check.addViolation("purchase " + purchaseId + " was never sent"));
   }
 
-  private void checkSale(Sale sale, List<List<Object>> actualRows) {
-    boolean isCommitted =
-        sale.result() == Result.COMMITTED
-            || (sale.result() == Result.UNKNOWN && !actualRows.isEmpty());
-    List<List<Object>> expectedRows = new ArrayList<>();
-    if (isCommitted) {
-      committedPurchases.add(sale.purchase());
-      PurchaseBatch batch = sale.purchase().generateRows(dataset);
-      RowCollector collector = new RowCollector(expectedRows);
-      GeneratedTable.writePurchases(batch, collector);
-      GeneratedTable.writeTickets(dataset, batch, new byte[receiptBytes], collector);
+  /**
+   * Compares the rows that were read with the sales, and releases them.
+   *
+   * @return the acknowledged purchases, and those with an unknown outcome that were found
+   */
+  List<Purchase> checkSales(Dataset dataset, int receiptBytes, Check check) {
+    Map<Long, List<Row>> rowsById = new HashMap<>();
+    for (PackedRows rows : storedRows) {
+      for (Row row : rows.listRows()) {
+        rowsById.computeIfAbsent(row.words().get(0), _ -> new ArrayList<>()).add(row);
+      }
     }
-    if (actualRows.size() != expectedRows.size() || !actualRows.containsAll(expectedRows)) {
-      check.addViolation(
-          "purchase %d ended as %s: expected rows %s, got %s"
-              .formatted(sale.purchase().purchaseId(), sale.result(), expectedRows, actualRows));
+    storedRows.clear();
+    List<Purchase> committedPurchases = new ArrayList<>();
+    byte[] receipt = new byte[receiptBytes];
+    for (Sale sale : sales) {
+      Purchase purchase = sale.purchase();
+      List<Row> actualRows = rowsById.getOrDefault(purchase.purchaseId(), List.of());
+      rowsById.remove(purchase.purchaseId());
+      PackedRows generatedRows = new PackedRows();
+      if (sale.result() == Result.COMMITTED
+          || (sale.result() == Result.UNKNOWN && !actualRows.isEmpty())) {
+        committedPurchases.add(purchase);
+        PurchaseBatch batch = purchase.generateRows(dataset);
+        GeneratedTable.writePurchases(batch, generatedRows);
+        GeneratedTable.writeTickets(dataset, batch, receipt, generatedRows);
+      }
+      List<Row> expectedRows = generatedRows.listRows();
+      if (actualRows.size() != expectedRows.size() || !actualRows.containsAll(expectedRows)) {
+        check.addViolation(
+            "purchase %d ended as %s: expected rows %s, got %s"
+                .formatted(purchase.purchaseId(), sale.result(), expectedRows, actualRows));
+      }
     }
+    rowsById.keySet().forEach(id -> check.addViolation("purchase " + id + " was never sent"));
+    return committedPurchases;
   }
 }

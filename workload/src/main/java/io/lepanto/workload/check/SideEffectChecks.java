@@ -8,8 +8,6 @@ import io.lepanto.workload.sales.Ledger.Claim;
 import io.lepanto.workload.sales.Ledger.Sale;
 import io.lepanto.workload.sales.Purchase;
 import io.lepanto.workload.sales.Result;
-import io.lepanto.workload.sql.Database.Session;
-import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,8 +21,8 @@ import java.util.stream.Stream;
  * exactly the effects of the committed requests, and justifies every rejection.
  */
 record SideEffectChecks(
-    Session session, Dataset dataset, List<Sale> sales, List<Purchase> committedPurchases) {
-  CheckResult checkRaffleEntries() throws SQLException, InterruptedException {
+    TableContents tables, Dataset dataset, List<Sale> sales, List<Purchase> committedPurchases) {
+  CheckResult checkRaffleEntries() {
     Check check = new Check("raffle_entries");
     Map<List<Object>, Object> expected = new HashMap<>();
     for (Purchase purchase : committedPurchases) {
@@ -37,11 +35,11 @@ record SideEffectChecks(
         .map(SideEffectChecks::getRaffleKey)
         .filter(key -> !expected.containsKey(key))
         .forEach(key -> check.addViolation("unsold raffle entry %s was refused".formatted(key)));
-    compareValues(check, expected, readValues(check, "read_raffle_entries", Map.of()));
+    compareValues(check, expected, readValues(check, "read_raffle_entries"));
     return check.getResult();
   }
 
-  CheckResult checkBalances() throws SQLException, InterruptedException {
+  CheckResult checkBalances() {
     Check check = new Check("account_balances");
     Players players = dataset.getPlayers();
     Map<List<Object>, Long> expected = new HashMap<>();
@@ -67,14 +65,13 @@ record SideEffectChecks(
                 check.addViolation(
                     "purchase %d was refused despite its balance"
                         .formatted(rows.getPurchaseId(0))));
-    Map<String, Long> values = Map.of("usual_balance_cents", Players.USUAL_BALANCE_CENTS);
-    compareValues(check, expected, readValues(check, "read_balances", values));
+    compareValues(check, expected, readValues(check, "read_balances"));
     return check.getResult();
   }
 
-  CheckResult checkClaims(List<Claim> claims) throws SQLException, InterruptedException {
+  CheckResult checkClaims(List<Claim> claims) {
     Check check = new Check("prize_claims");
-    Map<List<Object>, Object> actual = readValues(check, "read_claims", Map.of());
+    Map<List<Object>, Object> actual = readValues(check, "read_claims");
     Map<List<Object>, Object> expected = new HashMap<>();
     for (Claim claim : claims) {
       List<Object> key = List.of(claim.ticket().purchaseId(), (long) claim.ticket().lineNumber());
@@ -103,11 +100,9 @@ record SideEffectChecks(
   }
 
   /** Returns the last column of each row, keyed by the other columns. */
-  private Map<List<Object>, Object> readValues(
-      Check check, String queryName, Map<String, ?> parameters)
-      throws SQLException, InterruptedException {
+  private Map<List<Object>, Object> readValues(Check check, String queryName) {
     Map<List<Object>, Object> values = new HashMap<>();
-    for (List<Object> row : session.runQuery(queryName, parameters).rows()) {
+    for (List<Object> row : tables.getResult(queryName).rows()) {
       if (values.put(row.subList(0, row.size() - 1), row.getLast()) != null) {
         check.addViolation("row %s repeats a primary key".formatted(row));
       }

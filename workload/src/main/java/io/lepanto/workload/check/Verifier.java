@@ -9,14 +9,14 @@ import io.lepanto.workload.sales.Ledger.Sale;
 import io.lepanto.workload.sales.Purchase;
 import io.lepanto.workload.sql.Answer;
 import io.lepanto.workload.sql.Database;
-import io.lepanto.workload.sql.Database.Session;
 import io.lepanto.workload.sql.WorkloadSql;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Checks a finished draw night: the answers against the oracles, and the tables against the
@@ -35,7 +35,7 @@ public record Verifier(Database database, Dataset dataset, int receiptBytes) {
   }
 
   /**
-   * Runs every check, first those that need the database.
+   * Reads the tables, and then runs every check without the database.
    *
    * @param answers the report's answers, and {@code sealed_totals} as read just after the close
    */
@@ -44,36 +44,38 @@ public record Verifier(Database database, Dataset dataset, int receiptBytes) {
       throws SQLException, InterruptedException {
     long startNanos = System.nanoTime();
     List<Sale> sales = ledgers.stream().flatMap(ledger -> ledger.sales().stream()).toList();
+    TableContents tables = TableContents.readTables(database, sales);
+    System.err.printf(
+        "Read the tables in %.1f s. Checking them and the answers, without the cluster%n",
+        computeElapsedSeconds(startNanos));
+
+    Check readBack = new Check("purchases_read_back");
+    List<Purchase> committed =
+        tables.purchaseRanges().parallelStream()
+            .flatMap(range -> range.checkSales(dataset, receiptBytes, readBack).stream())
+            .toList();
+    SideEffectChecks sideEffects = new SideEffectChecks(tables, dataset, sales, committed);
     List<CheckResult> results = new ArrayList<>();
-    PurchaseReadBack readBack = new PurchaseReadBack(dataset, receiptBytes);
-    results.add(readBack.checkSales(database, sales));
-    List<Purchase> committed = readBack.getCommittedPurchases();
+    results.add(readBack.getResult());
+    results.add(sideEffects.checkBalances());
+    results.add(sideEffects.checkRaffleEntries());
+    results.add(
+        sideEffects.checkClaims(
+            ledgers.stream().flatMap(ledger -> ledger.claims().stream()).toList()));
+
     List<Purchase> closingDrawPurchases =
         committed.stream().filter(purchase -> purchase.drawId() == Draws.CLOSING_DRAW).toList();
-    Map<String, Answer> currentAnswers = new HashMap<>();
-    try (Session session = database.openSession(0)) {
-      for (String name : List.of(SEALED_TOTALS, PRIZE_TOTALS)) {
-        currentAnswers.put(
-            name, session.runQuery(name, Map.of("draw", Draws.CLOSING_DRAW)).formatAnswer());
-      }
-      SideEffectChecks sideEffects = new SideEffectChecks(session, dataset, sales, committed);
-      results.add(sideEffects.checkBalances());
-      results.add(sideEffects.checkRaffleEntries());
-      results.add(
-          sideEffects.checkClaims(
-              ledgers.stream().flatMap(ledger -> ledger.claims().stream()).toList()));
-    }
-
-    System.err.printf(
-        "Checked the tables in %.1f s. Computing the expected answers from %s, without the cluster%n",
-        computeElapsedSeconds(startNanos),
-        oracle.getSummaryFileCount() == 0
-            ? "the whole history"
-            : oracle.getSummaryFileCount() + " summary files");
     long oracleStartNanos = System.nanoTime();
     Map<String, List<List<String>>> expected = oracle.computeAnswers(closingDrawPurchases);
     System.err.printf(
-        "Computed the expected answers in %.1f s%n", computeElapsedSeconds(oracleStartNanos));
+        "Computed the expected answers from %s in %.1f s%n",
+        oracle.getSummaryFileCount() == 0
+            ? "the whole history"
+            : oracle.getSummaryFileCount() + " summary files",
+        computeElapsedSeconds(oracleStartNanos));
+    Map<String, Answer> currentAnswers =
+        Stream.of(SEALED_TOTALS, PRIZE_TOTALS)
+            .collect(Collectors.toMap(name -> name, name -> tables.getResult(name).formatAnswer()));
     results.add(compareAnswers("sealed_totals", List.of(SEALED_TOTALS), expected, answers));
     results.add(
         compareAnswers("report", WorkloadSql.getReportQueries().keySet(), expected, answers));

@@ -30,6 +30,12 @@ public record SqlTemplate(String text, List<String> parameterNames) {
     Object getValue(String name);
   }
 
+  /** Converts all rows of a query. */
+  @FunctionalInterface
+  public interface ResultReader<T> {
+    T readResult(ResultSet rows) throws SQLException;
+  }
+
   public static SqlTemplate parseStatement(String sql) {
     return new SqlTemplate(
         PARAMETER.matcher(sql).replaceAll("?"),
@@ -53,10 +59,15 @@ public record SqlTemplate(String text, List<String> parameterNames) {
 
   public QueryResult executeQuery(Connection connection, Map<String, ?> values)
       throws SQLException {
+    return executeQuery(connection, values, QueryResult::readResult);
+  }
+
+  public <T> T executeQuery(Connection connection, Map<String, ?> values, ResultReader<T> reader)
+      throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(text)) {
       bindValues(statement, values);
       try (ResultSet rows = statement.executeQuery()) {
-        return QueryResult.readResult(rows);
+        return reader.readResult(rows);
       }
     }
   }
