@@ -45,7 +45,9 @@ public final class ClusterEndpoints {
     List<String> nodeUrls =
         Arrays.stream(matcher.group(1).split(",")).map(host -> URL_PREFIX + host + suffix).toList();
     // Statements are prepared on first use, because a terminal repeats a few of them.
-    return new ClusterEndpoints(nodeUrls, Map.of("prepareThreshold", "1"));
+    // A send buffer of one TLS record keeps most transactions in one packet; the default is 8 KiB.
+    return new ClusterEndpoints(
+        nodeUrls, Map.of("prepareThreshold", "1", "maxSendBufferSize", "16000"));
   }
 
   /** Returns a copy whose nodes send progress messages, which a {@link ConnectionSlot} observes. */

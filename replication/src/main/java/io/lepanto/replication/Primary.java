@@ -95,6 +95,14 @@ final class Primary {
         && context.detector().isHealthy(configuration.backup());
   }
 
+  /** Returns whether no role is changing, and no large entries fill the backup's connection. */
+  boolean isSettled() {
+    return isInSync()
+        && learner == null
+        && !isHandOverPlanned()
+        && getPendingBytes() < ReplicaProtocol.BATCH_BYTES;
+  }
+
   long getPendingBytes() {
     return pending.getPendingBytes();
   }

@@ -108,6 +108,11 @@ final class Replica implements LogRecovery.Listener {
     return !store.hasState() || store.getDriver().getStateMachine().isIdle();
   }
 
+  /** Returns whether no change of this replica's role is under way, which ticks would advance. */
+  boolean isSettled() {
+    return primary != null ? primary.isSettled() : follower != null || !isHolder();
+  }
+
   boolean needsLongTimeout() {
     return store.hasState() && store.getDriver().getStateMachine().needsLongTimeout();
   }

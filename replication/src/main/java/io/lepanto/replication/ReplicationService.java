@@ -28,6 +28,15 @@ public final class ReplicationService {
   /** It contacts the other nodes one after another. */
   private static final Duration READINESS_TIMEOUT_PER_NODE = Duration.ofMillis(20);
 
+  /**
+   * A node whose log entries follow each other more closely is busy, and heartbeats are a small
+   * cost.
+   */
+  private static final long QUIET_ENTRY_SPACING_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** The burst of entries that a quiet node may take, and the longest that it then stays busy. */
+  private static final long QUIET_BURST_NANOS = 50 * QUIET_ENTRY_SPACING_NANOS;
+
   private record OpenedFiles(AcceptorStore acceptors, List<ReplicaStore> stores) {}
 
   private final NodeEnvironment environment;
@@ -173,6 +182,7 @@ public final class ReplicationService {
     Replica replica = replicas.get(configuration.fragmentId());
     if (replica != null) {
       replica.adoptConfiguration(configuration);
+      Objects.requireNonNull(detector).expediteTick();
     }
   }
 
@@ -184,6 +194,27 @@ public final class ReplicationService {
   }
 
   private final class DetectorHost implements FailureDetector.Host {
+    private long lastIndexSum;
+
+    /** When the entries so far would have ended, had they come at the quiet spacing. */
+    private long backlogEndNanos = environment.clock().getNanos();
+
+    @Override
+    public boolean isQuiet() {
+      boolean areAllSettled = isReady;
+      long indexSum = 0;
+      for (Replica replica : replicas.values()) {
+        areAllSettled &= replica.isSettled();
+        indexSum += replica.getStore().getLog().getLastPosition().index();
+      }
+      long nowNanos = environment.clock().getNanos();
+      long backlogNanos =
+          backlogEndNanos - nowNanos + (indexSum - lastIndexSum) * QUIET_ENTRY_SPACING_NANOS;
+      lastIndexSum = indexSum;
+      backlogEndNanos = nowNanos + Math.clamp(backlogNanos, 0, 2 * QUIET_BURST_NANOS);
+      return areAllSettled && backlogNanos <= QUIET_BURST_NANOS;
+    }
+
     @Override
     public boolean isPartner(int peerNodeId) {
       for (Replica replica : replicas.values()) {

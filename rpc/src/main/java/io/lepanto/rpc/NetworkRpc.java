@@ -15,16 +15,24 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * {@link Rpc} over a node's {@link Network}. An envelope is a kind byte, the hash of the type's
- * name (4 bytes), a request id (8 bytes), and the encoded value.
+ * name (4 bytes), a request id (8 bytes), and the encoded value. A flag in the kind byte says that
+ * a second envelope follows as an attachment, and then the length of the first (4 bytes).
  */
 public final class NetworkRpc implements Rpc {
   private static final Logger LOGGER = LoggerFactory.getLogger(NetworkRpc.class);
   private static final Kind[] KINDS = Kind.values();
+
+  private static final int ATTACHMENT_FLAG = 0x40;
+
+  /** Keeps an envelope with its attachment far below the size limit. */
+  private static final int MAX_CARRIER_BYTES = 1 << 20;
 
   private enum Kind {
     MESSAGE,
@@ -40,6 +48,18 @@ public final class NetworkRpc implements Rpc {
 
   private record Registration(String name, Receiver receiver) {}
 
+  private record AttachmentSource<M>(MessageType<M> type, IntFunction<@Nullable M> messages) {
+    void attachMessage(int destinationNodeId, BinaryWriter carrier) {
+      M message = messages.apply(destinationNodeId);
+      if (message != null) {
+        int carrierBytes = carrier.getSize();
+        writeEnvelope(carrier, Kind.MESSAGE, type.name(), 0, type.messageClass(), message);
+        carrier.writeInt(carrierBytes);
+        carrier.getBuffer()[0] |= ATTACHMENT_FLAG;
+      }
+    }
+  }
+
   private final NodeEnvironment environment;
   private final PendingRequests pendingRequests;
   private final Map<Integer, Registration> registrations = new ConcurrentHashMap<>();
@@ -50,6 +70,8 @@ public final class NetworkRpc implements Rpc {
 
   /** By source and traffic class, each of which has one delivering thread. */
   private final long[][] lastRequestIds;
+
+  private volatile @Nullable AttachmentSource<?> attachmentSource;
 
   public NetworkRpc(NodeEnvironment environment) {
     this.environment = environment;
@@ -89,6 +111,11 @@ public final class NetworkRpc implements Rpc {
   @Override
   public void addConnectionListener(ConnectionListener listener) {
     connectionListeners.add(listener);
+  }
+
+  @Override
+  public <M> void setAttachmentSource(MessageType<M> type, IntFunction<@Nullable M> source) {
+    attachmentSource = new AttachmentSource<>(type, source);
   }
 
   @Override
@@ -144,6 +171,14 @@ public final class NetworkRpc implements Rpc {
 
   private void sendEnvelope(
       int destinationNodeId, TrafficClass trafficClass, BinaryWriter envelope) {
+    AttachmentSource<?> source = attachmentSource;
+    if (source != null
+        && source.type().trafficClass() == trafficClass
+        && destinationNodeId != environment.nodeId()
+        && envelope.getSize() <= MAX_CARRIER_BYTES
+        && environment.eventLoop().isInEventLoop()) {
+      source.attachMessage(destinationNodeId, envelope);
+    }
     environment
         .network()
         .sendBorrowedMessage(
@@ -164,10 +199,7 @@ public final class NetworkRpc implements Rpc {
     BinaryWriter writer =
         environment.eventLoop().isInEventLoop() ? eventLoopWriter : new BinaryWriter();
     writer.clear();
-    writer.writeByte(kind.ordinal());
-    writer.writeInt(name.hashCode());
-    writer.writeLong(requestId);
-    RecordCodec.of(valueClass).write(writer, value);
+    writeEnvelope(writer, kind, name, requestId, valueClass, value);
     if (writer.getSize() > Network.MAX_MESSAGE_BYTES) {
       throw new DatabaseException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -175,6 +207,14 @@ public final class NetworkRpc implements Rpc {
               .formatted(name, writer.getSize(), Network.MAX_MESSAGE_BYTES));
     }
     return writer;
+  }
+
+  private static <T> void writeEnvelope(
+      BinaryWriter writer, Kind kind, String name, long requestId, Class<T> valueClass, T value) {
+    writer.writeByte(kind.ordinal());
+    writer.writeInt(name.hashCode());
+    writer.writeLong(requestId);
+    RecordCodec.of(valueClass).write(writer, value);
   }
 
   private final class NetworkListener implements Network.Listener {
@@ -188,7 +228,16 @@ public final class NetworkRpc implements Rpc {
     public void onBorrowedMessage(
         int sourceNodeId, TrafficClass trafficClass, byte[] buffer, int length) {
       try {
-        dispatchEnvelope(sourceNodeId, trafficClass, new BinaryReader(buffer, 0, length));
+        int carrierBytes = length;
+        if ((buffer[0] & ATTACHMENT_FLAG) != 0) {
+          int endOffset = length - Integer.BYTES;
+          carrierBytes = new BinaryReader(buffer, endOffset, Integer.BYTES).readInt();
+          dispatchEnvelope(
+              sourceNodeId,
+              trafficClass,
+              new BinaryReader(buffer, carrierBytes, endOffset - carrierBytes));
+        }
+        dispatchEnvelope(sourceNodeId, trafficClass, new BinaryReader(buffer, 0, carrierBytes));
       } catch (RuntimeException failure) {
         // A defect in one query is that query's problem. One in a protocol leaves unknown state.
         if (trafficClass.isUrgent()) {
@@ -206,7 +255,7 @@ public final class NetworkRpc implements Rpc {
     }
 
     private void dispatchEnvelope(int sourceNodeId, TrafficClass trafficClass, BinaryReader body) {
-      Kind kind = KINDS[body.readByte()];
+      Kind kind = KINDS[body.readByte() & ~ATTACHMENT_FLAG];
       int typeId = body.readInt();
       long requestId = body.readLong();
       if (kind == Kind.RESPONSE || kind == Kind.FAILURE) {

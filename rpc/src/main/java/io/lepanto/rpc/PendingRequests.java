@@ -11,16 +11,22 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The requests that await a response. One periodic sweep enforces all timeouts, so a request costs
- * the event loop no timer. Thread-safe.
+ * The requests that await a response. One sweep at the earliest deadline enforces all timeouts, so
+ * a request costs the event loop neither a timer nor a wake-up. Thread-safe.
  */
 final class PendingRequests {
-  private static final Duration SWEEP_INTERVAL = Duration.ofMillis(10);
+  private static final long MIN_SWEEP_DELAY_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** A sweep also removes the requests that have been cancelled. */
+  private static final long MAX_SWEEP_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private record Sweep(long dueNanos) {}
 
   private record Request<R>(
       int destinationNodeId,
@@ -34,7 +40,7 @@ final class PendingRequests {
 
   private final NodeEnvironment environment;
   private final Map<Long, Request<?>> requests = new ConcurrentHashMap<>();
-  private final AtomicBoolean isSweepScheduled = new AtomicBoolean();
+  private final AtomicReference<@Nullable Sweep> nextSweep = new AtomicReference<>();
 
   /** Starts at random, so that a response to an earlier run of this node matches no request. */
   private final AtomicLong nextRequestId;
@@ -53,7 +59,7 @@ final class PendingRequests {
     CompletableFuture<R> response = new CompletableFuture<>();
     long deadlineNanos = environment.clock().getNanos() + timeout.toNanos();
     requests.put(requestId, new Request<>(destinationNodeId, type, deadlineNanos, response));
-    scheduleSweep();
+    scheduleSweep(deadlineNanos);
     return response;
   }
 
@@ -82,21 +88,37 @@ final class PendingRequests {
                 && request.type().trafficClass() == trafficClass);
   }
 
-  private void scheduleSweep() {
-    if (!isSweepScheduled.get() && isSweepScheduled.compareAndSet(false, true)) {
-      environment.eventLoop().schedule(SWEEP_INTERVAL, this::sweepRequests);
+  /** Ensures that a sweep runs no later than the minimum delay after {@code deadlineNanos}. */
+  private void scheduleSweep(long deadlineNanos) {
+    Sweep current = nextSweep.get();
+    while (current == null || current.dueNanos() - deadlineNanos > MIN_SWEEP_DELAY_NANOS) {
+      long nowNanos = environment.clock().getNanos();
+      long delayNanos =
+          Math.clamp(deadlineNanos - nowNanos, MIN_SWEEP_DELAY_NANOS, MAX_SWEEP_DELAY_NANOS);
+      Sweep sweep = new Sweep(nowNanos + delayNanos);
+      if (current != null && current.dueNanos() - sweep.dueNanos() <= 0) {
+        return;
+      }
+      if (nextSweep.compareAndSet(current, sweep)) {
+        environment.eventLoop().schedule(Duration.ofNanos(delayNanos), () -> runSweep(sweep));
+        return;
+      }
+      current = nextSweep.get();
     }
   }
 
-  private void sweepRequests() {
-    isSweepScheduled.set(false);
+  private void runSweep(Sweep sweep) {
+    if (!nextSweep.compareAndSet(sweep, null)) {
+      return; // An earlier sweep has replaced it.
+    }
     long nowNanos = environment.clock().getNanos();
     failMatchingRequests(
         "node %d did not respond in time: request=%s",
         request -> request.response().isDone() || nowNanos - request.deadlineNanos() >= 0);
-    if (!requests.isEmpty()) {
-      scheduleSweep();
-    }
+    requests.values().stream()
+        .mapToLong(request -> request.deadlineNanos() - nowNanos)
+        .min()
+        .ifPresent(remainingNanos -> scheduleSweep(nowNanos + remainingNanos));
   }
 
   /** Selects first and fails afterwards, because a callback may add a new matching request. */

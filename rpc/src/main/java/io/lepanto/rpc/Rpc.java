@@ -4,6 +4,8 @@ import io.lepanto.common.io.Network;
 import io.lepanto.common.io.TrafficClass;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Typed messages and requests between nodes, a node itself included. Every method may be called
@@ -40,6 +42,13 @@ public interface Rpc {
 
   /** Adds a listener, which runs on the thread of the failed connection's traffic class. */
   void addConnectionListener(ConnectionListener listener);
+
+  /**
+   * Lets messages of {@code type} travel inside other traffic of its class, at no packet of their
+   * own. When the event loop sends to another node, {@code source} receives that node's id and may
+   * return a message, which is handled first. There is one source, and it may never be asked.
+   */
+  default <M> void setAttachmentSource(MessageType<M> type, IntFunction<@Nullable M> source) {}
 
   /**
    * Sends a message of at most {@link Network#MAX_MESSAGE_BYTES}. It is lost only if the connection

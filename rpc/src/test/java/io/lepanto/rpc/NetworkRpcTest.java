@@ -37,6 +37,34 @@ class NetworkRpcTest {
   }
 
   @Test
+  void deliversAttachmentInsideResponse() {
+    MessageType<Value> type = new MessageType<>("test.attached", Value.class, TrafficClass.COMMIT);
+    List<Value> attachments = new ArrayList<>();
+    endpoints.get(0).registerMessageHandler(type, (_, value) -> attachments.add(value));
+    endpoints.get(1).setAttachmentSource(type, destinationNodeId -> new Value(destinationNodeId));
+    registerHandler((_, value) -> CompletableFuture.completedFuture(value));
+
+    assertThat(simulation.runUntilComplete(sendRequest(), TIMEOUT)).isEqualTo(new Value(21));
+    assertThat(attachments).containsExactly(new Value(0));
+    assertThat(simulation.getNetwork().takeSentMessageCounts()).containsExactly(1, 1);
+  }
+
+  @Test
+  void failsRequestAtItsOwnTimeoutWhileLaterDeadlineIsPending() {
+    simulation.getNode(1).pause();
+    CompletableFuture<Value> longRequest = sendRequest();
+    CompletableFuture<Value> shortRequest =
+        endpoints.get(0).sendRequest(1, DOUBLE, new Value(1), Duration.ofMillis(100));
+
+    simulation.runFor(Duration.ofMillis(115));
+    assertThat(shortRequest).isCompletedExceptionally();
+    assertThat(longRequest).isNotDone();
+
+    simulation.runFor(TIMEOUT);
+    assertThat(longRequest).isCompletedExceptionally();
+  }
+
+  @Test
   void handlesDuplicatedRequestOnce() {
     List<Value> requests = new ArrayList<>();
     registerHandler(

@@ -5,8 +5,10 @@ import io.lepanto.common.io.TrafficClass;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ public final class SimulatedNetwork {
   private final Map<Integer, Endpoint> endpoints = new TreeMap<>();
   private final Map<Integer, Connection> connections = new TreeMap<>();
   private final boolean[][] isBlocked;
+  private final Set<Integer> blockedConnectionKeys = new HashSet<>();
   private final boolean[] isSilent;
   private final long[] sentMessageCounts;
   private final long[] sendQueueEndNanos;
@@ -82,6 +85,11 @@ public final class SimulatedNetwork {
     isBlocked[sourceNodeId][destinationNodeId] = sourceNodeId != destinationNodeId;
   }
 
+  /** Stops the messages of one traffic class in one direction, as a long queue would. */
+  public void blockConnection(int sourceNodeId, int destinationNodeId, TrafficClass trafficClass) {
+    blockedConnectionKeys.add(getKey(sourceNodeId, destinationNodeId, trafficClass));
+  }
+
   /** Stops messages between {@code nodeId} and every other node. */
   public void isolateNode(int nodeId) {
     for (int peerNodeId = 0; peerNodeId < nodeCount; peerNodeId++) {
@@ -92,6 +100,7 @@ public final class SimulatedNetwork {
 
   /** Ends every partition. Held messages arrive late. */
   public void healPartitions() {
+    blockedConnectionKeys.clear();
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
       isBlocked[nodeId] = new boolean[nodeCount];
     }
@@ -258,7 +267,9 @@ public final class SimulatedNetwork {
     }
 
     private boolean isUnreachable() {
-      return isBlocked[source.nodeId][destinationNodeId] || isSilent[destinationNodeId];
+      return isBlocked[source.nodeId][destinationNodeId]
+          || isSilent[destinationNodeId]
+          || blockedConnectionKeys.contains(getKey(source.nodeId, destinationNodeId, trafficClass));
     }
 
     private void scheduleTimeout() {

@@ -1,5 +1,8 @@
 package io.lepanto.replication.membership;
 
+import static io.lepanto.replication.membership.Heartbeat.STAYING;
+
+import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.io.TrafficClass;
 import io.lepanto.rpc.MessageType;
@@ -29,48 +32,30 @@ import org.slf4j.LoggerFactory;
  *       long. Queries use live nodes, because rerunning one costs more than a failover.
  * </ul>
  *
- * <p>A node whose event loop is merely behind is not failed: moving its load to its neighbours
- * would spread the overload. So a watchdog thread repeats its last heartbeats for a limited time.
+ * <p>A node whose event loop is merely behind is not failed; see {@link HeartbeatWatchdog}.
  *
  * <p>A node that has only long transactions asks for a longer timeout, because a failover would
  * abort them and save no client any time.
  *
- * <p>Partners hear from a node at every second tick, nearby nodes less often, and distant nodes at
- * a bounded total rate. Distant nodes learn of a silence from the silent node's neighbours. Their
- * own verdict tolerates a missing heartbeat, because one late packet among all pairs of nodes must
- * not abort every query. A tick visits only a few of them, which also paces the first contacts.
+ * <p>The {@link HeartbeatSchedule} says when heartbeats are sent. Distant nodes learn of a silence
+ * from the silent node's neighbours. Their own verdict tolerates a missing heartbeat, because one
+ * late packet among all pairs of nodes must not abort every query. A tick visits only a few of
+ * them, which also paces the first contacts.
  */
 public final class FailureDetector {
-  /** The period of verdicts, and of {@link Host#onTick}. */
+  /** The period of verdicts and of {@link Host#onTick}, unless the node is quiet. */
   public static final Duration TICK_INTERVAL = Duration.ofMillis(10);
 
+  static final long TICK_NANOS = TICK_INTERVAL.toNanos();
+
   private static final Logger LOGGER = LoggerFactory.getLogger(FailureDetector.class);
-  private static final long TICK_NANOS = TICK_INTERVAL.toNanos();
-  private static final long MIN_PARTNER_INTERVAL_NANOS = 2 * TICK_NANOS;
-  private static final long MAX_PARTNER_INTERVAL_NANOS = 20 * TICK_NANOS;
 
-  /** A long configured timeout needs fewer heartbeats, which matters if nodes share a core. */
-  private static final int HEARTBEATS_PER_LONG_TIMEOUT = 10;
+  /** A quiet node ticks only when a heartbeat is due or overdue, and at least this often. */
+  private static final long MAX_QUIET_TICK_NANOS = 3 * TICK_NANOS;
 
-  /** A raised timeout means that machines are short of CPU, of which each packet takes some. */
-  private static final int HEARTBEATS_PER_RAISED_TIMEOUT = 4;
-
-  private static final int NEARBY_INTERVAL_FACTOR = 10;
-  private static final Duration WATCHDOG_INTERVAL = TICK_INTERVAL.multipliedBy(2);
   private static final long MAX_EVENT_LOOP_DELAY_NANOS = Duration.ofMillis(500).toNanos();
   private static final long MIN_DISK_ALLOWANCE_NANOS = Duration.ofMillis(30).toNanos();
-  private static final long MAX_RECONTACT_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long RECONTACT_DELAY_NANOS_PER_NODE = TICK_NANOS / 2;
-
-  /** Shorter than the time after which hosts forget an idle peer's link-layer address. */
-  private static final long MAX_DISTANT_INTERVAL_NANOS = Duration.ofSeconds(20).toNanos();
-
-  /** Makes a node send about 17 heartbeats a second to distant nodes in all. */
-  private static final long DISTANT_INTERVAL_NANOS_PER_NODE = 8 * TICK_NANOS;
-
-  private static final int RECONTACT_BACKOFF_DIVISOR = 5;
   private static final int DISTANT_VISITS_PER_TICK = 4;
-  private static final int NEARBY_DISTANCE = 4;
   private static final int LIVENESS_TIMEOUT_FACTOR = 7;
   private static final int RAISED_LIVENESS_TIMEOUT_FACTOR = 3;
 
@@ -101,6 +86,9 @@ public final class FailureDetector {
     /** Returns whether no fragment here has clients who need a fast failover. */
     boolean isIdle();
 
+    /** Returns whether no role here is changing, and the logs have taken few entries of late. */
+    boolean isQuiet();
+
     /** Runs periodically, and at once when a connection closes. */
     void onTick();
 
@@ -108,56 +96,10 @@ public final class FailureDetector {
     void onLivenessChange(int peerNodeId, @Nullable NodeIdentity liveRun);
   }
 
-  /**
-   * A sign of life.
-   *
-   * @param intervalNanos the time after which the next one is late
-   * @param departureNanos how long ago the sender decided to stop, or {@link #STAYING}
-   */
-  record Heartbeat(
-      NodeIdentity sender,
-      long intervalNanos,
-      long diskStallNanos,
-      boolean hearsReceiver,
-      boolean needsLongTimeout,
-      boolean isIdle,
-      long departureNanos) {}
-
-  private static final long STAYING = -1;
-
   record SilenceReport(int silentNodeId) {}
 
-  private static final MessageType<Heartbeat> HEARTBEAT =
-      new MessageType<>("membership.heartbeat", Heartbeat.class, TrafficClass.CONTROL);
   private static final MessageType<SilenceReport> SILENCE_REPORT =
       new MessageType<>("membership.silence", SilenceReport.class, TrafficClass.CONTROL);
-
-  private static final class Peer {
-    final int nodeId;
-
-    /** The last heartbeat, or null if the connection has failed since. */
-    @Nullable Heartbeat heartbeat;
-
-    volatile @Nullable Heartbeat sentHeartbeat;
-    long heardNanos;
-    long sentNanos;
-    long sendIntervalNanos;
-    boolean isLive;
-    boolean hasBeenLive;
-    boolean isReportedSilent;
-    boolean isHealthy;
-    long healthChangeNanos;
-    long contactStartNanos;
-
-    /** Whether the peer is suspected of something that may turn out to be a mere stall. */
-    boolean isSuspectedOfStall;
-
-    int recentSuspicionCount;
-
-    Peer(int nodeId) {
-      this.nodeId = nodeId;
-    }
-  }
 
   private final NodeEnvironment environment;
   private final Rpc rpc;
@@ -165,7 +107,8 @@ public final class FailureDetector {
   private final Host host;
   private final SuspicionTimeout timeout;
   private final long stabilityNanos;
-  private final long partnerIntervalNanos;
+  private final HeartbeatSchedule schedule;
+  private final HeartbeatWatchdog watchdog;
   private final List<Peer> peers;
   private final List<Peer> nearbyPeers;
 
@@ -175,14 +118,13 @@ public final class FailureDetector {
   /** In the order of their next visits, which starts after this node's position in the ring. */
   private final Deque<Peer> distantPeers = new ArrayDeque<>();
 
-  private volatile long lastTickNanos;
-  private volatile long maxEventLoopDelayNanos = MAX_EVENT_LOOP_DELAY_NANOS;
+  private EventLoop.Timer tickTimer = () -> {};
+  private long lastTickNanos;
+  private long nextTickNanos;
+  private long heartbeatCount;
   private boolean needsLongTimeout;
   private boolean isIdle;
   private OptionalLong departureStartNanos = OptionalLong.empty();
-
-  /** Confined to the watchdog's thread after the start. */
-  private long lastWatchdogNanos;
 
   /** The longest recent stall of this node's own disk, which loses a tenth at each tick. */
   private long ownDiskStallNanos;
@@ -200,36 +142,47 @@ public final class FailureDetector {
     this.host = host;
     timeout = new SuspicionTimeout(minimumTimeout);
     stabilityNanos = stabilityPeriod.toNanos();
-    partnerIntervalNanos =
-        Math.clamp(
-            minimumTimeout.toNanos() / HEARTBEATS_PER_LONG_TIMEOUT,
-            MIN_PARTNER_INTERVAL_NANOS,
-            MAX_PARTNER_INTERVAL_NANOS);
-    peers = IntStream.range(0, environment.nodeCount()).mapToObj(Peer::new).toList();
-    nearbyPeers =
-        peers.stream()
-            .filter(peer -> peer.nodeId != self.nodeId() && getDistance(peer) <= NEARBY_DISTANCE)
+    schedule = new HeartbeatSchedule(environment, timeout);
+    int nodeCount = environment.nodeCount();
+    peers =
+        IntStream.range(0, nodeCount)
+            .mapToObj(nodeId -> new Peer(nodeId, self.nodeId(), nodeCount, getNanos()))
             .toList();
-    for (int offset = NEARBY_DISTANCE + 1; offset < peers.size() - NEARBY_DISTANCE; offset++) {
-      distantPeers.add(peers.get((self.nodeId() + offset) % peers.size()));
-    }
+    nearbyPeers = peers.stream().filter(peer -> peer.distance > 0 && !peer.isDistant()).toList();
+    IntStream.range(0, nodeCount)
+        .mapToObj(offset -> peers.get((self.nodeId() + offset) % nodeCount))
+        .filter(Peer::isDistant)
+        .forEach(distantPeers::add);
+    watchdog = new HeartbeatWatchdog(environment, rpc, nearbyPeers, timeout);
   }
 
   public void start() {
-    rpc.registerMessageHandler(HEARTBEAT, this::handleHeartbeat);
+    rpc.registerMessageHandler(Heartbeat.ON_CONTROL_CONNECTION, this::handleHeartbeat);
+    rpc.registerMessageHandler(Heartbeat.ON_COMMIT_CONNECTION, this::handleCommitHeartbeat);
     rpc.registerMessageHandler(SILENCE_REPORT, (_, report) -> handleSilenceReport(report));
     rpc.addConnectionListener(this::handleConnectionLoss);
+    rpc.setAttachmentSource(Heartbeat.ON_COMMIT_CONNECTION, this::createAttachedHeartbeat);
     lastTickNanos = getNanos();
-    lastWatchdogNanos = lastTickNanos;
+    nextTickNanos = lastTickNanos;
     runTick();
-    runWatchdog();
+    watchdog.start();
+  }
+
+  /** Cuts short the longer tick of a quiet node, because something has changed. */
+  public void expediteTick() {
+    long tickNanos = Math.max(getNanos(), lastTickNanos + TICK_NANOS);
+    if (nextTickNanos > tickNanos) {
+      scheduleTick(tickNanos);
+    }
   }
 
   /** Tells the peers that this node will stop. They give it no new role, and take those it has. */
   public void announceDeparture() {
     if (departureStartNanos.isEmpty()) {
       departureStartNanos = OptionalLong.of(getNanos());
+      schedule.raiseAlert(getNanos());
       nearbyPeers.forEach(this::sendHeartbeat);
+      expediteTick();
     }
   }
 
@@ -295,139 +248,156 @@ public final class FailureDetector {
     return environment.clock().getNanos();
   }
 
-  private void runTick() {
-    environment.eventLoop().schedule(TICK_INTERVAL, this::runTick);
-    long nowNanos = getNanos();
-    long latenessNanos = Math.max(0, nowNanos - lastTickNanos - TICK_NANOS);
-    lastTickNanos = nowNanos;
-    timeout.decay(TICK_NANOS + latenessNanos);
-    needsLongTimeout = host.needsLongTimeout();
-    isIdle = host.isIdle();
-    maxEventLoopDelayNanos =
+  private void scheduleTick(long tickNanos) {
+    tickTimer.cancel();
+    nextTickNanos = tickNanos;
+    Duration delay = Duration.ofNanos(Math.max(0, tickNanos - getNanos()));
+    tickTimer = environment.eventLoop().schedule(delay, this::runTick);
+    watchdog.expectTick(
+        tickNanos,
         MAX_EVENT_LOOP_DELAY_NANOS
+            - TICK_NANOS
             + (needsLongTimeout || isIdleAndStarved()
                 ? LONG_WORK_ALLOWANCE_NANOS
-                : timeout.getNanos() - timeout.getMinimumNanos());
-    environment.admission().adjustLimits();
-    ownDiskStallNanos = Math.max(host.getDiskStallNanos(), ownDiskStallNanos * 9 / 10);
+                : timeout.getNanos() - timeout.getMinimumNanos()));
+  }
+
+  private void runTick() {
+    long nowNanos = getNanos();
+    long latenessNanos = Math.max(0, nowNanos - nextTickNanos);
+    long tickCount = Math.max(1, (nextTickNanos - lastTickNanos + TICK_NANOS / 2) / TICK_NANOS);
+    timeout.decay(nowNanos - lastTickNanos);
+    lastTickNanos = nowNanos;
+    needsLongTimeout = host.needsLongTimeout();
+    isIdle = host.isIdle();
+    scheduleTick(nowNanos + TICK_NANOS);
+    for (int index = 0; index < tickCount; index++) {
+      environment.admission().adjustLimits();
+      ownDiskStallNanos = Math.max(host.getDiskStallNanos(), ownDiskStallNanos * 9 / 10);
+    }
     // While this node was stalled it could hear nobody, which is no evidence against them.
     if (latenessNanos > TICK_NANOS) {
       peers.forEach(peer -> peer.heardNanos = Math.min(nowNanos, peer.heardNanos + latenessNanos));
     }
-    nearbyPeers.forEach(peer -> visitPeer(peer, nowNanos));
+    if (departureStartNanos.isPresent()) {
+      schedule.raiseAlert(nowNanos);
+    }
+    schedule.setHostQuiet(host.isQuiet() && host.getDiskStallNanos() < MIN_DISK_ALLOWANCE_NANOS);
+    for (Peer peer : nearbyPeers) {
+      peer.isPartner = peer.distance == 1 || host.isPartner(peer.nodeId);
+      visitPeer(peer, nowNanos);
+    }
     List.copyOf(lostPeers).forEach(peer -> visitPeer(peer, nowNanos));
-    for (int count = Math.min(DISTANT_VISITS_PER_TICK, distantPeers.size()); count > 0; count--) {
+    boolean hasMadeFirstContact = visitDistantPeers(DISTANT_VISITS_PER_TICK * tickCount, nowNanos);
+    host.onTick();
+    if (schedule.isQuiet(nowNanos) && !hasMadeFirstContact) {
+      postponeTick(nowNanos);
+    }
+  }
+
+  /** Returns whether it stopped early, after a first contact. */
+  private boolean visitDistantPeers(long maxCount, long nowNanos) {
+    for (long count = Math.min(maxCount, distantPeers.size()); count > 0; count--) {
       distantPeers.addLast(distantPeers.removeFirst());
       Peer peer = distantPeers.getLast();
       boolean isFirstContact = peer.sentHeartbeat == null;
       visitPeer(peer, nowNanos);
       if (isFirstContact) {
-        break; // Its TLS handshakes take milliseconds in a process that has just started.
+        return true; // Its TLS handshakes take milliseconds in a process that has just started.
       }
     }
-    host.onTick();
+    return false;
+  }
+
+  private void postponeTick(long nowNanos) {
+    long delayNanos = MAX_QUIET_TICK_NANOS;
+    for (Peer peer : nearbyPeers) {
+      if (peer.isHealthy) {
+        delayNanos = Math.min(delayNanos, schedule.getNanosUntilVisit(peer, nowNanos));
+      }
+    }
+    // A short delay keeps the ticks after an overdue heartbeat aligned with its timeout.
+    if (delayNanos > 0) {
+      scheduleTick(nowNanos + delayNanos);
+    }
   }
 
   /** Judges {@code peer}, and sends it a heartbeat if one is due. */
   private void visitPeer(Peer peer, long nowNanos) {
     updateVerdicts(peer, nowNanos);
-    long intervalNanos = Math.min(peer.sendIntervalNanos, getIntervalNanos(peer));
-    if (!peer.isLive) {
-      // The peer answers at once, so a distant one is back long before its next heartbeat.
-      long delayNanos =
-          Math.max(MAX_RECONTACT_DELAY_NANOS, RECONTACT_DELAY_NANOS_PER_NODE * peers.size());
-      if (peer.hasBeenLive) {
-        delayNanos = Math.min(delayNanos, (nowNanos - peer.healthChangeNanos) / 2);
-      }
-      // Each attempt to reach a dead partner opens a connection.
-      long backoffNanos = peer.hasBeenLive ? delayNanos / RECONTACT_BACKOFF_DIVISOR : 0;
-      intervalNanos = Math.clamp(intervalNanos, backoffNanos, Math.max(0, delayNanos));
-    }
-    if (nowNanos - peer.sentNanos > intervalNanos - TICK_NANOS / 2 || intervalNanos == 0) {
+    schedule.checkOverdueHeartbeat(peer, nowNanos);
+    if (schedule.isHeartbeatDue(peer, nowNanos)) {
       sendHeartbeat(peer);
     }
   }
 
-  private void runWatchdog() {
-    environment.eventLoop().scheduleWatchdog(WATCHDOG_INTERVAL, this::runWatchdog);
+  private @Nullable Heartbeat createAttachedHeartbeat(int peerNodeId) {
+    Peer peer = peers.get(peerNodeId);
     long nowNanos = getNanos();
-    long stallNanos = nowNanos - lastWatchdogNanos - WATCHDOG_INTERVAL.toNanos();
-    lastWatchdogNanos = nowNanos;
-    if (stallNanos > TICK_NANOS) {
-      environment.eventLoop().execute(() -> timeout.recordStall(nowNanos, stallNanos));
-    }
-    long delayNanos = nowNanos - lastTickNanos;
-    if (delayNanos < WATCHDOG_INTERVAL.toNanos() || delayNanos > maxEventLoopDelayNanos) {
-      return;
-    }
-    for (Peer peer : nearbyPeers) {
-      Heartbeat heartbeat = peer.sentHeartbeat;
-      if (heartbeat != null) {
-        rpc.sendMessage(peer.nodeId, HEARTBEAT, heartbeat);
-      }
-    }
+    return schedule.isAttachmentDue(peer, nowNanos) ? createHeartbeat(peer, nowNanos) : null;
   }
 
-  private int getDistance(Peer peer) {
-    int distance = Math.abs(peer.nodeId - self.nodeId());
-    return Math.min(distance, peers.size() - distance);
-  }
-
-  private long getIntervalNanos(Peer peer) {
-    if (getDistance(peer) > NEARBY_DISTANCE) {
-      return Math.min(MAX_DISTANT_INTERVAL_NANOS, DISTANT_INTERVAL_NANOS_PER_NODE * peers.size());
-    }
-    return getDistance(peer) == 1 || host.isPartner(peer.nodeId)
-        ? Math.clamp(
-            timeout.getNanos() / HEARTBEATS_PER_RAISED_TIMEOUT,
-            partnerIntervalNanos,
-            MAX_PARTNER_INTERVAL_NANOS)
-        : NEARBY_INTERVAL_FACTOR * partnerIntervalNanos;
-  }
-
+  /** Partners share their commit connection, where a heartbeat carries the TCP acknowledgement. */
   private void sendHeartbeat(Peer peer) {
-    peer.sentNanos = getNanos();
-    long intervalNanos = getIntervalNanos(peer);
-    boolean isDistant = getDistance(peer) > NEARBY_DISTANCE;
-    // Equal intervals would keep the heartbeats to all distant nodes in one burst.
-    peer.sendIntervalNanos =
-        isDistant ? environment.random().nextLong(intervalNanos / 2, intervalNanos) : intervalNanos;
-    boolean hearsPeer = getLatenessNanos(peer, lastTickNanos) <= timeout.getNanos();
+    Heartbeat heartbeat = createHeartbeat(peer, getNanos());
+    rpc.sendMessage(
+        peer.nodeId,
+        peer.isPartner && !peer.isSentHeartbeatPrompt
+            ? Heartbeat.ON_COMMIT_CONNECTION
+            : Heartbeat.ON_CONTROL_CONNECTION,
+        heartbeat);
+  }
+
+  /** Returns the next heartbeat for {@code peer}, which counts as sent. */
+  private Heartbeat createHeartbeat(Peer peer, long nowNanos) {
     Heartbeat heartbeat =
         new Heartbeat(
             self,
-            isDistant ? 2 * intervalNanos : intervalNanos,
+            ++heartbeatCount,
+            schedule.recordSend(peer, nowNanos),
             host.getDiskStallNanos(),
-            hearsPeer,
+            peer.getLatenessNanos(lastTickNanos) <= timeout.getNanos(),
             needsLongTimeout,
             isIdle,
+            schedule.requestsPromptHeartbeats(peer, nowNanos),
+            schedule.isAlert(nowNanos),
             getDepartureNanos());
     peer.sentHeartbeat = heartbeat;
-    rpc.sendMessage(peer.nodeId, HEARTBEAT, heartbeat);
+    return heartbeat;
   }
 
-  private static long getLatenessNanos(Peer peer, long nowNanos) {
-    Heartbeat heartbeat = peer.heartbeat;
-    return heartbeat == null
-        ? Long.MAX_VALUE
-        : nowNanos - peer.heardNanos - heartbeat.intervalNanos();
+  /** Only the control connection starts a contact, since the other may hold old heartbeats. */
+  private void handleCommitHeartbeat(int sourceNodeId, Heartbeat heartbeat) {
+    Heartbeat previous = peers.get(sourceNodeId).heartbeat;
+    if (previous != null && previous.sender().equals(heartbeat.sender())) {
+      handleHeartbeat(sourceNodeId, heartbeat);
+    }
   }
 
   private void handleHeartbeat(int sourceNodeId, Heartbeat heartbeat) {
     Peer peer = peers.get(sourceNodeId);
-    if (!heartbeat.sender().equals(findIdentity(sourceNodeId))) {
+    Heartbeat previous = peer.heartbeat;
+    if (previous == null || !previous.sender().equals(heartbeat.sender())) {
       handleLossOfContact(peer);
-    } else if (getDistance(peer) <= NEARBY_DISTANCE) {
+    } else if (heartbeat.sequence() < previous.sequence()) {
+      return;
+    } else if (!peer.isDistant()) {
       // Measured at the last tick, so that a delay of this event loop does not count.
-      timeout.recordPeerStall(getNanos(), getLatenessNanos(peer, lastTickNanos));
+      timeout.recordPeerStall(getNanos(), peer.getLatenessNanos(lastTickNanos));
     }
     boolean wasLive = peer.isLive;
-    peer.heartbeat = heartbeat;
-    peer.heardNanos = getNanos();
+    schedule.recordReceipt(peer, heartbeat, getNanos());
     peer.isReportedSilent = false;
     updateVerdicts(peer, peer.heardNanos);
-    if (!wasLive || !heartbeat.hearsReceiver()) {
+    if (heartbeat.isAlert() && !peer.isDistant()) {
+      schedule.recordNearbyAlert(peer.heardNanos);
+      expediteTick();
+    }
+    if (!wasLive
+        || !heartbeat.hearsReceiver()
+        || (heartbeat.requestsPromptHeartbeats() && !peer.isSentHeartbeatPrompt)) {
       sendHeartbeat(peer);
+      expediteTick();
     }
   }
 
@@ -437,7 +407,7 @@ public final class FailureDetector {
    */
   private void handleSilenceReport(SilenceReport report) {
     Peer peer = peers.get(report.silentNodeId());
-    if (getDistance(peer) > NEARBY_DISTANCE) {
+    if (peer.isDistant()) {
       handleLossOfContact(peer);
       sendHeartbeat(peer);
     } else {
@@ -461,7 +431,7 @@ public final class FailureDetector {
   /** Takes the time as a parameter, because this process may stall between two readings. */
   private void updateVerdicts(Peer peer, long nowNanos) {
     Heartbeat heartbeat = peer.heartbeat;
-    long latenessNanos = getLatenessNanos(peer, nowNanos);
+    long latenessNanos = peer.getLatenessNanos(nowNanos);
     boolean isFailoverDeferred =
         heartbeat != null
             && (heartbeat.needsLongTimeout() || (heartbeat.isIdle() && isIdleAndStarved()));
@@ -490,10 +460,10 @@ public final class FailureDetector {
       peer.hasBeenLive = true;
       if (isLive) {
         lostPeers.remove(peer);
-      } else if (getDistance(peer) > NEARBY_DISTANCE) {
+      } else if (peer.isDistant()) {
         lostPeers.add(peer);
       }
-      if (!isLive && heartbeat != null && getDistance(peer) == 1) {
+      if (!isLive && heartbeat != null && peer.distance == 1) {
         reportSilence(peer);
       }
       host.onLivenessChange(peer.nodeId, isLive ? findIdentity(peer.nodeId) : null);
@@ -510,6 +480,10 @@ public final class FailureDetector {
     if (isHealthy && peer.isSuspectedOfStall) {
       timeout.recordRecovery(getNanos() - peer.healthChangeNanos);
     }
+    if (!isHealthy && peer.isPartner) {
+      schedule.raiseAlert(getNanos());
+      expediteTick();
+    }
     peer.isSuspectedOfStall = false;
     if (!isHealthy && heartbeat != null && host.isPartner(peer.nodeId)) {
       peer.isSuspectedOfStall = true;
@@ -519,7 +493,7 @@ public final class FailureDetector {
       LOGGER.warn(
           "Suspecting node {}: heartbeatDelayMillis={}, diskStallMillis={}, timeoutMillis={}",
           peer.nodeId,
-          Duration.ofNanos(getLatenessNanos(peer, getNanos())).toMillis(),
+          Duration.ofNanos(peer.getLatenessNanos(getNanos())).toMillis(),
           Duration.ofNanos(heartbeat.diskStallNanos()).toMillis(),
           Duration.ofNanos(timeout.getNanos()).toMillis());
     }

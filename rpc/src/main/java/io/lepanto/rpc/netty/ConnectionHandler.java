@@ -60,6 +60,9 @@ abstract class ConnectionHandler extends ByteToMessageDecoder {
   /** Makes {@code channel} the one on which {@code peer} sends, and closes any earlier one. */
   final void startReceiving(Channel channel, Origin peer) {
     source = peer;
+    if (peer.trafficClass() == TrafficClass.COMMIT && Epoll.isAvailable()) {
+      channel.pipeline().addFirst(new ResponseAcknowledger());
+    }
 
     network.replaceInboundChannel(peer.nodeId(), peer.trafficClass(), channel);
     channel

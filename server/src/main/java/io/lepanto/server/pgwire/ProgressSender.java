@@ -5,7 +5,9 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells clients whose requests are slow that this node is still running. A client can then repeat a
@@ -33,7 +35,7 @@ final class ProgressSender {
   /** In the order of their due times. */
   private final SequencedMap<Recipient, Wait> waits = new LinkedHashMap<>();
 
-  private boolean isTimerScheduled;
+  private @Nullable Future<?> timer;
 
   ProgressSender(EventExecutor loop) {
     this.loop = loop;
@@ -47,19 +49,23 @@ final class ProgressSender {
 
   void endWait(Recipient recipient) {
     waits.remove(recipient);
+    if (timer != null && waits.isEmpty()) {
+      timer.cancel(false); // It would wake an idle event loop for nothing.
+      timer = null;
+    }
   }
 
   private void scheduleTimer() {
-    if (!isTimerScheduled && !waits.isEmpty()) {
-      isTimerScheduled = true;
+    if (timer == null && !waits.isEmpty()) {
       long delayNanos = waits.firstEntry().getValue().dueNanos() - loop.ticker().nanoTime();
-      loop.schedule(
-          this::sendDueMessages, Math.max(MIN_TIMER_NANOS, delayNanos), TimeUnit.NANOSECONDS);
+      timer =
+          loop.schedule(
+              this::sendDueMessages, Math.max(MIN_TIMER_NANOS, delayNanos), TimeUnit.NANOSECONDS);
     }
   }
 
   private void sendDueMessages() {
-    isTimerScheduled = false;
+    timer = null;
     long nowNanos = loop.ticker().nanoTime();
     while (!waits.isEmpty() && nowNanos - waits.firstEntry().getValue().dueNanos() >= 0) {
       Map.Entry<Recipient, Wait> due = waits.pollFirstEntry();

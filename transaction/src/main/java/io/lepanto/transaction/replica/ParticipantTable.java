@@ -45,9 +45,16 @@ final class ParticipantTable {
   private final Set<Participant> blockers = new LinkedHashSet<>();
   private final List<Participant> footprintOwners = new ArrayList<>();
 
+  private Runnable emptyListener = () -> {};
+
   ParticipantTable(Term term) {
     this.term = term;
     scheduler = term.getScheduler();
+  }
+
+  /** Sets the action that runs whenever the last participant has ended. */
+  void setEmptyListener(Runnable listener) {
+    emptyListener = listener;
   }
 
   /** Admits a new transaction, or refuses it under overload. */
@@ -265,6 +272,9 @@ final class ParticipantTable {
   void endParticipant(Participant participant) {
     participant.phase = Phase.ENDED;
     participants.remove(participant.id);
+    if (participants.isEmpty()) {
+      emptyListener.run();
+    }
     releaseLocks(participant);
     if (participant.footprint != null) {
       participant.footprint.close();

@@ -1,6 +1,7 @@
 package io.lepanto.transaction.replica;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.io.EventLoop;
 import io.lepanto.transaction.LockMode;
 import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.Messages;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds every wait at a primary by evicting the participants that cause it. An eviction aborts a
@@ -48,20 +50,20 @@ final class Supervisor {
   private final CommitService commits;
   private final Map<Long, Long> contactTicksByIncarnation = new HashMap<>();
   private long tick;
-  private boolean isTickScheduled;
+  private EventLoop.@Nullable Timer tickTimer;
 
   Supervisor(Term term, ParticipantTable participants, CommitService commits) {
     this.term = term;
     this.participants = participants;
     this.commits = commits;
     scheduler = term.getScheduler();
+    participants.setEmptyListener(this::cancelTick);
   }
 
   /** Starts to tick, if there are participants. Ticks stop when the last one ends. */
   void ensureRunning() {
-    if (!isTickScheduled && !participants.getParticipants().isEmpty()) {
-      isTickScheduled = true;
-      scheduler.schedule(TICK, this::runTick);
+    if (tickTimer == null && !participants.getParticipants().isEmpty()) {
+      tickTimer = scheduler.schedule(TICK, this::runTick);
     }
   }
 
@@ -83,8 +85,16 @@ final class Supervisor {
     }
   }
 
+  /** Spares the event loop a wake-up after each transaction of a lightly loaded fragment. */
+  private void cancelTick() {
+    if (tickTimer != null) {
+      tickTimer.cancel();
+      tickTimer = null;
+    }
+  }
+
   private void runTick() {
-    isTickScheduled = false;
+    tickTimer = null;
     if (++tick % PROBE_TICKS == 0) {
       contactTicksByIncarnation.values().removeIf(contact -> tick - contact > 2 * PROBE_TICKS);
       for (Participant participant : List.copyOf(participants.getParticipants())) {

@@ -214,9 +214,13 @@ class ConcurrencyControlTest {
     cluster.stageInsert(overlapping, FIRST, 3);
 
     CompletableFuture<?> overlappingCommit = overlapping.commit();
-    cluster.awaitResult(CompletableFuture.allOf(first.commit(), disjoint.commit()));
-    cluster.awaitError("40001", overlappingCommit);
-    assertThat(cluster.readWriters(4, FIRST)).containsExactly(1);
+    CompletableFuture<?> firstCommit = first.commit();
+    cluster.awaitResult(disjoint.commit());
+    // The older one wins unless its request arrives after the other has committed.
+    boolean hasFirstWon = cluster.awaitResult(firstCommit.handle((_, failure) -> failure == null));
+    cluster.awaitResult(CompletableFuture.allOf(hasFirstWon ? firstCommit : overlappingCommit));
+    cluster.awaitError("40001", hasFirstWon ? overlappingCommit : firstCommit);
+    assertThat(cluster.readWriters(4, FIRST)).containsExactly(hasFirstWon ? 1 : 3);
     assertThat(cluster.readWriters(4, NEIGHBOR)).containsExactly(2);
   }
 

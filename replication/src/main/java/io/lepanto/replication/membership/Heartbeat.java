@@ -1,0 +1,32 @@
+package io.lepanto.replication.membership;
+
+import io.lepanto.common.io.TrafficClass;
+import io.lepanto.rpc.MessageType;
+
+/**
+ * A sign of life.
+ *
+ * @param sequence orders the heartbeats of one sender, which travel on two connections
+ * @param intervalNanos the time after which the next one is late
+ * @param requestsPromptHeartbeats asks the receiver for the short interval and the control class
+ * @param isAlert whether the sender is about to stop, or has just seen a partner fail
+ * @param departureNanos how long ago the sender decided to stop, or {@link #STAYING}
+ */
+record Heartbeat(
+    NodeIdentity sender,
+    long sequence,
+    long intervalNanos,
+    long diskStallNanos,
+    boolean hearsReceiver,
+    boolean needsLongTimeout,
+    boolean isIdle,
+    boolean requestsPromptHeartbeats,
+    boolean isAlert,
+    long departureNanos) {
+  static final long STAYING = -1;
+
+  static final MessageType<Heartbeat> ON_CONTROL_CONNECTION =
+      new MessageType<>("membership.heartbeat", Heartbeat.class, TrafficClass.CONTROL);
+  static final MessageType<Heartbeat> ON_COMMIT_CONNECTION =
+      new MessageType<>("membership.commitHeartbeat", Heartbeat.class, TrafficClass.COMMIT);
+}
