@@ -27,8 +27,8 @@ import java.util.List;
 public final class LoopbackClient implements AutoCloseable {
   private static final int PROTOCOL_VERSION = 3 << 16;
 
-  /** Allows for the load of the warm-up's tables in uncompiled code, on one slow core. */
-  private static final int READ_TIMEOUT_MILLIS = 30_000;
+  /** Allows for the load of the warm-up's tables in uncompiled code, on a part of one core. */
+  private static final int READ_TIMEOUT_MILLIS = 120_000;
 
   private static final int COPY_MESSAGE_BYTES = 64 << 10;
   private static final ScramMechanism MECHANISM = ScramVerifier.MECHANISM;
