@@ -2,6 +2,7 @@ package io.lepanto.cli;
 
 import io.lepanto.cli.backup.Backup;
 import io.lepanto.cli.backup.Restore;
+import io.lepanto.cli.option.ConnectionOptions;
 import io.lepanto.client.ClusterEndpoints;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -5,6 +5,7 @@ import io.lepanto.cli.cluster.ClusterDirectory;
 import io.lepanto.cli.cluster.ClusterSettings;
 import io.lepanto.cli.cluster.Deployment;
 import io.lepanto.cli.cluster.LocalCluster;
+import io.lepanto.cli.option.LimitOptions;
 import io.lepanto.server.NodeConfiguration;
 import io.lepanto.server.NodeStatus;
 import io.lepanto.server.ResourceLimits;

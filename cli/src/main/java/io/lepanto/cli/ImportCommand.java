@@ -2,6 +2,7 @@ package io.lepanto.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lepanto.cli.option.ConnectionOptions;
 import io.lepanto.cli.spreadsheet.ImportOptions;
 import io.lepanto.cli.spreadsheet.TableImport;
 import java.io.IOException;

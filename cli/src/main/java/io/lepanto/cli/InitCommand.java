@@ -1,6 +1,7 @@
 package io.lepanto.cli;
 
 import io.lepanto.cli.cluster.Deployment;
+import io.lepanto.cli.option.LimitOptions;
 import io.lepanto.server.ResourceLimits;
 import java.io.IOException;
 import java.nio.file.Files;

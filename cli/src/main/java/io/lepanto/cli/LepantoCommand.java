@@ -1,6 +1,9 @@
 package io.lepanto.cli;
 
 import io.lepanto.cli.backup.BackupException;
+import io.lepanto.cli.bench.BenchCommand;
+import io.lepanto.cli.bench.CheckCommand;
+import io.lepanto.cli.bench.DemoCommand;
 import io.lepanto.cli.cluster.ClusterException;
 import io.lepanto.cli.spreadsheet.ImportException;
 import io.lepanto.server.ConfigurationException;

@@ -3,6 +3,7 @@ package io.lepanto.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.lepanto.cli.option.ConnectionOptions;
 import io.lepanto.workload.load.Progress;
 import java.io.BufferedReader;
 import java.io.IOException;

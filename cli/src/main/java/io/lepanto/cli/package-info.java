@@ -1,5 +1,5 @@
 /**
  * The {@code lepanto} command: one picocli class for each subcommand, starting at {@link
- * LepantoCommand}. Subpackages do the work that is more than parsing options.
+ * LepantoCommand}.
  */
 package io.lepanto.cli;

@@ -1,5 +1,6 @@
 package io.lepanto.integration;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -59,7 +60,17 @@ class ArchitectureTest {
   }
 
   @Test
-  void packagesOfTheQueryEngineFormNoCycle() {
+  void packagesFormNoCycle() {
+    // The root package of transaction holds both the interfaces that its subpackages implement and
+    // TransactionService, which assembles them.
+    slices()
+        .matching("io.lepanto.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(
+            resideInAPackage("io.lepanto.transaction"),
+            resideInAPackage("io.lepanto.transaction.."))
+        .check(CLASSES);
     slices().matching("io.lepanto.sql.(*)..").should().beFreeOfCycles().check(CLASSES);
     slices().matching("io.lepanto.execution.(*)..").should().beFreeOfCycles().check(CLASSES);
     slices().matching("io.lepanto.common.(*)..").should().beFreeOfCycles().check(CLASSES);

@@ -122,6 +122,7 @@ public final class DrawNight {
       long startMicros = Timestamps.getCurrentMicros();
       try (ProgressBar bar = Progress.startBar("Loading", loader.estimateTickets(plan.part()))) {
         loader.loadHistory(plan.part(), bar::stepBy);
+        bar.maxHint(bar.getCurrent()); // The total was an estimate.
       }
       settings.put(
           "load_seconds", RunResult.computeSeconds(startMicros, Timestamps.getCurrentMicros()));

@@ -1,5 +1,6 @@
 package io.lepanto.execution.session;
 
+import io.lepanto.execution.session.response.Response;
 import java.util.List;
 
 /** The transport of one {@link Session}. Called on the event loop, and never blocks. */

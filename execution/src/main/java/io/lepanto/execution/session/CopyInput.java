@@ -3,6 +3,7 @@ package io.lepanto.execution.session;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.execution.copy.CopySource;
+import io.lepanto.execution.session.response.Response;
 import io.lepanto.transaction.protocol.Futures;
 import java.util.ArrayDeque;
 import java.util.Queue;

@@ -8,6 +8,7 @@ import io.lepanto.execution.keyed.KeyedOutcome;
 import io.lepanto.execution.keyed.KeyedResult;
 import io.lepanto.execution.keyed.KeyedStatement;
 import io.lepanto.execution.session.SessionMetrics.Event;
+import io.lepanto.execution.session.response.Response;
 import io.lepanto.sql.ast.DataStatement;
 import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.ast.TransactionStatement;

@@ -1,5 +1,8 @@
 package io.lepanto.execution.session;
 
+import io.lepanto.execution.session.response.Response;
+import io.lepanto.execution.session.response.RowChunkBuilder;
+import io.lepanto.execution.session.setting.Settings;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;

@@ -3,6 +3,8 @@ package io.lepanto.execution.session;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.EventLoop;
+import io.lepanto.execution.session.response.Response;
+import io.lepanto.execution.session.response.RowChunk;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,7 @@
 package io.lepanto.execution.session;
 
 import io.lepanto.execution.backup.BackupProcedure;
+import io.lepanto.execution.session.response.Response;
 import io.lepanto.sql.ast.AccessStatement;
 import io.lepanto.sql.ast.DataStatement;
 import io.lepanto.sql.ast.DefinitionStatement;

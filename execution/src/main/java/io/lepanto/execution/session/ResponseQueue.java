@@ -2,6 +2,9 @@ package io.lepanto.execution.session;
 
 import io.lepanto.common.error.ErrorReport;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.execution.session.response.Response;
+import io.lepanto.execution.session.response.RowChunk;
+import io.lepanto.execution.session.setting.Settings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -2,6 +2,7 @@ package io.lepanto.execution.session;
 
 import io.lepanto.common.io.Clock;
 import io.lepanto.execution.monitor.SessionStatus;
+import io.lepanto.execution.session.setting.Setting;
 
 /**
  * What a session is doing, for {@code pg_stat_activity}, and how long its commits take. The event

@@ -13,6 +13,7 @@ import io.lepanto.execution.keyed.KeyedExecutor;
 import io.lepanto.execution.monitor.ClusterMonitor;
 import io.lepanto.execution.monitor.SessionStatus;
 import io.lepanto.execution.security.SessionRole;
+import io.lepanto.execution.session.response.CancelKey;
 import io.lepanto.rpc.RequestType;
 import io.lepanto.rpc.Rpc;
 import io.lepanto.sql.optimizer.StatisticsProvider;

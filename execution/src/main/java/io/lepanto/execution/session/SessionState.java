@@ -6,6 +6,8 @@ import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.type.DateTimes;
 import io.lepanto.execution.function.StatementContext;
 import io.lepanto.execution.security.ErrorFilter;
+import io.lepanto.execution.session.response.CancelKey;
+import io.lepanto.execution.session.setting.Settings;
 import io.lepanto.transaction.Cancellation;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -4,6 +4,8 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.execution.catalog.CatalogSnapshot;
 import io.lepanto.execution.security.SessionRole;
+import io.lepanto.execution.session.setting.Setting;
+import io.lepanto.execution.session.setting.Settings;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition.CatalogChange;
 import io.lepanto.sql.security.SecurityEntry;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * An implicit transaction ends at Sync or at an error, and the others at COMMIT or ROLLBACK.
  */
-final class SessionTransaction {
+public final class SessionTransaction {
   enum State {
     IMPLICIT,
     EXPLICIT,

@@ -3,6 +3,8 @@ package io.lepanto.execution.session;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.execution.security.SessionRole;
+import io.lepanto.execution.session.setting.Setting;
+import io.lepanto.execution.session.setting.Settings;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -4,6 +4,8 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
 import io.lepanto.execution.backup.BackupProcedure;
+import io.lepanto.execution.session.response.Response;
+import io.lepanto.execution.session.setting.Setting;
 import io.lepanto.sql.ast.SessionStatement;
 import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.ast.TransactionStatement;

@@ -16,7 +16,9 @@ import io.lepanto.execution.expression.ExpressionEvaluator;
 import io.lepanto.execution.function.FunctionRegistry;
 import io.lepanto.execution.function.StatementContext;
 import io.lepanto.execution.keyed.KeyedStatement;
-import io.lepanto.execution.operator.OperatorFunctions;
+import io.lepanto.execution.operator.aggregate.AggregateFunctions;
+import io.lepanto.execution.operator.table.TableFunctions;
+import io.lepanto.execution.operator.window.WindowFunctions;
 import io.lepanto.execution.security.ErrorFilter;
 import io.lepanto.execution.security.PlanPermits;
 import io.lepanto.execution.security.SessionRole;
@@ -59,8 +61,12 @@ final class StatementCompiler {
   private static final long JOIN_PLAN_LIFETIME_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final List<FunctionSignature> SIGNATURES =
-      Stream.concat(
-              FunctionRegistry.getSignatures().stream(), OperatorFunctions.getSignatures().stream())
+      Stream.of(
+              FunctionRegistry.getSignatures(),
+              AggregateFunctions.getSignatures(),
+              WindowFunctions.getSignatures(),
+              TableFunctions.getSignatures())
+          .flatMap(List::stream)
           .toList();
 
   /** The buffer is never read relatively, so it compares as its array does. */

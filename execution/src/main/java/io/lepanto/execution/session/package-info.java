@@ -1,6 +1,6 @@
 /**
  * A client's session, apart from the bytes of the protocol. {@link SessionManager} opens a {@link
- * Session}, which turns each {@link Request} into {@link Response}s on the event loop.
+ * Session}, which turns each {@link Request} into responses on the event loop.
  *
  * <ul>
  *   <li>Parse and Bind: {@link StatementBinder}, with the node's plan cache in {@link
@@ -8,7 +8,6 @@
  *   <li>Execute: {@link PortalRunner} chooses among {@link ControlStatements}, the {@link
  *       KeyedPipeline} and a {@link WorkerStatement}.
  *   <li>Transactions: {@link SessionTransaction} is one attempt, and {@link ReplayLog} repeats it.
- *   <li>SET and SHOW: {@link Setting} and {@link Settings}.
  * </ul>
  */
 package io.lepanto.execution.session;

@@ -8,9 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.execution.operator.Columns;
-import io.lepanto.execution.operator.OperatorFunctions;
 import io.lepanto.execution.operator.RowSource;
 import io.lepanto.execution.operator.TestContext;
+import io.lepanto.execution.operator.aggregate.AggregateFunctions;
 import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.PlanNode;
@@ -30,6 +30,7 @@ import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -218,7 +219,7 @@ class WindowTest {
     Column label = new Column(2, "label", DataType.TEXT);
     List<Column> columns = List.of(PARTITION, KEY, label);
     FunctionSignature maximum =
-        OperatorFunctions.getSignatures().stream()
+        AggregateFunctions.getSignatures().stream()
             .filter(signature -> signature.name().equals("max"))
             .filter(signature -> signature.argumentTypes().equals(List.of(DataType.UNKNOWN)))
             .findFirst()
@@ -266,7 +267,8 @@ class WindowTest {
   private static WindowCall createCall(
       String name, Frame frame, DataType type, Column... arguments) {
     FunctionSignature function =
-        OperatorFunctions.getSignatures().stream()
+        Stream.of(AggregateFunctions.getSignatures(), WindowFunctions.getSignatures())
+            .flatMap(List::stream)
             .filter(
                 signature ->
                     signature.name().equals(name)

@@ -1,4 +1,4 @@
-package io.lepanto.cli;
+package io.lepanto.cli.bench;
 
 import io.lepanto.workload.data.Dataset;
 import io.lepanto.workload.load.CsvExporter;
@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
       DataflowCommand.JoinsCommand.class,
       DataflowCommand.FiltersCommand.class
     })
-final class BenchCommand {
+public final class BenchCommand {
   @Command(name = "export-csv", description = "Write the rows that draw-night loads as CSV files.")
   void exportCsv(
       @Mixin DatasetOptions options,

@@ -1,4 +1,4 @@
-package io.lepanto.cli;
+package io.lepanto.cli.bench;
 
 import static java.util.Objects.requireNonNull;
 
@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 
 /** {@code lepanto demo}: draw night on a temporary cluster, with new data sized to the machine. */
 @Command(name = "demo", description = "Run draw night on a small temporary cluster.")
-final class DemoCommand implements Callable<Integer> {
+public final class DemoCommand implements Callable<Integer> {
   private static final int MAX_USED_CORES = 16;
   private static final int MEGABYTES_PER_USED_CORE = 1024;
   private static final int MAX_NODE_MEMORY_MEGABYTES = 2048;

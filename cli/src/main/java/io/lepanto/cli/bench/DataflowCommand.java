@@ -1,4 +1,4 @@
-package io.lepanto.cli;
+package io.lepanto.cli.bench;
 
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.workload.dataflow.ExchangeBenchmark;

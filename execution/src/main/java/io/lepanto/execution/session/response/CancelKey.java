@@ -1,11 +1,11 @@
-package io.lepanto.execution.session;
+package io.lepanto.execution.session.response;
 
 import io.lepanto.execution.monitor.SessionStatus;
 
 /** Identifies a session in a cancel request. The process id encodes the session's node. */
 public record CancelKey(int processId, int secret) {
 
-  int getNodeId() {
+  public int getNodeId() {
     return SessionStatus.getNodeId(processId);
   }
 }

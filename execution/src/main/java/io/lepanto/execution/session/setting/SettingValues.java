@@ -1,4 +1,4 @@
-package io.lepanto.execution.session;
+package io.lepanto.execution.session.setting;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;

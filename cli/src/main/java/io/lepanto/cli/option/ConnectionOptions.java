@@ -1,4 +1,4 @@
-package io.lepanto.cli;
+package io.lepanto.cli.option;
 
 import io.lepanto.cli.cluster.ClusterAccess;
 import io.lepanto.cli.cluster.LocalCluster;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that name a running cluster. */
-final class ConnectionOptions {
+public final class ConnectionOptions {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
   private static final Pattern LOOPBACK_URL =
       Pattern.compile("jdbc:postgresql://(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?/.*");
@@ -26,13 +26,13 @@ final class ConnectionOptions {
       paramLabel = "D",
       description =
           "Use the running cluster of this directory, from cluster start or cluster init.")
-  @Nullable Path clusterDirectory;
+  public @Nullable Path clusterDirectory;
 
   @Option(
       names = "--url",
       paramLabel = "JDBC_URL",
       description = "Use running servers. List every node: jdbc:postgresql://h0:p0,h1:p1/lepanto")
-  @Nullable String url;
+  public @Nullable String url;
 
   @Option(
       names = "--password-file",
@@ -54,7 +54,7 @@ final class ConnectionOptions {
   @Nullable String authorityFile = System.getenv("PGSSLROOTCERT");
 
   /** Returns the servers of {@code --dir} or {@code --url}, with a user and its password. */
-  ClusterEndpoints parseEndpoints(String defaultUserName) throws IOException {
+  public ClusterEndpoints parseEndpoints(String defaultUserName) throws IOException {
     if (clusterDirectory != null) {
       ClusterAccess cluster = ClusterAccess.openDirectory(clusterDirectory);
       return userName == null
@@ -95,7 +95,7 @@ final class ConnectionOptions {
   }
 
   /** Returns the nodes of a Lepanto cluster. */
-  ClusterEndpoints getEndpoints() throws IOException {
+  public ClusterEndpoints getEndpoints() throws IOException {
     if ((clusterDirectory == null) == (url == null)) {
       throw new IllegalArgumentException("give exactly one of --dir and --url");
     }
@@ -103,7 +103,7 @@ final class ConnectionOptions {
   }
 
   /** Connects to the first node that serves. Statements have no time limit and return text. */
-  Connection openConnection() throws IOException, SQLException {
+  public Connection openConnection() throws IOException, SQLException {
     ClusterEndpoints endpoints =
         getEndpoints()
             .withProperty("preferQueryMode", "simple")

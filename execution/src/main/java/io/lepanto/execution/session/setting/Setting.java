@@ -1,12 +1,13 @@
-package io.lepanto.execution.session;
+package io.lepanto.execution.session.setting;
 
-import static io.lepanto.execution.session.SettingValues.acceptBoolean;
-import static io.lepanto.execution.session.SettingValues.acceptChoice;
-import static io.lepanto.execution.session.SettingValues.acceptOnly;
+import static io.lepanto.execution.session.setting.SettingValues.acceptBoolean;
+import static io.lepanto.execution.session.setting.SettingValues.acceptChoice;
+import static io.lepanto.execution.session.setting.SettingValues.acceptOnly;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.execution.session.SettingValues.Normalizer;
+import io.lepanto.execution.security.SessionRole;
+import io.lepanto.execution.session.setting.SettingValues.Normalizer;
 import io.lepanto.sql.parser.SyntaxLimits;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The run-time parameters of SET and SHOW. One without a normalizer cannot be changed. */
 @SuppressWarnings("ImmutableEnumChecker") // Normalizers are stateless.
-enum Setting {
+public enum Setting {
   APPLICATION_NAME("", SettingValues::normalizeLabel),
   BYTEA_OUTPUT("hex", acceptOnly("hex")),
   CLIENT_ENCODING("UTF8", SettingValues::normalizeEncoding),
@@ -57,7 +58,7 @@ enum Setting {
   SERVER_ENCODING("UTF8", null),
   SERVER_VERSION("15.0", null),
   SERVER_VERSION_NUM("150000", null),
-  SESSION_AUTHORIZATION(SessionManager.USER_NAME, null),
+  SESSION_AUTHORIZATION(SessionRole.ADMINISTRATOR.name(), null),
   SHARED_EXCHANGE_CREDIT("on", acceptBoolean()),
   SKEW_HANDLING("on", acceptChoice("on", "off", "aggressive")),
   STANDARD_CONFORMING_STRINGS("on", acceptOnly("on")),
@@ -66,11 +67,11 @@ enum Setting {
   TIMEZONE("UTC", SettingValues::normalizeTimeZone),
   TOP_GROUP_PRUNING("on", acceptChoice("on", "off", "aggressive")),
   TRANSACTION_ISOLATION("serializable", SettingValues::normalizeIsolation),
-  /** Belongs to the transaction; see {@link SessionTransaction#setReadOnly}. */
+  /** Belongs to the transaction; see {@code SessionTransaction.setReadOnly}. */
   TRANSACTION_READ_ONLY("off", acceptBoolean());
 
   /** The settings whose values the client receives at start-up and after every change. */
-  static final Set<Setting> REPORTED =
+  public static final Set<Setting> REPORTED =
       EnumSet.of(
           APPLICATION_NAME,
           CLIENT_ENCODING,
@@ -97,7 +98,7 @@ enum Setting {
     this.normalizer = normalizer;
   }
 
-  static Setting getByName(String name) {
+  public static Setting getByName(String name) {
     Setting setting = SETTINGS_BY_KEY.get(name.toLowerCase(Locale.ROOT));
     if (setting == null) {
       throw new DatabaseException(
@@ -112,7 +113,7 @@ enum Setting {
   }
 
   /** Returns the name as PostgreSQL spells it, on which drivers depend. */
-  String getDisplayName() {
+  public String getDisplayName() {
     return switch (this) {
       case DATESTYLE -> "DateStyle";
       case INTERVALSTYLE -> "IntervalStyle";

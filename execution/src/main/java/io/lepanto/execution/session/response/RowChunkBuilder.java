@@ -1,4 +1,4 @@
-package io.lepanto.execution.session;
+package io.lepanto.execution.session.response;
 
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.type.ByteString;
@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Encodes rows, and passes them on in chunks of about {@link #CHUNK_BYTES}. */
-final class RowChunkBuilder {
+public final class RowChunkBuilder {
   private static final int CHUNK_BYTES = 64 << 10;
   private static final int MAX_CHUNK_ROWS = 8192;
 
@@ -22,14 +22,14 @@ final class RowChunkBuilder {
   private int messageCount;
   private long rowCount;
 
-  RowChunkBuilder(RowEncoder encoder, Consumer<RowChunk> output) {
+  public RowChunkBuilder(RowEncoder encoder, Consumer<RowChunk> output) {
     this.encoder = encoder;
     this.output = output;
     encoder.encodeHeader(writer);
     endNonEmptyMessage();
   }
 
-  void addRows(RowBatch batch) {
+  public void addRows(RowBatch batch) {
     for (int rowIndex = 0; rowIndex < batch.getRowCount(); rowIndex++) {
       encoder.encodeRow(batch, rowIndex, writer);
       endNonEmptyMessage();
@@ -40,14 +40,14 @@ final class RowChunkBuilder {
     rowCount += batch.getRowCount();
   }
 
-  void addTextRow(List<String> values) {
+  public void addTextRow(List<String> values) {
     RowBatch batch = RowBatch.create(Collections.nCopies(values.size(), Representation.BYTES));
     batch.appendValues(values.stream().map(ByteString::encodeUtf8).toList());
     addRows(batch);
   }
 
   /** Passes on the remaining rows, and returns the number of all rows. */
-  long finishRows() {
+  public long finishRows() {
     encoder.encodeTrailer(writer);
     endNonEmptyMessage();
     flushRows();

@@ -1,4 +1,4 @@
-package io.lepanto.cli;
+package io.lepanto.cli.bench;
 
 import io.lepanto.cli.cluster.ClusterAccess;
 import io.lepanto.cli.cluster.LocalCluster;
@@ -61,11 +61,7 @@ final class DrawNightCommand implements Callable<Integer> {
       description = "Terminals, each with its own connection. Default: ${DEFAULT-VALUE}.")
   int terminalCount = 64;
 
-  @Option(
-      names = "--receipt-bytes",
-      paramLabel = "B",
-      description = "Receipt width of live tickets. Default: ${DEFAULT-VALUE}.")
-  int receiptBytes = SalesOptions.FULL_RECEIPT_BYTES;
+  @Mixin ReceiptOption receipt = new ReceiptOption();
 
   @Option(
       names = "--warm-up-seconds",
@@ -264,7 +260,7 @@ final class DrawNightCommand implements Callable<Integer> {
         new SalesOptions(
             target.dialect == Dialect.DUCKDB ? 0 : rate,
             terminalCount,
-            receiptBytes,
+            receipt.byteCount,
             Duration.ofSeconds(warmUpSeconds),
             retryPolicy),
         Duration.ofSeconds(salesSeconds),

@@ -1,4 +1,4 @@
-package io.lepanto.cli;
+package io.lepanto.cli.option;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;

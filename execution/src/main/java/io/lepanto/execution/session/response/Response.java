@@ -1,4 +1,4 @@
-package io.lepanto.execution.session;
+package io.lepanto.execution.session.response;
 
 import io.lepanto.common.error.ErrorReport;
 import io.lepanto.sql.analyzer.result.ColumnOrigin;

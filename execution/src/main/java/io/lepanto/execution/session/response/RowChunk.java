@@ -1,4 +1,4 @@
-package io.lepanto.execution.session;
+package io.lepanto.execution.session.response;
 
 /**
  * Encoded result rows. Row {@code i} is the payload of one protocol message, and occupies {@code
@@ -13,11 +13,11 @@ public record RowChunk(byte[] bytes, int[] offsets, int fromRow, int toRow) {
     return offsets[toRow] - offsets[fromRow];
   }
 
-  RowChunk takeRows(int rowCount) {
+  public RowChunk takeRows(int rowCount) {
     return new RowChunk(bytes, offsets, fromRow, fromRow + rowCount);
   }
 
-  RowChunk skipRows(int rowCount) {
+  public RowChunk skipRows(int rowCount) {
     return new RowChunk(bytes, offsets, fromRow + rowCount, toRow);
   }
 }

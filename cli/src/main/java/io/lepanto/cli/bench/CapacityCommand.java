@@ -1,4 +1,4 @@
-package io.lepanto.cli;
+package io.lepanto.cli.bench;
 
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.client.RetryPolicy;
@@ -67,11 +67,7 @@ final class CapacityCommand implements Callable<Integer> {
       description = "The size of the connection pool. Default: ${DEFAULT-VALUE}.")
   int connectionCount = 256;
 
-  @Option(
-      names = "--receipt-bytes",
-      paramLabel = "B",
-      description = "Receipt width of live tickets. Default: ${DEFAULT-VALUE}.")
-  int receiptBytes = SalesOptions.FULL_RECEIPT_BYTES;
+  @Mixin ReceiptOption receipt = new ReceiptOption();
 
   @Option(
       names = "--seconds",
@@ -162,7 +158,7 @@ final class CapacityCommand implements Callable<Integer> {
     return CapacityTrial.runTrial(
         database,
         new Dataset(parameters),
-        new SalesOptions(rate, connectionCount, receiptBytes, WARM_UP, RetryPolicy.DEFAULT),
+        new SalesOptions(rate, connectionCount, receipt.byteCount, WARM_UP, RetryPolicy.DEFAULT),
         Duration.ofSeconds(seconds),
         () -> sumCpuTime(processes));
   }

@@ -1,4 +1,4 @@
-package io.lepanto.cli;
+package io.lepanto.cli.bench;
 
 import io.lepanto.workload.data.Dataset;
 import io.lepanto.workload.data.DatasetParameters;

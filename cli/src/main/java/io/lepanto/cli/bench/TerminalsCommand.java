@@ -1,4 +1,4 @@
-package io.lepanto.cli;
+package io.lepanto.cli.bench;
 
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.client.RetryPolicy;
@@ -61,11 +61,7 @@ final class TerminalsCommand implements Callable<Integer> {
       description = "Purchases per second of the steady terminals. Default: ${DEFAULT-VALUE}.")
   int rate = 15_000;
 
-  @Option(
-      names = "--receipt-bytes",
-      paramLabel = "B",
-      description = "Receipt width of live tickets. Default: ${DEFAULT-VALUE}.")
-  int receiptBytes = SalesOptions.FULL_RECEIPT_BYTES;
+  @Mixin ReceiptOption receipt = new ReceiptOption();
 
   @Option(
       names = "--warm-up-seconds",
@@ -117,7 +113,7 @@ final class TerminalsCommand implements Callable<Integer> {
     return new SalesOptions(
         PART_COUNT * partRate,
         PART_COUNT * partTerminalCount,
-        receiptBytes,
+        receipt.byteCount,
         Duration.ofSeconds(warmUpSeconds),
         new RetryPolicy(
             hasStandby,

@@ -1,4 +1,4 @@
-package io.lepanto.cli;
+package io.lepanto.cli.option;
 
 import io.lepanto.server.ResourceLimits;
 import java.util.Locale;
@@ -11,13 +11,13 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
 /** The options that limit each node of a local cluster. */
-final class LimitOptions {
+public final class LimitOptions {
   @Option(
       names = "--memory",
       paramLabel = "SIZE",
       converter = MemorySizeConverter.class,
       description = "Heap of each node, such as 512m or 4g. Default: a share of the machine.")
-  @Nullable Integer memoryMegabytes;
+  public @Nullable Integer memoryMegabytes;
 
   @Option(
       names = "--disk-mb-per-second",
@@ -32,7 +32,7 @@ final class LimitOptions {
   @Nullable Integer networkMegabytesPerSecond;
 
   /** Returns {@code limits} with the values of the options that were given. */
-  ResourceLimits overrideLimits(ResourceLimits limits) {
+  public ResourceLimits overrideLimits(ResourceLimits limits) {
     return new ResourceLimits(
         Objects.requireNonNullElse(memoryMegabytes, limits.memoryMegabytes()),
         Objects.requireNonNullElse(diskMegabytesPerSecond, limits.diskMegabytesPerSecond()),

@@ -1,4 +1,4 @@
-package io.lepanto.execution.session;
+package io.lepanto.execution.session.response;
 
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.execution.copy.RowEncoder;
@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  * Encodes the rows of a result, and passes them on in order. The first rows are encoded on the
  * caller's thread; after those, each batch is encoded on a virtual thread of its own.
  */
-final class ParallelRowFormatter {
+public final class ParallelRowFormatter {
   private final Supplier<RowEncoder> encoders;
   private final Consumer<RowChunk> output;
   private final int maxPendingCount;
@@ -26,14 +26,15 @@ final class ParallelRowFormatter {
   private final Queue<CompletableFuture<List<RowChunk>>> pendingBatches = new ArrayDeque<>();
   private long rowCount;
 
-  ParallelRowFormatter(Supplier<RowEncoder> encoders, Consumer<RowChunk> output, int threadCount) {
+  public ParallelRowFormatter(
+      Supplier<RowEncoder> encoders, Consumer<RowChunk> output, int threadCount) {
     this.encoders = encoders;
     this.output = output;
     maxPendingCount = threadCount;
     builder = new RowChunkBuilder(encoders.get(), output);
   }
 
-  void addRows(RowBatch batch) {
+  public void addRows(RowBatch batch) {
     if (rowCount < RowBatch.TARGET_ROW_COUNT || maxPendingCount == 1) {
       builder.addRows(batch);
     } else {
@@ -50,7 +51,7 @@ final class ParallelRowFormatter {
   }
 
   /** Passes on the remaining rows, and returns the number of all rows. */
-  long finishRows() {
+  public long finishRows() {
     while (!pendingBatches.isEmpty()) {
       emitOldestBatch();
     }

@@ -1,8 +1,10 @@
-package io.lepanto.cli;
+package io.lepanto.cli.bench;
 
 import io.lepanto.cli.cluster.ClusterDirectory;
 import io.lepanto.cli.cluster.ClusterSettings;
 import io.lepanto.cli.cluster.LocalCluster;
+import io.lepanto.cli.option.ConnectionOptions;
+import io.lepanto.cli.option.LimitOptions;
 import io.lepanto.client.ClusterEndpoints;
 import io.lepanto.server.ResourceLimits;
 import io.lepanto.workload.sql.Database;

@@ -1,8 +1,9 @@
-package io.lepanto.execution.session;
+package io.lepanto.execution.session.setting;
 
 import io.lepanto.common.type.DateTimes;
 import io.lepanto.execution.dataflow.QueryOptions;
 import io.lepanto.execution.security.SessionRole;
+import io.lepanto.execution.session.response.Response;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.EnumMap;
@@ -11,7 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** A value for every {@link Setting}. Immutable, so a rollback only restores a reference. */
-final class Settings {
+public final class Settings {
   private final EnumMap<Setting, String> changedValues;
   private final SessionRole role;
   private final String timeZoneName;
@@ -33,7 +34,7 @@ final class Settings {
   }
 
   /** Returns a copy in which {@code setting} has {@code value}, which it validates. */
-  Settings withValue(Setting setting, String value) {
+  public Settings withValue(Setting setting, String value) {
     String normalizedValue = setting.normalizeValue(value);
     if (normalizedValue.equals(getValue(setting))) {
       return this;
@@ -44,40 +45,40 @@ final class Settings {
   }
 
   /** Returns the default settings of a session of {@code role}. */
-  static Settings createForRole(SessionRole role) {
+  public static Settings createForRole(SessionRole role) {
     EnumMap<Setting, String> values = new EnumMap<>(Setting.class);
     values.put(Setting.SESSION_AUTHORIZATION, role.name());
     values.put(Setting.IS_SUPERUSER, role.wasSuperuser() ? "on" : "off");
     return new Settings(values, role);
   }
 
-  SessionRole getRole() {
+  public SessionRole getRole() {
     return role;
   }
 
-  String getValue(Setting setting) {
+  public String getValue(Setting setting) {
     return changedValues.getOrDefault(setting, setting.getDefaultValue());
   }
 
-  boolean isOn(Setting setting) {
+  public boolean isOn(Setting setting) {
     return getValue(setting).equals("on");
   }
 
-  String getTimeZoneName() {
+  public String getTimeZoneName() {
     return timeZoneName;
   }
 
-  ZoneId getTimeZone() {
+  public ZoneId getTimeZone() {
     return timeZone;
   }
 
   /** Returns zero for no timeout. */
-  Duration getStatementTimeout() {
+  public Duration getStatementTimeout() {
     return statementTimeout;
   }
 
   /** Returns how long an open transaction may wait for its client, or zero for no timeout. */
-  Duration getIdleTimeout() {
+  public Duration getIdleTimeout() {
     return idleTimeout;
   }
 
@@ -85,16 +86,16 @@ final class Settings {
    * Returns how long a transaction may wait for its client, in all, before its locks yield to other
    * transactions, or zero if they never do.
    */
-  Duration getPreemptionTimeout() {
+  public Duration getPreemptionTimeout() {
     return preemptionTimeout;
   }
 
   /** Returns how long a transaction may wait for its client in all, or zero for no timeout. */
-  Duration getClientWaitTimeout() {
+  public Duration getClientWaitTimeout() {
     return clientWaitTimeout;
   }
 
-  boolean showsSeverity(Response.Severity severity) {
+  public boolean showsSeverity(Response.Severity severity) {
     return switch (getValue(Setting.CLIENT_MIN_MESSAGES)) {
       case "error" -> severity.compareTo(Response.Severity.ERROR) >= 0;
       case "warning" -> severity.compareTo(Response.Severity.WARNING) >= 0;
@@ -102,7 +103,7 @@ final class Settings {
     };
   }
 
-  QueryOptions createQueryOptions(boolean collectsStatistics) {
+  public QueryOptions createQueryOptions(boolean collectsStatistics) {
 
     return new QueryOptions(
         QueryOptions.JoinDistribution.valueOf(
@@ -121,7 +122,7 @@ final class Settings {
   }
 
   /** Returns a new, modifiable map of all values by {@link Setting#getKey}, in order of key. */
-  Map<String, String> collectValues() {
+  public Map<String, String> collectValues() {
     Map<String, String> values = new TreeMap<>();
     for (Setting setting : Setting.values()) {
       values.put(setting.getKey(), getValue(setting));

@@ -1,4 +1,4 @@
-package io.lepanto.cli;
+package io.lepanto.cli.bench;
 
 import picocli.CommandLine.Command;
 
@@ -7,4 +7,4 @@ import picocli.CommandLine.Command;
     name = "check",
     description = "Check a cluster's guarantees.",
     subcommands = PromisesCommand.class)
-final class CheckCommand {}
+public final class CheckCommand {}
