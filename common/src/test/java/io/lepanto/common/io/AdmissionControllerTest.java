@@ -67,6 +67,7 @@ class AdmissionControllerTest {
     }
     assertThat(bytesPerSecond).isCloseTo(AdaptiveRate.MIN_BYTES_PER_SECOND, within(2e6));
     assertThat(limiter.reserveBytes(CHUNK_BYTES, true)).isZero();
+    assertThat(measureRunningShare()).isCloseTo(AdmissionController.MIN_CPU_SHARE, within(0.02));
   }
 
   @Test

@@ -60,16 +60,16 @@ class ExchangeTest {
   @Test
   void growsChunksWithTheBudgetOfTheReceiver() {
     cluster.nodeCount = 2;
-    cluster.creditBytes = 1 << 20;
-    cluster.sendBufferBytes = 512 << 10;
+    cluster.creditBytes = 4 << 20;
+    cluster.sendBufferBytes = 2 << 20;
     long initialChunkBytes = 32 << 10;
 
-    assertThat(repartitionAndCount(2_000_000).stream().mapToLong(Long::longValue).sum())
-        .isEqualTo(4_000_000);
+    assertThat(repartitionAndCount(8_000_000).stream().mapToLong(Long::longValue).sum())
+        .isEqualTo(16_000_000);
 
     List<Integer> chunkSizes = List.copyOf(cluster.network.getTraffic(0).chunkSizes);
     assertThat(chunkSizes.getFirst()).isLessThanOrEqualTo((int) initialChunkBytes);
-    assertThat(chunkSizes).anyMatch(byteCount -> byteCount > 3 * initialChunkBytes / 2);
+    assertThat(chunkSizes).anyMatch(byteCount -> byteCount > 4 * initialChunkBytes);
   }
 
   @ParameterizedTest(name = "nodeCount={0}")
