@@ -252,6 +252,8 @@
           <argLine>--enable-native-access=ALL-UNNAMED</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <forkCount>${test.forkCount}</forkCount>
+          <!-- The default order is that of the file system, which differs between checkouts. -->
+          <runOrder>alphabetical</runOrder>
           <properties>
             <!-- Turns a hang into a failure with a thread dump. -->
             <configurationParameters>
