@@ -18,8 +18,8 @@ import java.time.Duration;
  *
  * <ul>
  *   <li>Of a peer whose heartbeat is overdue, well before the timeout.
- *   <li>Of all nearby nodes while it, or one of them, is <em>alert</em>: a partner has just failed,
- *       and the choice of its replacement needs current verdicts.
+ *   <li>Of the nearby nodes beyond its neighbours while it, or a nearby node, is <em>alert</em>: a
+ *       partner has just failed, and the choice of its replacement needs current verdicts.
  * </ul>
  */
 final class HeartbeatSchedule {
@@ -101,7 +101,7 @@ final class HeartbeatSchedule {
 
   boolean requestsPromptHeartbeats(Peer peer, long nowNanos) {
     return nowNanos - peer.promptRequestEndNanos < 0
-        || (!peer.isDistant() && nowNanos - nearbyRequestEndNanos < 0);
+        || (peer.distance > 1 && !peer.isDistant() && nowNanos - nearbyRequestEndNanos < 0);
   }
 
   /** Starts or extends the request for prompt heartbeats, if the one of {@code peer} is overdue. */

@@ -30,7 +30,7 @@ final class Handshake {
   static final int HELLO_BYTES = 6 * Integer.BYTES + NONCE_BYTES;
 
   private static final int MAGIC = 0x4C455052;
-  private static final int PROTOCOL_VERSION = 4;
+  private static final int PROTOCOL_VERSION = 5;
   private static final String ALGORITHM = "HmacSHA256";
 
   /** Part of each proof, so that one side's proof is useless as the other's. */
