@@ -88,7 +88,7 @@ public record ClusterSettings(int nodeCount, int basePort, ResourceLimits limits
 
   /**
    * Returns one node's share of the cores. It is at least two unless many nodes have at most one
-   * each, where a second thread for queries or the collector would only wait for a core.
+   * each, because a node sizes its warm-up by this count (journal/shared-machine.md).
    */
   int getProcessorsPerNode() {
     int processorCount = Runtime.getRuntime().availableProcessors();
