@@ -2,6 +2,7 @@ package io.lepanto.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lepanto.common.io.AdmissionController;
 import io.lepanto.common.io.TrafficClass;
 import io.lepanto.simulation.SimulatedNetwork;
 import java.time.Duration;
@@ -66,8 +67,52 @@ class HeartbeatTest {
     cluster.getNode(0).pause();
     runFor(600);
 
-    for (int nodeId = 1; nodeId < NODE_COUNT; nodeId++) {
-      assertThat(cluster.getService(nodeId).getPlacementMap().getPlacement().isNodeLive(0))
+    assertNodeIsDown(0, 1);
+  }
+
+  @Test
+  void detectsTwoSilentNodesWithLongTransactionsWithinOneSecond() {
+    cluster.getCopy(0, 0).requestLongTimeout();
+    cluster.getCopy(1, 1).requestLongTimeout();
+    runFor(4_000);
+
+    cluster.getNode(0).pause();
+    cluster.getNode(1).pause();
+    runFor(1_000);
+
+    assertNodeIsDown(0, 2);
+    assertNodeIsDown(1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void detectsSilentNeighbourOfDeadNodeWithinOneSecond(int silentNodeId) {
+    cluster.getNode(1 - silentNodeId).kill();
+    runFor(6_000);
+
+    cluster.getNode(silentNodeId).pause();
+    runFor(1_000);
+
+    assertNodeIsDown(silentNodeId, 2);
+  }
+
+  @Test
+  void throttlesQueriesOfQuietNodeWithin100MillisecondsOfLateCommits() {
+    runFor(5_000);
+    AdmissionController admission = cluster.getEnvironment(1).admission();
+    admission.recordCommit(Duration.ofMillis(1).toNanos());
+
+    for (int commitIndex = 0; commitIndex < 10; commitIndex++) {
+      admission.recordCommit(Duration.ofMillis(100).toNanos());
+      runFor(10);
+    }
+
+    assertThat(admission.getCpuShare()).isLessThan(0.2);
+  }
+
+  private void assertNodeIsDown(int downNodeId, int firstObserverId) {
+    for (int nodeId = firstObserverId; nodeId < NODE_COUNT; nodeId++) {
+      assertThat(cluster.getService(nodeId).getPlacementMap().getPlacement().isNodeLive(downNodeId))
           .as("nodeId=%d", nodeId)
           .isFalse();
     }

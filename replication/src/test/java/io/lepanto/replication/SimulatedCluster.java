@@ -35,7 +35,8 @@ final class SimulatedCluster implements FaultInjector.Cluster {
   private static final Duration CLIENT_INTERVAL = Duration.ofMillis(8);
   private static final int MAX_PADDING_BYTES = 100;
 
-  private record Process(ReplicationService service, Map<Integer, ValueList> copies) {}
+  private record Process(
+      NodeEnvironment environment, ReplicationService service, Map<Integer, ValueList> copies) {}
 
   private final Simulation simulation;
   private final List<History> histories;
@@ -63,6 +64,10 @@ final class SimulatedCluster implements FaultInjector.Cluster {
 
   ReplicationService getService(int nodeId) {
     return processes.get(nodeId).service();
+  }
+
+  NodeEnvironment getEnvironment(int nodeId) {
+    return processes.get(nodeId).environment();
   }
 
   ValueList getCopy(int nodeId, int fragmentId) {
@@ -173,7 +178,7 @@ final class SimulatedCluster implements FaultInjector.Cluster {
         };
     NetworkRpc rpc = new NetworkRpc(environment);
     ReplicationService service = new ReplicationService(environment, rpc, OPTIONS, factory);
-    processes.put(environment.nodeId(), new Process(service, copies));
+    processes.put(environment.nodeId(), new Process(environment, service, copies));
     rpc.start();
     service.start();
     runClient(environment, copies);

@@ -48,6 +48,7 @@ final class ValueList implements StateMachine {
   private CompletableFuture<?> lastCheckpoint = CompletableFuture.completedFuture(null);
 
   private boolean isApplyBlocked;
+  private boolean needsLongTimeout;
 
   ValueList(
       NodeEnvironment environment,
@@ -70,6 +71,16 @@ final class ValueList implements StateMachine {
 
   void setApplyBlocked(boolean isBlocked) {
     isApplyBlocked = isBlocked;
+  }
+
+  /** Asks for the timeout of a node that has only long transactions. */
+  void requestLongTimeout() {
+    needsLongTimeout = true;
+  }
+
+  @Override
+  public boolean needsLongTimeout() {
+    return needsLongTimeout;
   }
 
   int getValueCount() {

@@ -290,7 +290,9 @@ public final class FailureDetector {
     List.copyOf(lostPeers).forEach(peer -> visitPeer(peer, nowNanos));
     boolean hasMadeFirstContact = visitDistantPeers(DISTANT_VISITS_PER_TICK * tickCount, nowNanos);
     host.onTick();
-    if (schedule.isQuiet(nowNanos) && !hasMadeFirstContact) {
+    // A long tick lowers the admission limits at most once, and raises them for the rest of it.
+    boolean isThrottling = environment.admission().getCpuShare() < 1;
+    if (schedule.isQuiet(nowNanos) && !hasMadeFirstContact && !isThrottling) {
       postponeTick(nowNanos);
     }
   }
@@ -412,6 +414,9 @@ public final class FailureDetector {
       sendHeartbeat(peer);
     } else {
       peer.isReportedSilent = true;
+      // The reporter may be too distant for its alert to have reached this node.
+      schedule.recordNearbyAlert(getNanos());
+      expediteTick();
     }
   }
 

@@ -9,7 +9,7 @@ import io.lepanto.rpc.MessageType;
  * @param sequence orders the heartbeats of one sender, which travel on two connections
  * @param intervalNanos the time after which the next one is late
  * @param requestsPromptHeartbeats asks the receiver for the short interval and the control class
- * @param isAlert whether the sender is about to stop, or has just seen a partner fail
+ * @param isAlert whether the sender is about to stop, or has just seen a partner fail or stall
  * @param departureNanos how long ago the sender decided to stop, or {@link #STAYING}
  */
 record Heartbeat(

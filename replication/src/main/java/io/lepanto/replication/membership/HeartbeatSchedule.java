@@ -108,6 +108,10 @@ final class HeartbeatSchedule {
   void checkOverdueHeartbeat(Peer peer, long nowNanos) {
     if (peer.isHealthy && getNanosUntilOverdue(peer, nowNanos) < 0) {
       peer.promptRequestEndNanos = nowNanos + PROMPT_REQUEST_NANOS;
+      // Nearby nodes must count a partner's long timeout together with this node, not after it.
+      if (peer.isPartner && peer.getLatenessNanos(nowNanos) > timeout.getNanos()) {
+        raiseAlert(nowNanos);
+      }
     }
   }
 
