@@ -2,7 +2,9 @@ package io.lepanto.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lepanto.simulation.PlantedBug;
 import io.lepanto.simulation.SeedRunner;
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 class RandomFaultTest {
@@ -14,5 +16,12 @@ class RandomFaultTest {
   @Test
   void repeatsRunExactlyFromSeed() {
     assertThat(RandomFaultSimulation.runSeed(4)).isEqualTo(RandomFaultSimulation.runSeed(4));
+  }
+
+  @Test
+  void plantedBugsStillMatchTheSources() throws IOException {
+    for (PlantedBug bug : PlantedBugCheck.listBugs().toList()) {
+      assertThat(bug.mutateSource()).contains(bug.replacement());
+    }
   }
 }
