@@ -7,7 +7,7 @@ import java.time.Duration;
 
 /**
  * Decides when each peer gets a heartbeat, and on which connection. Confined to the event loop. See
- * journal/packets-and-wake-ups.md.
+ * journal/failure-detection.md.
  *
  * <p>A packet costs a small machine far more than its bytes do. So a heartbeat normally joins a
  * commit message, and needs a packet of its own only after a gap. Partners hear from a node often,

@@ -10,7 +10,7 @@ import java.time.Duration;
  * Makes a request and its response on a seldom used connection cost three packets instead of four.
  * Linux would delay the acknowledgement of the response in vain, conclude that delays do not pay,
  * and acknowledge the peer's next request in a packet of its own. So this handler acknowledges such
- * a response at once. It needs an epoll channel. See journal/packets-and-wake-ups.md.
+ * a response at once. It needs an epoll channel. See journal/failure-detection.md.
  */
 final class ResponseAcknowledger extends ChannelDuplexHandler {
   /** Twice Linux's delay. On a busier connection, the next message carries the acknowledgement. */
