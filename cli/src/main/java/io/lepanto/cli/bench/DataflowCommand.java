@@ -28,21 +28,7 @@ abstract class DataflowCommand implements Callable<Integer> {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
 
   @Mixin TargetOptions target = new TargetOptions();
-
-  @Option(names = "--skip-load", description = "Use the tables that an earlier run loaded.")
-  boolean skipsLoad;
-
-  @Option(
-      names = "--warm-ups",
-      paramLabel = "N",
-      description = "Untimed runs of each query. Default: ${DEFAULT-VALUE}.")
-  int warmUpCount = 2;
-
-  @Option(
-      names = "--repeats",
-      paramLabel = "N",
-      description = "Timed runs of each query; the median counts. Default: ${DEFAULT-VALUE}.")
-  int repeatCount = 5;
+  @Mixin QueryRunOptions runs = new QueryRunOptions(5);
 
   @Option(
       names = "--set",
@@ -53,6 +39,7 @@ abstract class DataflowCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
     target.checkOptions();
+    runs.checkOptions();
     if (target.dialect != Dialect.LEPANTO) {
       throw new IllegalArgumentException(
           "this benchmark needs Lepanto, but --dialect=%s".formatted(target.dialect));
@@ -62,8 +49,8 @@ abstract class DataflowCommand implements Callable<Integer> {
         Database database = target.openDatabase(cluster);
         Connection connection =
             target.getEndpoints(cluster).openConnection(0, CONNECT_TIMEOUT, statementTimeout)) {
-      QueryMeter meter = new QueryMeter(connection, warmUpCount, repeatCount, settings);
-      if (!skipsLoad) {
+      QueryMeter meter = new QueryMeter(connection, runs.warmUpCount, runs.repeatCount, settings);
+      if (!runs.skipsLoad) {
         System.err.println("Loading");
         loadTables(database, meter);
       }

@@ -6,6 +6,7 @@ import io.lepanto.workload.data.Dataset;
 import io.lepanto.workload.data.DatasetParameters;
 import io.lepanto.workload.data.Part;
 import io.lepanto.workload.data.Timestamps;
+import io.lepanto.workload.load.Loader;
 import io.lepanto.workload.sales.Ledger;
 import io.lepanto.workload.sales.Sales;
 import io.lepanto.workload.sales.SalesFigures;
@@ -95,7 +96,7 @@ final class TerminalsCommand implements Callable<Integer> {
       if (!(database instanceof ServerDatabase servers)) {
         throw new IllegalArgumentException("--dialect %s takes no sales".formatted(target.dialect));
       }
-      SalesTables.loadTables(servers, dataset);
+      Loader.loadDataset(servers, dataset);
       Ledger ledger = runSales(servers, dataset);
       if (!ledger.errors().isEmpty() || ledger.droppedPurchaseCount() > 0) {
         System.err.printf(

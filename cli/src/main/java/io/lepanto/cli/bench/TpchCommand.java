@@ -27,15 +27,13 @@ import picocli.CommandLine.Option;
     sortOptions = false)
 final class TpchCommand implements Callable<Integer> {
   @Mixin TargetOptions target = new TargetOptions();
+  @Mixin QueryRunOptions runs = new QueryRunOptions(3);
 
   @Option(
       names = "--scale",
       paramLabel = "SF",
       description = "Scale factor. Default: ${DEFAULT-VALUE}.")
   double scaleFactor = 1;
-
-  @Option(names = "--skip-load", description = "Use the tables that an earlier run loaded.")
-  boolean skipsLoad;
 
   @Option(
       names = "--duckdb-file",
@@ -49,28 +47,15 @@ final class TpchCommand implements Callable<Integer> {
   @Option(names = "--queries", split = ",", paramLabel = "N", description = "Default: 1 to 22.")
   List<Integer> queryNumbers = new ArrayList<>();
 
-  @Option(
-      names = "--warm-ups",
-      paramLabel = "N",
-      description = "Untimed runs of each query. Default: ${DEFAULT-VALUE}.")
-  int warmUpCount = 2;
-
-  @Option(
-      names = "--repeats",
-      paramLabel = "N",
-      description = "Timed runs of each query; the median counts. Default: ${DEFAULT-VALUE}.")
-  int repeatCount = 3;
-
   @Option(names = "--explain", description = "Print EXPLAIN ANALYZE of each query afterwards.")
   boolean printsPlans;
 
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
     target.checkOptions();
-    if (!(scaleFactor > 0) || warmUpCount < 0 || repeatCount < 1) {
-      throw new IllegalArgumentException(
-          "--scale=%s and --repeats=%d must be positive, and --warm-ups=%d must not be negative"
-              .formatted(scaleFactor, repeatCount, warmUpCount));
+    runs.checkOptions();
+    if (!(scaleFactor > 0)) {
+      throw new IllegalArgumentException("--scale=%s must be positive".formatted(scaleFactor));
     }
     if (queryNumbers.isEmpty()) {
       IntStream.rangeClosed(1, TpchQueries.QUERY_COUNT).forEach(queryNumbers::add);
@@ -78,11 +63,11 @@ final class TpchCommand implements Callable<Integer> {
     try (LocalCluster cluster = target.openCluster();
         Database tested = target.openDatabase(cluster);
         Database peer = omitsDuckDb ? null : openDuckDb()) {
-      if (!skipsLoad) {
+      if (!runs.skipsLoad) {
         loadTables(tested);
       }
       TpchBenchmark benchmark =
-          new TpchBenchmark(tested, peer, scaleFactor, warmUpCount, repeatCount);
+          new TpchBenchmark(tested, peer, scaleFactor, runs.warmUpCount, runs.repeatCount);
       boolean areAnswersEqual = benchmark.runQueries(queryNumbers, System.out);
       if (printsPlans) {
         benchmark.explainQueries(queryNumbers, System.out);

@@ -2,10 +2,8 @@ package io.lepanto.workload.dataflow;
 
 import io.lepanto.workload.data.Dataset;
 import io.lepanto.workload.data.Draws;
-import io.lepanto.workload.data.Part;
 import io.lepanto.workload.dataflow.QueryMeter.Timing;
 import io.lepanto.workload.dataflow.QueryMeter.Variant;
-import io.lepanto.workload.load.LoadOptions;
 import io.lepanto.workload.load.Loader;
 import io.lepanto.workload.sql.Database;
 import io.lepanto.workload.sql.Settlement;
@@ -27,10 +25,7 @@ public record FilterBenchmark(QueryMeter meter) {
   /** Loads the history, and settles the closing draw. */
   public static void loadTables(Database database, Dataset dataset)
       throws SQLException, InterruptedException {
-    Loader loader = new Loader(database, dataset, LoadOptions.DEFAULT);
-    loader.createTables();
-    loader.loadHistory(Part.WHOLE, _ -> {});
-    loader.prepareTables();
+    Loader.loadDataset(database, dataset);
     try (Database.Session session = database.openSession(0)) {
       Settlement settlement = new Settlement(session, dataset.getDraws(), Draws.CLOSING_DRAW);
       settlement.closeDraw();

@@ -34,11 +34,6 @@ public final class QueryMeter {
   /** Creates a meter that applies {@code commonSettings} before those of each variant. */
   public QueryMeter(
       Connection connection, int warmUpCount, int repeatCount, List<String> commonSettings) {
-    if (warmUpCount < 0 || repeatCount < 1) {
-      throw new IllegalArgumentException(
-          "--warm-ups=%d must not be negative, and --repeats=%d must be positive"
-              .formatted(warmUpCount, repeatCount));
-    }
     this.connection = connection;
     this.warmUpCount = warmUpCount;
     this.repeatCount = repeatCount;

@@ -114,6 +114,17 @@ public record Loader(Database database, Dataset dataset, LoadOptions options) {
     return dataset.countTickets(blocks);
   }
 
+  /**
+   * Runs every step in this process, with the default options. Replaces an earlier run's tables.
+   */
+  public static void loadDataset(Database database, Dataset dataset)
+      throws SQLException, InterruptedException {
+    Loader loader = new Loader(database, dataset, LoadOptions.DEFAULT);
+    loader.createTables();
+    loader.loadHistory(Part.WHOLE, _ -> {});
+    loader.prepareTables();
+  }
+
   /** Settles draw 39 and builds a peer's indexes. All parts of the history must be loaded. */
   public void prepareTables() throws SQLException, InterruptedException {
     try (Session session = database.openSession(0)) {

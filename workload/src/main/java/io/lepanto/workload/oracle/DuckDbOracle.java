@@ -4,9 +4,7 @@ import io.lepanto.workload.data.Dataset;
 import io.lepanto.workload.data.DatasetParameters;
 import io.lepanto.workload.data.Draws;
 import io.lepanto.workload.data.GeneratedTable;
-import io.lepanto.workload.data.Part;
 import io.lepanto.workload.data.PurchaseBatch;
-import io.lepanto.workload.load.LoadOptions;
 import io.lepanto.workload.load.Loader;
 import io.lepanto.workload.sales.Purchase;
 import io.lepanto.workload.sql.Database;
@@ -42,10 +40,7 @@ public final class DuckDbOracle {
                 parameters.ticketCount(), parameters.seed(), parameters.hotShare(), 0));
     try (Database database = new DuckDbDatabase(DuckDbDatabase.IN_MEMORY_URL);
         Session session = database.openSession(0)) {
-      Loader loader = new Loader(database, dataset, LoadOptions.DEFAULT);
-      loader.createTables();
-      loader.loadHistory(Part.WHOLE, _ -> {});
-      loader.prepareTables();
+      Loader.loadDataset(database, dataset);
       session.runTask(connection -> appendPurchases(database, connection, dataset, livePurchases));
       Settlement settlement = new Settlement(session, dataset.getDraws(), Draws.CLOSING_DRAW);
       settlement.closeDraw();

@@ -1,6 +1,7 @@
 package io.lepanto.workload.sales;
 
 import io.lepanto.workload.data.Dataset;
+import io.lepanto.workload.load.Loader;
 import io.lepanto.workload.sales.Ledger.Sale;
 import io.lepanto.workload.sql.ServerDatabase;
 import java.sql.SQLException;
@@ -41,7 +42,7 @@ public record CapacityTrial(
       Duration duration,
       Supplier<Duration> serverCpuTime)
       throws SQLException, InterruptedException {
-    SalesTables.loadTables(database, dataset);
+    Loader.loadDataset(database, dataset);
     PooledSales pool = new PooledSales(database.logInAsTerminal(), dataset, options);
     FutureTask<Duration> cpuMeter =
         new FutureTask<>(

@@ -1,11 +1,8 @@
 package io.lepanto.workload.sales;
 
 import io.lepanto.workload.data.Dataset;
-import io.lepanto.workload.data.Part;
 import io.lepanto.workload.data.PurchaseBatch;
 import io.lepanto.workload.data.PurchaseIds;
-import io.lepanto.workload.load.LoadOptions;
-import io.lepanto.workload.load.Loader;
 import io.lepanto.workload.sales.Ledger.Sale;
 import io.lepanto.workload.sql.Database;
 import io.lepanto.workload.sql.ServerDatabase;
@@ -13,18 +10,9 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 
-/** The set-up and the check of a benchmark that only sells. */
+/** The check of a benchmark that only sells. */
 public final class SalesTables {
   private SalesTables() {}
-
-  /** Replaces the tables of an earlier run. */
-  public static void loadTables(ServerDatabase database, Dataset dataset)
-      throws SQLException, InterruptedException {
-    Loader loader = new Loader(database, dataset, LoadOptions.DEFAULT);
-    loader.createTables();
-    loader.loadHistory(Part.WHOLE, _ -> {});
-    loader.prepareTables();
-  }
 
   /** Fails unless the live purchases in the tables have the totals of the committed sales. */
   public static void checkTotals(ServerDatabase database, Dataset dataset, List<Sale> sales)

@@ -9,6 +9,7 @@ import io.lepanto.client.RetryPolicy;
 import io.lepanto.workload.data.Dataset;
 import io.lepanto.workload.data.DatasetParameters;
 import io.lepanto.workload.data.Part;
+import io.lepanto.workload.load.Loader;
 import io.lepanto.workload.sql.Dialect;
 import io.lepanto.workload.sql.ServerDatabase;
 import java.sql.SQLException;
@@ -27,7 +28,7 @@ class SalesTest {
     PostgresServer server = PostgresServer.startServer();
     try {
       ServerDatabase database = createDatabase(PostgresServer.buildUrl(server.getPort()));
-      SalesTables.loadTables(database, DATASET);
+      Loader.loadDataset(database, DATASET);
       List<Ledger> ledgers = new ArrayList<>();
       try (Sales sales = Sales.startSales(database, DATASET, OPTIONS, Part.WHOLE, true)) {
         sales.reconnectTerminals();
