@@ -10,6 +10,7 @@ import java.time.Duration;
 final class AdaptiveRate {
   static final double MIN_BYTES_PER_SECOND = 20e6;
 
+  private static final double MAX_IDLE_BYTES_PER_SECOND = 1e6;
   private static final double LAPSE_BYTES_PER_SECOND = 4e9;
   private static final double AVERAGING_NANOS = (double) Duration.ofMillis(100).toNanos();
   private static final long BURST_NANOS = Duration.ofMillis(4).toNanos();
@@ -62,6 +63,11 @@ final class AdaptiveRate {
       // A device that carries less than the floor did not cause the delay.
       bytesPerSecond = Math.max(floor, Math.min(bytesPerSecond, usedRate) * factor);
     }
+  }
+
+  /** Returns whether there has lately been enough ordinary traffic to delay urgent bytes. */
+  synchronized boolean isInUse() {
+    return convertToRate(recentOrdinaryBytes) > MAX_IDLE_BYTES_PER_SECOND;
   }
 
   private static double convertToRate(double recentBytes) {

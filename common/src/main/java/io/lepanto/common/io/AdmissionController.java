@@ -7,13 +7,12 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Keeps short transactions ahead of all other work on a node, in a closed loop. Its signal is the
- * queueing delay of commits: their mean time from the log append to the apply, less twice the
- * recent minimum. That covers the CPU, disk and link of both copies, so the congested resource need
- * not be known.
+ * time of commits from the log append to the apply. That covers the CPU, disk and link of both
+ * copies, so the congested resource need not be known.
  *
- * <p>At each tick with a delay over the target, the CPU share of queries and the rate of each
- * {@link RateLimiter} are cut. At every other tick they grow. A node without commits therefore
- * leaves queries the whole machine, and floors let them finish under any load. See
+ * <p>At each tick in which {@link CommitTimes} finds them late, the CPU share of queries and the
+ * rate of each {@link RateLimiter} are cut. At every other tick they grow. A node without commits
+ * therefore leaves queries the whole machine, and floors let them finish under any load. See
  * journal/admission-control.md.
  *
  * <p>Confined to the event loop, except for {@link #getPauseNanos} and {@link #getCpuShare}.
@@ -25,13 +24,14 @@ public final class AdmissionController {
   private static final boolean IS_ENABLED =
       Boolean.parseBoolean(System.getProperty("lepanto.admissionControl", "true"));
 
-  private static final long TARGET_COMMIT_DELAY_NANOS = Duration.ofMillis(5).toNanos();
-  private static final long MINIMUM_WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long DUTY_PERIOD_NANOS = Duration.ofMillis(4).toNanos();
   private static final long FAILOVER_PAUSE_NANOS = Duration.ofMillis(120).toNanos();
 
   /** Keeps a series of failovers from stopping queries for long. */
   private static final long FAILOVER_PAUSE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** For this long after a query's last batch, commits may still be feeling its effects. */
+  private static final long QUERY_EFFECT_NANOS = Duration.ofMillis(50).toNanos();
 
   private static final double DECREASE_FACTOR = 0.7;
   private static final double INCREASE_FACTOR = 1.08;
@@ -42,21 +42,18 @@ public final class AdmissionController {
 
   private final List<RateLimiter> limiters = new CopyOnWriteArrayList<>();
   private final LoadRate loadRate;
+  private final CommitTimes commitTimes;
   private volatile double cpuShare = 1;
 
   private volatile long failoverPauseEndNanos;
-  private long totalCommitNanos;
-  private int commitCount;
-  private long minCommitNanos = Long.MAX_VALUE;
-  private long previousMinCommitNanos = Long.MAX_VALUE;
-  private long windowStartNanos;
 
   public AdmissionController(Clock clock) {
     this.clock = clock;
     loadRate = new LoadRate(clock);
-    windowStartNanos = clock.getNanos();
-    periodStartNanos = new AtomicLong(windowStartNanos);
-    failoverPauseEndNanos = windowStartNanos - FAILOVER_PAUSE_INTERVAL_NANOS;
+    long nowNanos = clock.getNanos();
+    commitTimes = new CommitTimes(nowNanos);
+    periodStartNanos = new AtomicLong(nowNanos);
+    failoverPauseEndNanos = nowNanos - FAILOVER_PAUSE_INTERVAL_NANOS;
   }
 
   /** Puts the ordinary reservations of {@code limiter} under this controller. */
@@ -66,9 +63,7 @@ public final class AdmissionController {
 
   /** Records how long a short transaction's log entry took to become durable and be applied. */
   public void recordCommit(long elapsedNanos) {
-    totalCommitNanos += elapsedNanos;
-    commitCount++;
-    minCommitNanos = Math.min(minCommitNanos, elapsedNanos);
+    commitTimes.recordCommit(elapsedNanos);
   }
 
   /**
@@ -78,7 +73,7 @@ public final class AdmissionController {
   public void recordConfigurationChange() {
     long nowNanos = clock.getNanos();
     if (IS_ENABLED
-        && Math.min(minCommitNanos, previousMinCommitNanos) != Long.MAX_VALUE
+        && commitTimes.hasRecentCommits()
         && nowNanos - failoverPauseEndNanos >= FAILOVER_PAUSE_INTERVAL_NANOS) {
       failoverPauseEndNanos = nowNanos + FAILOVER_PAUSE_NANOS;
     }
@@ -86,23 +81,17 @@ public final class AdmissionController {
 
   /** Reacts to the samples since the last call. It is called about every 10 ms. */
   public void adjustLimits() {
-    // The jitter of an unloaded disk or link is of the order of its minimum.
-    double commitDelayNanos =
-        (double) totalCommitNanos / Math.max(1, commitCount)
-            - 2.0 * (double) Math.min(minCommitNanos, previousMinCommitNanos);
-    boolean areCommitsLate = IS_ENABLED && commitDelayNanos > (double) TARGET_COMMIT_DELAY_NANOS;
+    long nowNanos = clock.getNanos();
+    int commitCount = commitTimes.getCommitCount();
+    boolean hadOtherWork =
+        nowNanos - periodStartNanos.get() < QUERY_EFFECT_NANOS
+            || limiters.stream().anyMatch(RateLimiter::hasOrdinaryTraffic);
+    boolean areCommitsLate = commitTimes.finishTick(nowNanos, hadOtherWork) && IS_ENABLED;
     cpuShare = Math.clamp(cpuShare * chooseFactor(areCommitsLate), MIN_CPU_SHARE, 1);
     for (RateLimiter limiter : limiters) {
       limiter.scaleOrdinaryRate(chooseFactor(areCommitsLate));
     }
     loadRate.adjustLimit(IS_ENABLED ? commitCount : 0, areCommitsLate);
-    totalCommitNanos = 0;
-    commitCount = 0;
-    if (clock.getNanos() - windowStartNanos >= MINIMUM_WINDOW_NANOS) {
-      windowStartNanos = clock.getNanos();
-      previousMinCommitNanos = minCommitNanos;
-      minCommitNanos = Long.MAX_VALUE;
-    }
   }
 
   /** Returns the share of time, up to 1, in which each thread of a query may run. */

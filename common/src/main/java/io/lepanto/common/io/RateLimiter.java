@@ -56,6 +56,10 @@ public final class RateLimiter {
     return bytesPerSecond == UNLIMITED;
   }
 
+  boolean hasOrdinaryTraffic() {
+    return ordinaryRate.isInUse();
+  }
+
   void scaleOrdinaryRate(double factor) {
     ordinaryRate.scaleLimit(factor);
   }

@@ -37,6 +37,24 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void throttlesOnlyAboveTwiceTheUsualCommitTimeWithoutQueries() {
+    recordCommit(2);
+    runTicks(900, () -> recordCommit(12));
+
+    runTicks(20, () -> recordCommitDuringQuery(20));
+    assertThat(controller.getCpuShare()).isEqualTo(1);
+    runTicks(500, () -> recordCommitDuringQuery(26));
+    assertThat(controller.getCpuShare()).isEqualTo(AdmissionController.MIN_CPU_SHARE);
+  }
+
+  @Test
+  void doesNotTreatAnOverloadAsTheUsualCommitTime() {
+    recordCommit(1);
+    runTicks(900, () -> recordCommit(30));
+    assertThat(controller.getCpuShare()).isEqualTo(AdmissionController.MIN_CPU_SHARE);
+  }
+
+  @Test
   void stopsQueriesBrieflyAfterAConfigurationChangeOnlyIfThereAreCommits() {
     controller.recordConfigurationChange();
     assertThat(controller.getPauseNanos()).isZero();
@@ -121,6 +139,11 @@ class AdmissionControllerTest {
 
   private void recordCommit(int millis) {
     controller.recordCommit(Duration.ofMillis(millis).toNanos());
+  }
+
+  private void recordCommitDuringQuery(int millis) {
+    long _ = controller.getPauseNanos();
+    recordCommit(millis);
   }
 
   private void runTicks(int tickCount, Runnable samples) {
