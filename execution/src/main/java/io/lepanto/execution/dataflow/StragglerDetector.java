@@ -62,6 +62,9 @@ final class StragglerDetector {
 
     /** The cost on which assignments are based. */
     double adoptedCost = 1;
+
+    /** Whether the node is excluded because a running query had to wait for it. */
+    boolean hasDelayedQuery;
   }
 
   private final Clock clock;
@@ -108,17 +111,25 @@ final class StragglerDetector {
     estimate.adoptedCost =
         Math.max(Math.exp(estimate.logCost), MIN_EXCLUDED_COST * MIN_COST_CHANGE_FACTOR);
     estimate.logCost = Math.log(estimate.adoptedCost);
+    estimate.hasDelayedQuery = true;
   }
 
   /** Returns the cost of a slice on each of the slowest few nodes, by id. It is 1 on all others. */
   synchronized SortedMap<Integer, Double> getSliceCosts() {
-    for (Estimate estimate : estimates.values()) {
-      decayEstimate(estimate);
-      adoptCost(estimate);
-    }
     SortedMap<Integer, Double> costs = new TreeMap<>();
+    estimates.forEach(
+        (nodeId, estimate) -> {
+          decayEstimate(estimate);
+          adoptCost(estimate);
+          estimate.hasDelayedQuery &= estimate.adoptedCost >= MIN_EXCLUDED_COST;
+          // Counting it toward the limit would return another slow node to the query, with a cold
+          // cache.
+          if (estimate.hasDelayedQuery) {
+            costs.put(nodeId, scaleCost(nodeId, estimate.adoptedCost));
+          }
+        });
     estimates.entrySet().stream()
-        .filter(entry -> entry.getValue().adoptedCost > 1)
+        .filter(entry -> entry.getValue().adoptedCost > 1 && !entry.getValue().hasDelayedQuery)
         .sorted(Comparator.comparingDouble(entry -> -entry.getValue().adoptedCost))
         .limit(maxStragglerCount)
         .forEach(

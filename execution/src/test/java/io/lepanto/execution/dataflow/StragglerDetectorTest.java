@@ -68,6 +68,18 @@ class StragglerDetectorTest {
   }
 
   @Test
+  void excludesEveryNodeThatDelayedAQueryBesidesTheSlowestOne() {
+    runQuery(1000, Map.of(7, 10.0));
+    runQuery(1000, Map.of(7, 10.0));
+    detector.excludeNode(3);
+    detector.excludeNode(20);
+    assertThat(assignSlices().nodeIds()).hasSize(NODE_COUNT - 3).doesNotContain(3, 7, 20);
+
+    nowNanos += Duration.ofMinutes(1).toNanos();
+    assertThat(detector.getSliceCosts()).containsOnlyKeys(7);
+  }
+
+  @Test
   void ignoresAPauseInAShortQuery() {
     runQuery(2, Map.of(7, 100.0));
     runQuery(30, Map.of(7, 2.5));
