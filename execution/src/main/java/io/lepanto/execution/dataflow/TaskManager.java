@@ -39,7 +39,7 @@ final class TaskManager {
   private static final long MAX_SEND_BUFFER_BYTES = 32 << 20;
 
   /** A query on many nodes may have up to twice that fraction, to keep its chunks full-sized. */
-  private static final long SEND_BUFFER_BYTES_PER_NODE = 128 << 10;
+  private static final long SEND_BUFFER_BYTES_PER_NODE = 512 << 10;
 
   private final NodeEnvironment environment;
   private final Rpc rpc;

@@ -61,10 +61,9 @@ final class AdaptiveCreditBudget {
 
   /** Returns the size of chunks for a node that reports {@code reportedLinkBytes}. Thread-safe. */
   long computeChunkBytes(long reportedLinkBytes) {
-    return Math.clamp(
-        reportedLinkBytes / CHUNKS_PER_LINK,
-        ExchangeOptions.computeChunkBytes(minBytes),
-        ExchangeOptions.computeChunkBytes(maxBytes));
+    return Math.max(
+        Math.min(reportedLinkBytes, maxBytes) / CHUNKS_PER_LINK,
+        ExchangeOptions.computeChunkBytes(minBytes));
   }
 
   /**

@@ -75,6 +75,7 @@ final class ExchangeSender {
   private final long maxQueuedBytes;
   private final long maxChunkBytes;
   private final LongSupplier chunkBytes;
+  private final LongSupplier creditBytes;
   private final Map<Integer, Outflow> outflows = new LinkedHashMap<>();
   private final boolean limitsOffers;
 
@@ -84,6 +85,7 @@ final class ExchangeSender {
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition chunksSent = lock.newCondition();
   private int offerCount;
+  private long offeredBytes;
   private long queuedBytes;
   private long bufferedBytes;
   private long peakBufferedBytes;
@@ -102,6 +104,7 @@ final class ExchangeSender {
       ExchangeMonitor monitor,
       long maxUnsolicitedBytes,
       LongSupplier chunkBytes,
+      LongSupplier creditBytes,
       ExchangeOptions options) {
     long bufferBytes = options.sendBufferBytes();
     this.id = id;
@@ -111,6 +114,7 @@ final class ExchangeSender {
     limitsOffers = options.sharesCredit();
     maxQueuedBytes = bufferBytes / 2;
     this.chunkBytes = chunkBytes;
+    this.creditBytes = creditBytes;
     maxChunkBytes = bufferBytes / 2 / Math.max(1, receiverIds.size());
     for (int receiverId : receiverIds) {
       double firstChunkScale = 0.5 + (outflows.size() + 0.5) / receiverIds.size();
@@ -142,9 +146,9 @@ final class ExchangeSender {
       totalBytes += byteCount;
       bufferedBytes += byteCount;
       peakBufferedBytes = Math.max(peakBufferedBytes, bufferedBytes);
-      // Another page of this size would make the chunk too large.
+      // Another page of this size would take the chunk further from its target size.
       long limitBytes = Math.min(chunkBytes.getAsLong(), maxChunkBytes);
-      if (outflow.openBytes + byteCount > outflow.chunkScale * limitBytes) {
+      if (outflow.openBytes + byteCount / 2.0 > outflow.chunkScale * limitBytes) {
         closeChunk(outflow);
       }
     } finally {
@@ -234,6 +238,7 @@ final class ExchangeSender {
       outflow.offerCount--;
       offerCount--;
       int byteCount = chunk.countBytes();
+      offeredBytes -= byteCount;
       queuedBytes -= byteCount;
       bufferedBytes -= byteCount;
       send(receiverId, chunk);
@@ -289,19 +294,27 @@ final class ExchangeSender {
   }
 
   private void offerChunks() {
-    while (!limitsOffers || offerCount < ExchangeOptions.MAX_GRANT_COUNT) {
+    while (!limitsOffers || mayOfferChunk()) {
       Outflow outflow = findLeastOfferedOutflow();
       if (outflow == null || (limitsOffers && outflow.offerCount == MAX_OFFERS_PER_RECEIVER)) {
         return;
       }
-      send(
-          outflow.receiverId, new Offer(id, outflow.chunks.get(outflow.offerCount++).countBytes()));
+      int byteCount = outflow.chunks.get(outflow.offerCount++).countBytes();
+      send(outflow.receiverId, new Offer(id, byteCount));
+      offeredBytes += byteCount;
       offerCount++;
       waitingOutflows.remove(outflow);
       if (outflow.offerCount < outflow.chunks.size()) {
         waitingOutflows.add(outflow);
       }
     }
+  }
+
+  /**
+   * All open offers may be granted at once, so they have the same limits as a receiver's grants.
+   */
+  private boolean mayOfferChunk() {
+    return offerCount < ExchangeOptions.MAX_GRANT_COUNT && offeredBytes < creditBytes.getAsLong();
   }
 
   /** Prefers receivers without an open offer, so that slow ones do not take all offers. */

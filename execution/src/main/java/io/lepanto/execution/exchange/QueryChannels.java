@@ -98,6 +98,7 @@ public final class QueryChannels {
             monitor,
             unsolicitedBytes,
             this::getChunkBytes,
+            this::getPeerCreditBytes,
             options);
     senders.put(id, sender);
     if (failure != null) {

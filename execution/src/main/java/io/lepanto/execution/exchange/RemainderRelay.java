@@ -39,11 +39,15 @@ final class RemainderRelay {
    */
   long relayRemainders(ExchangeSender sender, ExchangeReceiver receiver) {
     int localNodeId = channels.getTree().localNodeId();
+    List<Integer> relayIds = grid.listRelays();
+    // A node holds the remainders from its whole row at once, so they must fit in its budget.
+    long rowShareBytes = channels.getOptions().creditBytes() / Math.max(1, relayIds.size());
     List<Remainder> ownRemainders =
-        sender.takeRemainders(nodeId -> grid.findRelay(nodeId) != localNodeId, MAX_RELAYED_BYTES);
+        sender.takeRemainders(
+            nodeId -> grid.findRelay(nodeId) != localNodeId,
+            (int) Math.min(MAX_RELAYED_BYTES, rowShareBytes));
     // One sender at a time has offers open, which keeps the queue of this node's link short.
     sender.awaitEmptyQueue();
-    List<Integer> relayIds = grid.listRelays();
     ExchangeSender firstHop = channels.openSender(id, relayIds, 2 * relayIds.size());
     // A wait here could deadlock, because a relay grants credit only once it has got past this
     // loop.
