@@ -58,6 +58,12 @@ final class PromisesCommand implements Callable<Integer> {
   @Nullable Integer seconds;
 
   @Option(
+      names = "--burst-clients",
+      paramLabel = "N",
+      description = "Further sellers, which overload the first node in bursts. Default: none.")
+  int burstClientCount;
+
+  @Option(
       names = "--output-dir",
       paramLabel = "D",
       description = "Receives the history, and the logs of local nodes.")
@@ -69,8 +75,9 @@ final class PromisesCommand implements Callable<Integer> {
     if (faultKinds != null && !target.isLocalCluster()) {
       throw new IllegalArgumentException("--faults needs a local cluster: --nodes or --dir");
     }
-    if (roundCount < 0 || (seconds != null && seconds < 0)) {
-      throw new IllegalArgumentException("--rounds and --seconds must not be negative");
+    if (roundCount < 0 || burstClientCount < 0 || (seconds != null && seconds < 0)) {
+      throw new IllegalArgumentException(
+          "--rounds, --seconds and --burst-clients must not be negative");
     }
     if (outputDirectory != null) {
       Files.createDirectories(outputDirectory);
@@ -82,6 +89,7 @@ final class PromisesCommand implements Callable<Integer> {
         PromiseReport report =
             new PromiseCheck(
                     target.dialect, target.getEndpoints(cluster), seed, System.out::println)
+                .addBurstClients(burstClientCount)
                 .runCheck(
                     schedule,
                     Duration.ofSeconds(Objects.requireNonNullElse(seconds, defaultSeconds)));

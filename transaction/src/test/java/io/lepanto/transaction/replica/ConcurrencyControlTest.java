@@ -4,6 +4,7 @@ import static io.lepanto.transaction.replica.ScenarioCluster.createAppend;
 import static io.lepanto.transaction.replica.ScenarioCluster.createRead;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lepanto.common.io.TrafficClass;
 import io.lepanto.transaction.ProcedureCall;
 import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.Transaction;
@@ -222,6 +223,26 @@ class ConcurrencyControlTest {
     cluster.awaitError("40001", hasFirstWon ? overlappingCommit : firstCommit);
     assertThat(cluster.readWriters(4, FIRST)).containsExactly(hasFirstWon ? 1 : 3);
     assertThat(cluster.readWriters(4, NEIGHBOR)).containsExactly(2);
+  }
+
+  @Test
+  void olderLoadWoundsPreparedLoadThatSharesKey() {
+    Transaction older = cluster.beginTransaction(1);
+    cluster.stageInsert(older, FIRST, 1);
+    Transaction younger = cluster.beginTransaction(5);
+    cluster.stageInsert(younger, FIRST, 2);
+    cluster.executeCall(younger, createAppend(REMOTE, 2));
+    // The younger load prepares on the first fragment, and cannot reach its decider.
+    cluster.getNetwork().blockConnection(5, 3, TrafficClass.COMMIT);
+    CompletableFuture<?> youngerCommit = younger.commit();
+    cluster.runFor(Duration.ofMillis(50));
+
+    cluster.awaitWithin(PURCHASE_LIMIT, older.commit());
+
+    cluster.getNetwork().healPartitions();
+    cluster.awaitError("40001", youngerCommit);
+    assertThat(cluster.readWriters(4, FIRST)).containsExactly(1);
+    assertThat(cluster.readWriters(4, REMOTE)).isEmpty();
   }
 
   @Test

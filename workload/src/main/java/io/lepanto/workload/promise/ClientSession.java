@@ -54,6 +54,11 @@ final class ClientSession implements AutoCloseable {
     return history.createId();
   }
 
+  /** Sleeps until the next multiple of {@code period}, so that clients send at the same moment. */
+  void waitForNextPeriod(Duration period) throws InterruptedException {
+    Thread.sleep(period.toMillis() - history.getMicros() / 1000 % period.toMillis());
+  }
+
   /** Returns the session for transactions that run while one of this session is open. */
   ClientSession getNestedSession() {
     if (nestedSession == null) {

@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -45,8 +46,10 @@ public final class PromiseCheck {
   private final Random seeds;
   private final History history = new History();
   private final Findings findings = new Findings();
+  private final SalesWorkload sales = new SalesWorkload();
   private final FragmentWorkload fragments;
   private final List<Workload> workloads = new ArrayList<>();
+  private final List<Workload.Client> clients = new ArrayList<>();
   private volatile boolean isStopping;
 
   /**
@@ -69,14 +72,22 @@ public final class PromiseCheck {
         List.of(
             new AppendWorkload(dialect),
             new TransferWorkload(),
-            new SalesWorkload(),
+            sales,
             new BulkWorkload(dialect == Dialect.LEPANTO ? endpoints.getNodeCount() : 0),
             new ReceiptWorkload()));
     fragments = new FragmentWorkload(endpoints.getNodeCount());
     if (dialect == Dialect.LEPANTO) {
-      // PostgreSQL has no fragments, and its DDL does not respect snapshots.
-      workloads.addAll(List.of(fragments, new SchemaWorkload()));
+      // PostgreSQL has no fragments, copies or exchanges, and its DDL does not respect snapshots.
+      workloads.addAll(
+          List.of(fragments, new SchemaWorkload(), new CounterWorkload(), new RankingWorkload()));
     }
+    workloads.forEach(workload -> clients.addAll(workload.getClients()));
+  }
+
+  /** Adds {@code clientCount} sellers that overload the first node in bursts. */
+  public PromiseCheck addBurstClients(int clientCount) {
+    clients.addAll(Collections.nCopies(clientCount, sales.createBurstSeller()));
+    return this;
   }
 
   /** Runs the load until the schedule has ended and {@code minDuration} has passed. */
@@ -127,8 +138,6 @@ public final class PromiseCheck {
   }
 
   private void startClients(ExecutorService threads) {
-    List<Workload.Client> clients =
-        workloads.stream().flatMap(workload -> workload.getClients().stream()).toList();
     for (int index = 0; index < clients.size(); index++) {
       Workload.Client client = clients.get(index);
       ClientSession session = openSession(RESPONSE_TIMEOUT);

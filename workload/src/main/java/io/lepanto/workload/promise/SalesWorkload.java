@@ -41,6 +41,8 @@ final class SalesWorkload implements Workload {
   private static final int MAX_TICKET_COUNT = 3;
   private static final int MAX_REPEAT_COUNT = 3;
   private static final Duration DRAW_DURATION = Duration.ofSeconds(1);
+  private static final Duration BURST_PERIOD = Duration.ofSeconds(7);
+  private static final Duration BURST_DURATION = Duration.ofSeconds(2);
   private static final String INSERT_DRAW = "INSERT INTO promise_draws VALUES (?, 'open')";
   private static final String FIND_PURCHASE =
       "SELECT attempt_id FROM promise_purchases WHERE purchase_id = ?";
@@ -118,6 +120,18 @@ final class SalesWorkload implements Workload {
         List.of(
             this::readBackPurchase, this::readBackPurchase, this::advanceDraw, this::auditSales));
     return clients;
+  }
+
+  /** Returns a client that sells in bursts, at the same moments as all other such clients. */
+  Client createBurstSeller() {
+    return session -> {
+      session.waitForNextPeriod(BURST_PERIOD);
+      long endNanos = System.nanoTime() + BURST_DURATION.toNanos();
+      do {
+        session.selectNode(0); // A gateway's limits apply to its own clients only.
+        sellPurchase(session);
+      } while (System.nanoTime() - endNanos < 0);
+    };
   }
 
   @Override

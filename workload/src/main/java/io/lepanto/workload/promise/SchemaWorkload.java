@@ -4,6 +4,7 @@ import io.lepanto.workload.sql.Database;
 import io.lepanto.workload.sql.Dialect;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -12,8 +13,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * DDL: one client replaces a table and its rows in one transaction, while others read it through
- * cached plans. Every row holds the version that wrote it, so the table acts as one register.
+ * DDL: two clients replace a table and its rows at the same moment, each in one transaction, while
+ * others read it through cached plans. Every row holds the version that wrote it, so the table acts
+ * as one register.
  */
 final class SchemaWorkload implements Workload {
   private static final Table TABLE =
@@ -21,7 +23,7 @@ final class SchemaWorkload implements Workload {
           "promise_versions", "row_id bigint PRIMARY KEY, version bigint NOT NULL", "BY (row_id)");
   private static final long ROW_COUNT = 20;
   private static final long INITIAL_VERSION = 0;
-  private static final int MAX_WRITE_DELAY_MILLIS = 1500;
+  private static final Duration WRITE_PERIOD = Duration.ofMillis(900);
   private static final int MAX_READ_DELAY_MILLIS = 50;
 
   private final Queue<Operation<Long, Boolean>> writes = new ConcurrentLinkedQueue<>();
@@ -44,7 +46,7 @@ final class SchemaWorkload implements Workload {
           readVersions(session, session.getRandom().nextBoolean());
           Thread.sleep(session.getRandom().nextInt(MAX_READ_DELAY_MILLIS));
         };
-    return List.of(this::replaceTable, reader, reader);
+    return List.of(this::replaceTable, this::replaceTable, reader, reader);
   }
 
   @Override
@@ -57,7 +59,7 @@ final class SchemaWorkload implements Workload {
     return read;
   }
 
-  /** Checks reads, whose request is the expected row count, against the sequential writes. */
+  /** Checks reads, whose request is the expected row count, against the writes. */
   static void checkOperations(
       List<Operation<Long, Boolean>> writes,
       Collection<Operation<Long, List<Long>>> reads,
@@ -78,12 +80,10 @@ final class SchemaWorkload implements Workload {
       if (version != INITIAL_VERSION
           && writer.filter(write -> write.mayPrecede(read.attempt())).isEmpty()) {
         findings.addViolation(Property.NOT_APPLIED, "%s read the write %s".formatted(read, writer));
-      } else if (writer.map(Attempt::isCommitted).orElse(true)
-          && writes.stream()
-              .anyMatch(
-                  write ->
-                      write.request() > version
-                          && write.attempt().isCommittedBefore(read.attempt()))) {
+      } else if (writes.stream()
+          .map(Operation::attempt)
+          .filter(later -> writer.map(write -> write.isCommittedBefore(later)).orElse(true))
+          .anyMatch(later -> later.isCommittedBefore(read.attempt()))) {
         findings.addViolation(Property.REAL_TIME_ORDER, "a replaced table was read: " + read);
       }
     }
@@ -91,7 +91,7 @@ final class SchemaWorkload implements Workload {
 
   private void replaceTable(ClientSession session) throws InterruptedException {
     long version = session.createId();
-    boolean truncates = writes.size() % 2 == 0;
+    boolean truncates = session.getRandom().nextBoolean();
     List<String> definitions =
         truncates ? List.of("TRUNCATE " + TABLE.name()) : TABLE.buildDefinitions(Dialect.LEPANTO);
     writes.add(
@@ -102,7 +102,7 @@ final class SchemaWorkload implements Workload {
               Database.executeStatements(connection, definitions);
               return buildInsert(version).fetchLong(connection) == ROW_COUNT;
             }));
-    Thread.sleep(session.getRandom().nextInt(MAX_WRITE_DELAY_MILLIS));
+    session.waitForNextPeriod(WRITE_PERIOD);
   }
 
   private Attempt readVersions(ClientSession session, boolean scans) throws InterruptedException {

@@ -14,7 +14,13 @@ class SchemaWorkloadTest {
           createFailed(0, 1, 1L, "40003"),
           createCommitted(2, 3, 2L, true),
           createCommitted(4, 5, 3L, true),
-          createFailed(6, 7, 4L, "40001"));
+          createFailed(6, 7, 4L, "40001"),
+          createCommitted(4, 6, 5L, true));
+
+  @Test
+  void acceptsWriteThatIsConcurrentWithLastWrite() {
+    assertThat(findViolations(5L, 5L)).isEmpty();
+  }
 
   @Test
   void acceptsLastWriteOrUnknownWrite() {
