@@ -6,8 +6,10 @@ import io.lepanto.common.io.Clock;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -34,7 +36,8 @@ final class StragglerDetector {
   /** One stall must not exclude a node, because nothing would then show that it has passed. */
   private static final double MAX_RISE_FACTOR = 2.5;
 
-  private static final Duration HALF_LIFE = Duration.ofMinutes(2);
+  /** A needless exclusion costs a query 6%, and a slow node that returns too early far more. */
+  private static final Duration HALF_LIFE = Duration.ofMinutes(8);
 
   /** Moved slices are not in their new reader's cache, so small changes move none. */
   private static final double MIN_STRAGGLER_COST = 1.6;
@@ -49,6 +52,9 @@ final class StragglerDetector {
   private static final double MIN_EXCLUDED_COST = 3;
 
   private static final double EXCLUSION_FACTOR = 16;
+
+  /** The nodes between two excluded ones read one more fragment, which must be shared by three. */
+  private static final int MIN_EXCLUSION_DISTANCE = 4;
 
   /** Leaves the gateway a slice, without which its replicated tables would have to be sent. */
   private static final double MAX_GATEWAY_COST = 16;
@@ -69,11 +75,11 @@ final class StragglerDetector {
 
   private final Clock clock;
   private final int gatewayNodeId;
-  private final int maxStragglerCount;
+  private final int nodeCount;
   private final Map<Integer, Estimate> estimates = new HashMap<>();
 
   StragglerDetector(Clock clock, int gatewayNodeId, int nodeCount) {
-    maxStragglerCount = Math.max(1, nodeCount / NODES_PER_STRAGGLER);
+    this.nodeCount = nodeCount;
     this.clock = clock;
     this.gatewayNodeId = gatewayNodeId;
   }
@@ -104,7 +110,7 @@ final class StragglerDetector {
     }
   }
 
-  /** Excludes a node for which a running query has had to wait, for about a minute. */
+  /** Excludes a node for which a running query has had to wait, for over two minutes. */
   synchronized void excludeNode(int nodeId) {
     Estimate estimate = estimates.computeIfAbsent(nodeId, _ -> new Estimate());
     decayEstimate(estimate);
@@ -116,30 +122,40 @@ final class StragglerDetector {
 
   /** Returns the cost of a slice on each of the slowest few nodes, by id. It is 1 on all others. */
   synchronized SortedMap<Integer, Double> getSliceCosts() {
-    SortedMap<Integer, Double> costs = new TreeMap<>();
+    Set<Integer> slowIds = new HashSet<>();
     estimates.forEach(
         (nodeId, estimate) -> {
           decayEstimate(estimate);
           adoptCost(estimate);
           estimate.hasDelayedQuery &= estimate.adoptedCost >= MIN_EXCLUDED_COST;
-          // Counting it toward the limit would return another slow node to the query, with a cold
-          // cache.
+          // Counting it toward the limit would return another slow node, with a cold cache.
           if (estimate.hasDelayedQuery) {
-            costs.put(nodeId, scaleCost(nodeId, estimate.adoptedCost));
+            slowIds.add(nodeId);
           }
         });
     estimates.entrySet().stream()
         .filter(entry -> entry.getValue().adoptedCost > 1 && !entry.getValue().hasDelayedQuery)
         .sorted(Comparator.comparingDouble(entry -> -entry.getValue().adoptedCost))
-        .limit(maxStragglerCount)
-        .forEach(
-            entry ->
-                costs.put(entry.getKey(), scaleCost(entry.getKey(), entry.getValue().adoptedCost)));
+        .limit(Math.max(1, nodeCount / NODES_PER_STRAGGLER))
+        .forEach(entry -> slowIds.add(entry.getKey()));
+    SortedMap<Integer, Double> costs = new TreeMap<>();
+    estimates.forEach(
+        (nodeId, estimate) -> {
+          if (slowIds.contains(nodeId)) {
+            costs.put(nodeId, scaleCost(nodeId, estimate.adoptedCost, slowIds));
+          }
+        });
     return costs;
   }
 
-  private double scaleCost(int nodeId, double cost) {
-    double scaledCost = cost >= MIN_EXCLUDED_COST ? cost * EXCLUSION_FACTOR : cost;
+  private double scaleCost(int nodeId, double cost, Set<Integer> slowIds) {
+    boolean isIsolated =
+        slowIds.stream()
+            .mapToInt(slowId -> Math.abs(slowId - nodeId))
+            .allMatch(
+                offset ->
+                    offset == 0 || Math.min(offset, nodeCount - offset) >= MIN_EXCLUSION_DISTANCE);
+    double scaledCost = cost >= MIN_EXCLUDED_COST && isIsolated ? cost * EXCLUSION_FACTOR : cost;
     return nodeId == gatewayNodeId ? Math.min(scaledCost, MAX_GATEWAY_COST) : scaledCost;
   }
 

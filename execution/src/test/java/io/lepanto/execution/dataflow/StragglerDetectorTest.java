@@ -37,10 +37,10 @@ class StragglerDetectorTest {
     runQuery(50, Map.of(7, 10.0));
     assertThat(assignSlices().nodeIds()).hasSize(NODE_COUNT - 1).doesNotContain(7);
 
-    nowNanos += Duration.ofSeconds(30).toNanos();
+    nowNanos += Duration.ofMinutes(2).toNanos();
     assertThat(assignSlices().nodeIds()).doesNotContain(7);
 
-    nowNanos += Duration.ofMinutes(10).toNanos();
+    nowNanos += Duration.ofMinutes(40).toNanos();
     assertThat(detector.getSliceCosts()).isEmpty();
   }
 
@@ -75,8 +75,19 @@ class StragglerDetectorTest {
     detector.excludeNode(20);
     assertThat(assignSlices().nodeIds()).hasSize(NODE_COUNT - 3).doesNotContain(3, 7, 20);
 
-    nowNanos += Duration.ofMinutes(1).toNanos();
+    nowNanos += Duration.ofMinutes(3).toNanos();
     assertThat(detector.getSliceCosts()).containsOnlyKeys(7);
+  }
+
+  @Test
+  void doesNotDoubleTheLoadOfANodeBetweenTwoSlowOnes() {
+    detector.excludeNode(7);
+    detector.excludeNode(9);
+
+    int[] sliceCounts = assignSlices().countSlicesByNode();
+    assertThat(sliceCounts[7]).isLessThanOrEqualTo(8);
+    assertThat(sliceCounts[8]).isLessThanOrEqualTo(26);
+    assertThat(sliceCounts[9]).isBetween(1, 8);
   }
 
   @Test
