@@ -108,7 +108,8 @@ final class RankingWorkload implements Workload {
         .map(
             entry ->
                 new Group(entry.getKey(), entry.getValue().getSum(), entry.getValue().getCount()))
-        .sorted(Comparator.comparingLong(Group::amountSum).reversed().thenComparing(Group::groupId))
+        .sorted(
+            Comparator.comparingLong(Group::amountSum).reversed().thenComparingLong(Group::groupId))
         .limit(RESULT_ROW_COUNT)
         .toList();
   }
