@@ -134,13 +134,12 @@ final class CombinationOracles {
     public void addBatch(PurchaseBatch batch) {
       int[] indexes = new int[batch.getTicketCount()];
       Arrays.setAll(indexes, ticket -> Combinations.computeIndex(batch.getNumbers(ticket)));
-      previousDrawCounts.prefetchGroups(indexes, indexes.length);
+      long[] previousCounts = previousDrawCounts.getValues(indexes, indexes.length);
       for (int ticket = 0; ticket < indexes.length; ticket++) {
-        long previousCount = previousDrawCounts.getValue(indexes[ticket]);
-        if (previousCount > 0) {
+        if (previousCounts[ticket] > 0) {
           int retailerId = batch.getRetailerId(batch.getPurchaseIndex(ticket));
           ticketCounts.addValue(retailerId, 1);
-          previousTicketCounts.addValue(retailerId, previousCount);
+          previousTicketCounts.addValue(retailerId, previousCounts[ticket]);
         }
       }
     }

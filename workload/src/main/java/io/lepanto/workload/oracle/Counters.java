@@ -1,6 +1,7 @@
 package io.lepanto.workload.oracle;
 
 import java.io.IOException;
+import java.lang.ref.Reference;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -82,10 +83,19 @@ final class Counters implements Aggregate {
    * Loads the cache lines of {@code groups[0, count)}. The cache misses of these loads overlap,
    * unlike those of atomic updates.
    */
+  @SuppressWarnings("ReachabilityFenceUsage") // The fence consumes a value, and guards no resource.
   void prefetchGroups(int[] groups, int count) {
+    // The compiler removes even a volatile read if its value is unused.
+    Reference.reachabilityFence(getValues(groups, count));
+  }
+
+  /** Returns the values of {@code groups[0, count)}, with overlapping cache misses. */
+  long[] getValues(int[] groups, int count) {
+    long[] groupValues = new long[count];
     for (int index = 0; index < count; index++) {
-      long _ = values.get(groups[index]); // The compiler does not remove a volatile read.
+      groupValues[index] = getValue(groups[index]);
     }
+    return groupValues;
   }
 
   long getValue(int group) {
