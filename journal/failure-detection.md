@@ -4,7 +4,7 @@
 
 A failover must finish within 200 ms, but a false alarm aborts open transactions and moves load to a neighbour.
 
-All runs below are single runs of `bench draw-night` with 1 GiB heaps and ZGC, on a 32-core machine that other work kept at a load
+Unless a section says otherwise, the runs below are single runs of `bench draw-night` with 1 GiB heaps and ZGC, on a 32-core machine that other work kept at a load
 average of 50 to 150. They show causes, and are not benchmark figures.
 
 ## A killed JVM does not close its connections promptly
@@ -92,6 +92,7 @@ and kept the one on the wrong side, so they are now tried alternately. In a thir
 ## What grows with the node count
 
 `ScalingTest` counts the messages that each node sends in one simulated second. The second with an operation includes the idle traffic.
+These counts predate [heartbeats inside commit messages](#packets-and-wake-ups); the manual has the [current ones](../docs/node-count.md#messages).
 
 | Nodes | Idle, median | Snapshot, maximum | Commit on all fragments, maximum | Failover, median | Failover, maximum | Connections |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -108,3 +109,41 @@ depend on the node count. Three things grew faster than necessary:
 - A distant node stayed down until its next heartbeat after a lost connection: 10 s at 1,000 nodes. It is now asked at once.
 - A starting node rebuilt its placement, which is linear, after each of several changes for each node. The 1,000 nodes had not started after
   226 s of CPU. With publications paced, the whole test takes 180 s.
+
+## Packets and wake-ups
+
+On [one-core machines](one-core-nodes.md), sales and heartbeats took over half of the core, and one packet in and one out cost about 0.5 ms.
+At 59 purchases/s, an idle node's traffic was a third of all its packets. Commits 120e682 and 0667119 made these changes:
+
+- A heartbeat [travels inside a commit message](../docs/replication.md#heartbeats), and needs its own packet only after a gap: 30 ms for a partner.
+- Other nearby nodes hear from a node every 3 s instead of every 200 ms, until a failure makes their verdicts matter.
+- A quiet node ticks less often, and two timers are cancelled when they have nothing left to watch.
+- The terminal client's send buffer has 16,000 bytes instead of 8 KiB, so most purchases are one write.
+- `ResponseAcknowledger` acknowledges a response at once on a seldom used connection, so that Linux keeps delaying the acknowledgements of requests.
+
+The counts are from 16 nodes with TLS, one processor and 512 MiB each, in network namespaces on one bridge with an MTU of 60,000. Each is the
+median node's rate over 15 s, from `/proc/PID/net/dev` and its threads' `status` files. Sales are `bench draw-night --tickets 200000 --rate 944
+--terminals 1875 --warm-up-seconds 36`, after the ramp and before the close. The runs alternate, at a load average of 35 to 130, and all were verified.
+
+| A second, for each node | Idle, before (0627cfc) | After (0667119) | 59 purchases/s, before | After |
+| --- | --- | --- | --- | --- |
+| Packets sent | 244, 243, 237 | 99, 97, 97 | 707, 700, 718 | 465, 475, 473 |
+| Packets received | 245, 243, 233 | 99, 97, 96 | 772, 761, 771 | 526, 528, 536 |
+| Voluntary context switches | 390, 391, 370 | 210, 203, 211 | 1,404, 1,174, 1,075 | 1,025, 934, 1,104 |
+| Involuntary ones | 64, 96, 134 | 67, 53, 6 | 41, 378, 355 | 378, 313, 26 |
+
+An idle node sends 60% fewer packets and wakes 46% less often. A selling node sends 34% fewer. Its wake-ups depend on the machine's other work,
+so their ranges overlap. Between runs with about as many involuntary switches they fell by 13 to 21%. One run of the later commit 0197610 sent 97 and 472 packets.
+
+| One change removed from 0667119 | Packets sent without it | With it |
+| --- | --- | --- |
+| The send buffer; one run | 494 | 465 to 475 |
+| `ResponseAcknowledger`; one run | 472 | 465 to 475 |
+| The same at 12 purchases/s for each node; three alternating runs | 163, 163, 166 | 161, 161, 161 |
+
+So the heartbeats account for about nine tenths of the gain, by subtraction. `ResponseAcknowledger` gains nothing measurable while two nodes exchange
+seven purchases a second, and 0.2 to 0.4 packets a purchase at 1.5 a second. On 256 nodes they exchange 0.5 a second; that case was not counted. The timers were
+not measured apart.
+
+What remains is about 6.3 sent packets for each purchase, beyond the idle rate. The log's threads wake 500 to 560 times a second, before
+and after, which is now half of all wake-ups.
