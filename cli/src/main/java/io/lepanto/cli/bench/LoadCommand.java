@@ -1,6 +1,7 @@
 package io.lepanto.cli.bench;
 
 import io.lepanto.cli.cluster.LocalCluster;
+import io.lepanto.cli.cluster.NodeFiles;
 import io.lepanto.workload.data.Dataset;
 import io.lepanto.workload.data.Part;
 import io.lepanto.workload.load.LoadOptions;
@@ -8,12 +9,9 @@ import io.lepanto.workload.load.Loader;
 import io.lepanto.workload.load.Progress;
 import io.lepanto.workload.sql.Database;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import me.tongfei.progressbar.ProgressBar;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -64,7 +62,7 @@ final class LoadCommand implements Callable<Integer> {
           ownSeconds,
           loadSeconds,
           totalSeconds - loadSeconds,
-          sumSegmentBytes(cluster) / 2.0 / ticketCount,
+          NodeFiles.sumDataFileBytes(cluster) / 2.0 / ticketCount,
           ticketCount / totalSeconds / 1e6,
           ticketCount / seconds / Runtime.getRuntime().availableProcessors() / 1e6,
           Runtime.getRuntime().availableProcessors(),
@@ -99,19 +97,5 @@ final class LoadCommand implements Callable<Integer> {
 
   private static double getCpuSeconds(ProcessHandle process) {
     return process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3;
-  }
-
-  private static long sumSegmentBytes(LocalCluster cluster) throws IOException {
-    long byteCount = 0;
-    for (int nodeId = 0; nodeId < cluster.getNodeCount(); nodeId++) {
-      try (Stream<Path> files = Files.walk(cluster.getDataDirectory(nodeId))) {
-        byteCount +=
-            files
-                .filter(file -> file.toString().endsWith(".dat"))
-                .mapToLong(file -> file.toFile().length())
-                .sum();
-      }
-    }
-    return byteCount;
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.cli.cluster.ClusterSettings;
 import io.lepanto.cli.cluster.LocalCluster;
+import io.lepanto.cli.cluster.NodeFiles;
 import io.lepanto.server.ResourceLimits;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -15,9 +16,7 @@ import java.sql.Connection;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -56,9 +55,12 @@ class RepairTest {
   @Test
   void rebuildsCopyWithDamagedDataFile() throws Exception {
     Path fragment = cluster.getDataDirectory(0).resolve("fragment-0");
-    waitUntil(() -> listFiles(fragment, ".dat").stream().anyMatch(file -> getSize(file) > 1 << 20));
+    waitUntil(
+        () ->
+            NodeFiles.listFiles(fragment, ".dat").stream()
+                .anyMatch(file -> getSize(file) > 1 << 20));
     Path file =
-        listFiles(fragment, ".dat").stream()
+        NodeFiles.listFiles(fragment, ".dat").stream()
             .max(Comparator.comparingLong(RepairTest::getSize))
             .orElseThrow();
     flipByte(file, getSize(file) / 2);
@@ -77,7 +79,8 @@ class RepairTest {
 
   @Test
   void replacesDamagedLog() throws Exception {
-    for (Path file : listFiles(cluster.getDataDirectory(0).resolve("fragment-1"), ".log")) {
+    for (Path file :
+        NodeFiles.listFiles(cluster.getDataDirectory(0).resolve("fragment-1"), ".log")) {
       flipByte(file, 20);
     }
 
@@ -128,12 +131,6 @@ class RepairTest {
   private static void waitUntil(Callable<Boolean> condition) throws Exception {
     while (!condition.call()) {
       Thread.sleep(20);
-    }
-  }
-
-  private static List<Path> listFiles(Path directory, String suffix) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      return paths.filter(path -> path.toString().endsWith(suffix)).toList();
     }
   }
 

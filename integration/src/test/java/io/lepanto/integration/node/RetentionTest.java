@@ -6,14 +6,11 @@ import static io.lepanto.integration.Jdbc.queryValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.cli.cluster.LocalCluster;
+import io.lepanto.cli.cluster.NodeFiles;
 import io.lepanto.integration.Clusters;
-import java.io.File;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,7 +63,8 @@ class RetentionTest {
       executeSql(reader, "COMMIT");
       // Two copies of 90% of the narrow rows and a tenth of the bulk ones, with some overhead.
       double limitBytes = 2 * (0.94 * narrowBytes + 0.11 * BULK_ROW_COUNT * WIDE_VALUE_BYTES);
-      waitUntil(() -> assertThat(measureDataFiles(cluster)).isLessThan((long) limitBytes));
+      waitUntil(
+          () -> assertThat(NodeFiles.sumDataFileBytes(cluster)).isLessThan((long) limitBytes));
       assertThat(queryValue(connection, narrowCount)).isEqualTo("2700000");
       assertThat(
               queryValue(
@@ -74,7 +72,7 @@ class RetentionTest {
           .isEqualTo(Integer.toString(BULK_ROW_COUNT / 10));
 
       executeSql(connection, "DROP TABLE narrow, wide");
-      waitUntil(() -> assertThat(measureDataFiles(cluster)).isLessThan(1_000_000));
+      waitUntil(() -> assertThat(NodeFiles.sumDataFileBytes(cluster)).isLessThan(1_000_000));
     }
   }
 
@@ -88,21 +86,5 @@ class RetentionTest {
 
   private static String formatPayload(String idColumn) {
     return "rpad(%s::text, %d, 'x')::bytea".formatted(idColumn, WIDE_VALUE_BYTES);
-  }
-
-  /** Returns the size of the data files of all nodes, which excludes only their logs. */
-  private static long measureDataFiles(LocalCluster cluster) {
-    return IntStream.range(0, NODE_COUNT)
-        .mapToLong(nodeId -> measureDataFiles(cluster.getDataDirectory(nodeId).toFile()))
-        .sum();
-  }
-
-  /** Unlike {@link Files#walk}, this tolerates files that disappear. */
-  private static long measureDataFiles(File file) {
-    File[] children = file.listFiles();
-    if (children == null) {
-      return file.getName().endsWith(".dat") ? file.length() : 0;
-    }
-    return Arrays.stream(children).mapToLong(RetentionTest::measureDataFiles).sum();
   }
 }
