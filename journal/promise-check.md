@@ -192,6 +192,55 @@ during a large write.
 | Pruned groups, grid routing and reruns without a slow node leave results exact | `TopGroupPruningTest` and `ExchangeTest`, without node failures. The check has no `LIMIT` on groups and too few nodes for the grid, and was not seen to cause a rerun. Reruns were only read. |
 | A keyed read larger than the block cache sees whole transactions | `ColdReadTest` and the model `keyed-read.pml`. |
 
+## After sparse heartbeats and the fan-out policy
+
+A model that wrote none of it read the commits below. It found nothing that loses a write or changes an answer.
+
+| Commits | Finding |
+| --- | --- |
+| 120e682, 0667119: heartbeats | Three defects, below. |
+| 120e682: `concurrentLoadsCommitUnlessTheyShareKey` | As strict about safety, since exactly one load must commit. But it no longer required that the older one wins. `olderLoadWoundsPreparedLoadThatSharesKey` now scripts that order, and fails if the supervisor does not wound. |
+| fa35fc0, 40720b0: fan-out | None. The allowance only delays evictions, and a rollback between the first lock and the others is handled. |
+| 82ed223, 0627cfc: draw night's verifier | None. The ranges of ids still have no gap, and every column is compared, NULL included. Receipts are compared by the nodes' digests, so draw night no longer tests their way back to the client. The oracles' arithmetic was not read. |
+| e2bd1f8, d01d55c, debd31a: admission, slow nodes, chunks | None. |
+
+8aee44b fixes the three defects. Each has a case in `HeartbeatTest` that failed before; no run of this check showed one.
+
+- **Two long timeouts in series.** Nearby nodes began to expect heartbeats only once a neighbour had suspected the silent node. During long
+  transactions that takes 750 ms, and they then waited as long again, so a refusal took over a second. The alert now starts at the short timeout.
+- **An alert that missed a node.** If one neighbour of a silent node was already dead, the other's alert did not reach a node four positions away. That
+  node relied on a heartbeat every 3 s. The report of the silence, which reaches all nodes, now also counts as an alert.
+- **Weaker throttling.** A quiet node adjusted its admission limits three times in a row, and only the first saw any commits. After 100 ms of
+  late commits, queries still had 38% of the CPU; they now have under 20%. A node that throttles keeps its 10 ms ticks. The cost of those wake-ups was not measured.
+
+The simulators passed these new seeds. Their usual clusters have no distant peers and too few fragments for the fan-out policy, so
+`NODE_COUNTS` was edited for the second row.
+
+| Commit | Nodes | First seed | Replication | Transactions |
+| --- | --- | --- | --- | --- |
+| 08cad86 | as usual | 7,000,000 | 4,000 | 4,000 |
+| 0197610 | 10 to 12 | 8,000,000 | 2,000 | 1,000 |
+
+0197610 adds the counter and ranking workloads, a second DDL client and `--burst-clients`. To see what they reach, seed 43 ran with
+log statements in the engine, while three nodes in turn shared one core with ten busy loops. It logged 22,956 relayed remainders, 1,828 tasks that pruned,
+16,510 queries with a node counted as slow, and only 4 reruns without a lagging node.
+
+One machine, 12 to 16 shared cores, heaps of 768 MiB (512 MiB in `PromisesTest`), load averages of up to 110. These are all runs.
+
+| Commit | Nodes | Seed and faults | Transactions | Result |
+| --- | --- | --- | --- | --- |
+| 8aee44b, with the additions | 5 | 41, `kill` and `pause`, 1,000 burst clients | 160,133 | Passed, with 52,210 overload refusals. |
+| The same | 5 | 42, all | 547,023 | Passed. |
+| The same | 7, no warm-up | 43, slow nodes only | 301,342 | Passed. |
+| debd31a, with the additions | `PromisesTest` | 1 to 4 | | Passed. |
+| 0197610 | 10, no warm-up | 44, seven kinds | 160,654 | **Failed:** one 40003 for a fragment with no live copy. All other properties held. |
+| 924ec20 | 5, TLS, no warm-up | 45, all, 1,000 burst clients | 1,333,795 | Passed, with 390,223 overload refusals. |
+
+**The failure of seed 44 is not fixed.** Twelve short pauses on the busy machine preceded the pause of two adjacent nodes. Their neighbours'
+timeouts stood at 345 and 476 ms. A node is down after three timeouts, so the refusals began after 1.3 to 1.5 s. The guarantees list
+this limit. Counting two adjacent silent nodes as down after 750 ms was considered and not built. By arithmetic it would meet the second for timeouts
+of up to about 570 ms instead of 300, and it would fail a running report after a stall that the report now survives.
+
 ## What falls short
 
 - **Latency.** Writes over 200 ms were common, with and without faults. The mix saturates one-core nodes (97% CPU on five
