@@ -10,16 +10,16 @@ import java.util.function.ToDoubleFunction;
 
 /**
  * Finds, in successive progress reports of one running query, the nodes for which the others wait
- * so long that running the query again without them should be faster. A rerun takes about the
- * median node's busy time. See journal/stragglers.md.
+ * so long that running the query again without them should be faster. A rerun takes about the busy
+ * time of the {@linkplain NodeLoad#computeReference reference} node. See journal/stragglers.md.
  */
 final class LagDetector {
-  /** Shares of the time between two reports, for the median node and for a lagging one. */
+  /** Shares of the time between two reports, for the reference node and for a lagging one. */
   private static final double MAX_WAITING_BUSY_SHARE = 0.35;
 
   private static final double MIN_LAGGING_BUSY_SHARE = 0.6;
 
-  /** A lag counts once it exceeds this multiple of the median busy time, and the minimum. */
+  /** A lag counts once it exceeds this multiple of the reference busy time, and the minimum. */
   private static final double LAG_FACTOR = 1.5;
 
   private static final Duration MIN_LAG = Duration.ofSeconds(1);
@@ -51,16 +51,16 @@ final class LagDetector {
                 / intervalNanos;
     List<Integer> laggingIds = List.of();
     if (loads.size() >= StragglerDetector.MIN_NODE_COUNT
-        && NodeLoad.computeMedian(loads, busyShare) <= MAX_WAITING_BUSY_SHARE) {
-      Medians medians =
-          new Medians(
-              NodeLoad.computeMedian(loads, load -> (double) load.busyNanos()),
+        && NodeLoad.computeReference(loads, busyShare) <= MAX_WAITING_BUSY_SHARE) {
+      Baseline baseline =
+          new Baseline(
+              NodeLoad.computeReference(loads, load -> (double) load.busyNanos()),
               NodeLoad.computeMedian(loads, load -> divideBySlices(load.scannedRowCount(), load)),
               NodeLoad.computeMedian(loads, load -> divideBySlices(load.receivedRowCount(), load)));
       laggingIds =
           loads.stream()
               .filter(load -> busyShare.applyAsDouble(load) >= MIN_LAGGING_BUSY_SHARE)
-              .filter(load -> isLagging(load, medians))
+              .filter(load -> isLagging(load, baseline))
               .map(NodeLoad::nodeId)
               .toList();
     }
@@ -69,26 +69,26 @@ final class LagDetector {
     return laggingIds;
   }
 
-  private record Medians(double busyNanos, double scannedPerSlice, double receivedPerSlice) {}
+  private record Baseline(double busyNanos, double scannedPerSlice, double receivedPerSlice) {}
 
-  private boolean isLagging(NodeLoad load, Medians medians) {
+  private boolean isLagging(NodeLoad load, Baseline baseline) {
     int sliceCount = sliceCounts[load.nodeId()];
     if ((double) load.receivedRowCount()
-        > SKEW_FACTOR * medians.receivedPerSlice() * sliceCount + MIN_SKEWED_ROW_COUNT) {
+        > SKEW_FACTOR * baseline.receivedPerSlice() * sliceCount + MIN_SKEWED_ROW_COUNT) {
       return false;
     }
     double busyNanos = (double) load.busyNanos();
     double scannedShare =
-        ((double) load.scannedRowCount() + 1) / (medians.scannedPerSlice() * sliceCount + 1);
+        ((double) load.scannedRowCount() + 1) / (baseline.scannedPerSlice() * sliceCount + 1);
     // The time that its scans still need. One that has not started may have no rows at all.
     double lagNanos = load.scannedRowCount() == 0 ? 0 : busyNanos / scannedShare - busyNanos;
     // Otherwise, the time already lost. The gateway has work of its own, which cannot move.
     if (load.nodeId() != gatewayNodeId) {
       double workShare = Math.max(1, scannedShare) * Math.max(1, (double) sliceCount / SLICE_COUNT);
-      lagNanos = Math.max(lagNanos, busyNanos / workShare - medians.busyNanos());
+      lagNanos = Math.max(lagNanos, busyNanos / workShare - baseline.busyNanos());
     }
     return scannedShare <= SKEW_FACTOR
-        && lagNanos > Math.max((double) MIN_LAG.toNanos(), LAG_FACTOR * medians.busyNanos());
+        && lagNanos > Math.max((double) MIN_LAG.toNanos(), LAG_FACTOR * baseline.busyNanos());
   }
 
   private double divideBySlices(long count, NodeLoad load) {

@@ -23,6 +23,20 @@ public record NodeLoad(
     long receivedRowCount,
     long busyNanos) {
 
+  private static final int REFERENCE_RANK = 8;
+
+  /**
+   * Returns the {@code value} against which a node counts as slow: the eighth highest of {@code
+   * loads}, or their median if that is higher. Among hundreds of nodes, some always take several
+   * times as long as the median, and a query without them would wait for the next ones.
+   */
+  static double computeReference(List<NodeLoad> loads, ToDoubleFunction<NodeLoad> value) {
+    return loads.stream()
+        .mapToDouble(value)
+        .sorted()
+        .toArray()[Math.max(loads.size() / 2, loads.size() - REFERENCE_RANK)];
+  }
+
   /** Returns the median {@code value} of {@code loads}, which must not be empty. */
   static double computeMedian(List<NodeLoad> loads, ToDoubleFunction<NodeLoad> value) {
     return loads.stream().mapToDouble(value).sorted().toArray()[loads.size() / 2];

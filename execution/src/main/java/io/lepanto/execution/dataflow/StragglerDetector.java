@@ -17,15 +17,15 @@ import java.util.TreeMap;
  * Learns from a gateway's queries which nodes are slow, so that later queries give them fewer
  * slices. Tasks run in lockstep, so the slowest node decides a query's time. Thread-safe.
  *
- * <p>A node's cost is its busy time for each slice, relative to the median node's. An estimate
- * follows long queries more than short ones, and returns towards 1 while nothing is measured, so a
- * node without slices is tried again. See journal/stragglers.md.
+ * <p>A node's cost is its busy time for each slice, relative to {@link NodeLoad#computeReference}.
+ * An estimate follows long queries more than short ones, and returns towards 1 while nothing is
+ * measured, so a node without slices is tried again. See journal/stragglers.md.
  */
 final class StragglerDetector {
   /** The median of fewer nodes says little, and their neighbours have little room for more. */
   static final int MIN_NODE_COUNT = 6;
 
-  private static final Duration MIN_MEDIAN_BUSY_TIME = Duration.ofMillis(10);
+  private static final Duration MIN_REFERENCE_BUSY_TIME = Duration.ofMillis(10);
 
   /** A sample of this length counts as much as all earlier ones. */
   private static final Duration HALF_WEIGHT_BUSY_TIME = Duration.ofMillis(250);
@@ -91,16 +91,16 @@ final class StragglerDetector {
     if (samples.size() < MIN_NODE_COUNT) {
       return;
     }
-    double medianSliceNanos =
-        NodeLoad.computeMedian(
+    double referenceSliceNanos =
+        NodeLoad.computeReference(
             samples, load -> (double) load.busyNanos() / sliceCounts[load.nodeId()]);
-    if (medianSliceNanos * SLICE_COUNT < (double) MIN_MEDIAN_BUSY_TIME.toNanos()) {
+    if (referenceSliceNanos * SLICE_COUNT < (double) MIN_REFERENCE_BUSY_TIME.toNanos()) {
       return;
     }
     for (NodeLoad load : samples) {
-      double expectedNanos = medianSliceNanos * sliceCounts[load.nodeId()];
+      double expectedNanos = referenceSliceNanos * sliceCounts[load.nodeId()];
       double cost = Math.clamp((double) load.busyNanos() / expectedNanos, 1, MAX_SAMPLE_COST);
-      double nanos = medianSliceNanos * SLICE_COUNT * cost;
+      double nanos = referenceSliceNanos * SLICE_COUNT * cost;
       double weight =
           Math.min(MAX_SAMPLE_WEIGHT, nanos / (nanos + (double) HALF_WEIGHT_BUSY_TIME.toNanos()));
       Estimate estimate = estimates.computeIfAbsent(load.nodeId(), _ -> new Estimate());

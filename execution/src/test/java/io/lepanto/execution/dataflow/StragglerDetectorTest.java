@@ -91,6 +91,13 @@ class StragglerDetectorTest {
   }
 
   @Test
+  void relievesNoNodeIfManyOthersAreNearlyAsSlow() {
+    runQuery(1000, Map.of(1, 3.0, 5, 3.0, 9, 3.0, 13, 4.0, 17, 3.0, 21, 3.0, 25, 3.0, 29, 3.0));
+
+    assertThat(detector.getSliceCosts()).isEmpty();
+  }
+
+  @Test
   void ignoresAPauseInAShortQuery() {
     runQuery(2, Map.of(7, 100.0));
     runQuery(30, Map.of(7, 2.5));
