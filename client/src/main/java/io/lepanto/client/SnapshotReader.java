@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotReader implements AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
+  /** A long query may use up the recovery timeout in one attempt that was making progress. */
+  private static final int MIN_RETRY_COUNT = 3;
+
   private final ClusterEndpoints endpoints;
   private final Duration probeTimeout;
   private final Duration recoveryTimeout;
@@ -26,8 +29,9 @@ public final class SnapshotReader implements AutoCloseable {
   /**
    * Connects to node {@code nodeIndex}. The first query takes the snapshot.
    *
-   * @param probeTimeout how long the gateway may leave a probe unanswered
-   * @param recoveryTimeout how long after a query's first failure it may still be repeated
+   * @param probeTimeout how long the gateway may leave a probe unanswered, at first
+   * @param recoveryTimeout how long after a query's first failure it may still be repeated, beyond
+   *     three times
    */
   public SnapshotReader(
       ClusterEndpoints endpoints, int nodeIndex, Duration probeTimeout, Duration recoveryTimeout)
@@ -61,7 +65,7 @@ public final class SnapshotReader implements AutoCloseable {
           deadlineNanos = System.nanoTime() + recoveryTimeout.toNanos();
         }
         if (ErrorClass.classifyError(error) == ErrorClass.REJECTION
-            || System.nanoTime() - deadlineNanos >= 0) {
+            || (failureCount >= MIN_RETRY_COUNT && System.nanoTime() - deadlineNanos >= 0)) {
           throw error;
         }
         if (failureCount > 0) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class SnapshotReaderTest extends ProxiedServerTest {
@@ -43,6 +44,29 @@ class SnapshotReaderTest extends ProxiedServerTest {
               SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("22012"));
       assertThat(reader.getResumeCount()).isZero();
     }
+  }
+
+  @Test
+  void repeatsAQueryThreeTimesEvenAfterTheRecoveryTimeout() throws Exception {
+    AtomicInteger attemptCount = new AtomicInteger();
+    ConnectionTask<Long> failingQuery =
+        _ -> {
+          throw new SQLException("attempt " + attemptCount.incrementAndGet(), "08006");
+        };
+    try (SnapshotReader reader =
+        new SnapshotReader(endpoints, 0, Duration.ofMinutes(1), Duration.ZERO)) {
+      assertThatThrownBy(() -> reader.runQuery(failingQuery)).hasMessage("attempt 4");
+    }
+  }
+
+  @Test
+  void extendsTheProbeTimeoutWithTheRunTimeUpToALimit() {
+    Duration minTimeout = Duration.ofMillis(300);
+    assertThat(ProbedConnection.computeProbeTimeout(minTimeout, Duration.ZERO)).hasMillis(300);
+    assertThat(ProbedConnection.computeProbeTimeout(minTimeout, Duration.ofSeconds(10)))
+        .hasMillis(1300);
+    assertThat(ProbedConnection.computeProbeTimeout(minTimeout, Duration.ofHours(1)))
+        .hasMillis(3000);
   }
 
   private SnapshotReader openReader() throws SQLException {
