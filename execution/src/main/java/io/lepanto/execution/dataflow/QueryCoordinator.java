@@ -158,7 +158,11 @@ public final class QueryCoordinator {
         profile.addSlowNodes(sliceCosts.keySet(), assignment, lagRerunCount);
         return new QueryResult(summary.writtenRowCount(), profile);
       } catch (DatabaseException failure) {
-        if (!isNodeFailure(failure, usage, placement)) {
+        // A damaged copy gives up its role. Damage in an input, such as a backup file, is
+        // permanent.
+        boolean isCopyDamaged =
+            failure.getSqlState() == SqlState.DATA_CORRUPTED && inputs.isEmpty();
+        if (!isCopyDamaged && !isNodeFailure(failure, usage, placement)) {
           throw failure;
         }
         long nowNanos = environment.clock().getNanos();
