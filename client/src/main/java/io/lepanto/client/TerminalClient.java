@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class TerminalClient implements AutoCloseable {
   private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int OUTAGE_BACKOFF_DIVISOR = 4;
+  private static final long MAX_OUTAGE_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final long FIRST_OVERLOAD_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
   private static final int MAX_DOUBLINGS = 6;
   private static final long BUSY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -247,6 +250,17 @@ public final class TerminalClient implements AutoCloseable {
     }
   }
 
+  /**
+   * Grows linearly, so that the retries stay dense through a failover of about 100 ms. In a longer
+   * outage it follows {@code refusedNanos}, or the waiting terminals would overload the other
+   * nodes.
+   */
+  static long computeBackoffLimitNanos(int attemptCount, long refusedNanos) {
+    return refusedNanos < OUTAGE_NANOS
+        ? Math.min(MAX_BACKOFF_NANOS, 2 * FIRST_BACKOFF_NANOS * attemptCount)
+        : Math.min(MAX_OUTAGE_BACKOFF_NANOS, refusedNanos / OUTAGE_BACKOFF_DIVISOR);
+  }
+
   private static boolean needsConnection(ConnectionSlot slot) {
     return !slot.isConnected() && !slot.isClosed();
   }
@@ -384,10 +398,10 @@ public final class TerminalClient implements AutoCloseable {
       return ThreadLocalRandom.current().nextLong(limitNanos / 2, limitNanos);
     }
 
-    /** Grows linearly, so that the retries stay dense through a failover of about 100 ms. */
     private long chooseBackoffNanos() {
-      long limitNanos = Math.min(MAX_BACKOFF_NANOS, 2 * FIRST_BACKOFF_NANOS * attemptCount);
-      return ThreadLocalRandom.current().nextLong(limitNanos);
+      long refusedNanos = nodeFinder == null ? 0 : System.nanoTime() - startNanos;
+      return ThreadLocalRandom.current()
+          .nextLong(computeBackoffLimitNanos(attemptCount, refusedNanos));
     }
   }
 }

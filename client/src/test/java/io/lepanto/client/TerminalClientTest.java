@@ -55,6 +55,17 @@ class TerminalClientTest extends ProxiedServerTest {
   }
 
   @Test
+  void retriesDenselyThroughAFailoverAndSparselyThroughAnOutage() {
+    long millisecondNanos = Duration.ofMillis(1).toNanos();
+    assertThat(TerminalClient.computeBackoffLimitNanos(10, 100 * millisecondNanos))
+        .isEqualTo(20 * millisecondNanos);
+    assertThat(TerminalClient.computeBackoffLimitNanos(50, 2_000 * millisecondNanos))
+        .isEqualTo(500 * millisecondNanos);
+    assertThat(TerminalClient.computeBackoffLimitNanos(70, 25_000 * millisecondNanos))
+        .isEqualTo(4_000 * millisecondNanos);
+  }
+
+  @Test
   void commitsWithOneAttemptOnHealthyNodes() throws Exception {
     try (TerminalClient client = TerminalClient.openClient(endpoints, 0, NEVER_HEDGING)) {
       assertThat(client.runTransaction(new Order(_ -> VALID_INSERT)))
