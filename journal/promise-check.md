@@ -202,7 +202,8 @@ A model that wrote none of it read the commits below. It found nothing that lose
 | 120e682: `concurrentLoadsCommitUnlessTheyShareKey` | As strict about safety, since exactly one load must commit. But it no longer required that the older one wins. `olderLoadWoundsPreparedLoadThatSharesKey` now scripts that order, and fails if the supervisor does not wound. |
 | fa35fc0, 40720b0: fan-out | None. The allowance only delays evictions, and a rollback between the first lock and the others is handled. |
 | 82ed223, 0627cfc: draw night's verifier | None. The ranges of ids still have no gap, and every column is compared, NULL included. Receipts are compared by the nodes' digests, so draw night no longer tests their way back to the client. The oracles' arithmetic was not read. |
-| e2bd1f8, d01d55c, debd31a: admission, slow nodes, chunks | None. |
+| e2bd1f8, d01d55c, debd31a, dba35eb, b59424b: admission, slow nodes, chunks | None. |
+| 2cb64bf, 8e4f008: the client's probes and backoff; 9880113: two tests' file listing | None. |
 
 8aee44b fixes the three defects. Each has a case in `HeartbeatTest` that failed before; no run of this check showed one.
 
@@ -235,6 +236,14 @@ One machine, 12 to 16 shared cores, heaps of 768 MiB (512 MiB in `PromisesTest`)
 | debd31a, with the additions | `PromisesTest` | 1 to 4 | | Passed. |
 | 0197610 | 10, no warm-up | 44, seven kinds | 160,654 | **Failed:** one 40003 for a fragment with no live copy. All other properties held. |
 | 924ec20 | 5, TLS, no warm-up | 45, all, 1,000 burst clients | 1,333,795 | Passed, with 390,223 overload refusals. |
+| 2cb64bf | 5 | 46, all | 703,427 | **Failed:** one XX001. All other properties held. |
+| 2cb64bf | 7, TLS, no warm-up | 47, all, 1,000 burst clients | 783,991 | Passed, with 255,989 overload refusals. |
+| 5af556e, with the fix | 5 | 46, all | 678,897 | Passed, but no read met damage. |
+| 5af556e | 3, no warm-up | 48, `damaged_disk` twelve times | 757,225 | Passed. Running nodes found damage twice. |
+
+**A scan of a damaged file** (fixed in 5af556e). Damage stayed latent for five minutes, until the final read met it. The copy gave up its role
+12 ms later, but the client got XX001, which it takes for permanent. Only keyed requests were repeated. A dataflow now treats damage as a node
+failure, unless it reads an input, whose own damage must be reported. The evidence is `DamagedScanTest`, which failed before.
 
 **The failure of seed 44 is not fixed.** Twelve short pauses on the busy machine preceded the pause of two adjacent nodes. Their neighbours'
 timeouts stood at 345 and 476 ms. A node is down after three timeouts, so the refusals began after 1.3 to 1.5 s. The guarantees list
