@@ -40,7 +40,7 @@ unloading, to shorten remark pauses of 40 to 90 ms on one-core machines, had tur
 with no query running. The limits stayed at their floors, and a report had not finished after three minutes.
 
 **Neither change protects sales from a bulk load.** With both, at 200 million tickets, the report keeps the p99 at 33 to 42 ms, but a
-load of about 9 million tickets a second still takes it to 200 to 406 ms ([figures](../docs/benchmarks.md#draw-night-at-full-rate)). Its chunks
+load of about 9 million tickets a second still takes it to 200 to 406 ms ([current figures](../docs/benchmarks.md#beside-sales)). Its chunks
 pass through the same log and event loop as purchases, and their rate is not under the controller. The own gain of the mean,
 of the common pause and of the thread priorities was not isolated.
 
@@ -71,4 +71,19 @@ on each, 940 purchases/s and 1,875 terminals, one run each. Without sales the re
 
 The controller now holds purchases near their latency without a report, but that latency is itself far over the target on these
 machines. The first row's cores were 35 to 48% idle with queries at 7 to 9%, so the report pays for delays that it did not cause.
-Not tried: a base that follows the delay measured while no query runs. [One-core nodes](one-core-nodes.md) continues this.
+[One-core nodes](one-core-nodes.md) continues this.
+
+## The usual commit time
+
+Warm reports under sales on 64 such machines, unverified, one run each unless two are given:
+
+| Variant | Report |
+| --- | --- |
+| The fixed target | 32, 34 s |
+| Rate floors of 400 MB/s | 29 s |
+| Those, and no limit on CPU time | 19 s, with a p99 of up to 171 ms and a maximum of 541 ms |
+| A CPU floor of 50%, in periods of 10 ms | 22 s |
+| Commits are late only above twice their usual time without other work; with [larger chunks](exchange.md#chunk-size-on-one-core) | 25 s |
+
+The last was chosen, because a higher floor would also apply to machines on which the fixed target works. Its gain without the larger chunks was not measured. The usual time is capped
+at eight times the minimum, so that an overload does not become the norm.

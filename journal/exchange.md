@@ -157,3 +157,25 @@ to a fifth of the transfer, and to about a second of start and end. The run with
 slow links; one run cannot show it.
 
 A first benchmark run gave only 47%. The only setting that differed was straggler avoidance, which we suspect of having made the shares uneven. The benchmark now switches it off.
+
+## Chunk size on one core
+
+A packet capture on 64 one-core machines showed that a chunk was a single page of 33 KB, and cost 4.8 packets each way. These are the report's five queries with the most exchange, under sales,
+in two series with one run each:
+
+| Variant | Time |
+| --- | --- |
+| Adaptive chunks of up to 64 KiB | 18.4 s |
+| Fixed at 64 KiB | 14.7 s |
+| The same, with more bytes that need no credit | 15.9 s |
+| Fixed at 256 KiB, with a budget of 512 KiB | 13.3 s |
+| Fixed at 256 KiB, with more bytes that need no credit | 11.8 s |
+| Second series: adaptive up to 256 KiB | 18.4 s |
+| The same, with a sender's open offers limited to one budget of bytes (chosen) | 13.5 s |
+| That limit, and at least 128 or 250 KiB | 14.6 s; 15.0 s, with a purchase of 623 ms |
+| Twice that limit, and at least 128 KiB | 19.3 s |
+
+Fixed large chunks would bring incast back on slow links. With the chosen variant the mean chunk is 60 to 75 KB. It did not help all-to-all traffic on 256 machines without sales:
+8.4 MB/s, against 9.4 before on other machines.
+
+Fewer chunks also made more streams short enough for the grid. A test then showed that a node holds the relayed remainders of its whole row at once, outside its budget. Their size is now limited to fit.

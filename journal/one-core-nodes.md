@@ -62,14 +62,14 @@ machines had a result time of 159 s, a p99 of 126 ms and a maximum of 1.7 s.
 ## 256 machines
 
 The 256 fastest of 290 machines were chosen by a 20 s probe, because two or three of every hundred lose a quarter of their time to
-their host. The [figures](../docs/benchmarks.md#one-core-machines) are in the manual. What broke:
+their host. What broke:
 
 | Symptom | Cause | Change |
 | --- | --- | --- |
-| Four processes' `GRANT` batches aborted each other for a minute. | Each locks the catalog on all 256 fragments, and a client's retry has a new priority. | The workload grants once. **The engine is unchanged.** |
+| Four processes' `GRANT` batches aborted each other for a minute. | Each locks the catalog on all 256 fragments, and a client's retry has a new priority. | The workload grants once. The engine was [changed later](contended-fan-out.md). |
 | Terminals took two minutes to start. | One thread generated a draw to find its winners. | It uses all cores. |
 | The cluster was rarely wholly in sync under sales. | There were 43 needless failovers in 3.5 minutes. | A run waits only for the node that it hit. |
-| The result time was 175 s, with 4 s of query CPU time on the median node. | See below. | Open. |
+| The result time was 175 s, with 4 s of query CPU time on the median node. | See below. | [See the next section.](#six-nights-on-256-machines) |
 
 A query's busy time has a long tail, and its slowest node is another one each time: for `retailer_sales` the median was 0.56 s and
 the maximum 7 s. A machine that is twice as slow for a while spends twice as much on its sales, and has nothing left. Reads from
@@ -89,10 +89,30 @@ Reports under full sales, one each and in this order, so later ones had warmer c
 Shifting from a third of the nodes made their neighbours read cold copies, and look slow in turn. The floors were left alone: their
 own gain was not isolated, and they would change the figures of larger nodes.
 
+## Six nights on 256 machines
+
+That first night had a result time of 175 s, a second report of 126 s, a p99 of 95 ms and a maximum of 667 ms; the report took 37 s without sales. Since then,
+nodes send [fewer packets](failure-detection.md#packets-and-wake-ups), [throttle only for delays that queries cause](admission-control.md#the-usual-commit-time) and
+send [larger chunks](exchange.md#chunk-size-on-one-core). The data also moved off the loop devices, except on machines that lose power. The
+[result](../docs/benchmarks.md#one-core-machines) of all four together, on other machines, was 129 s. What broke next:
+
+| Symptom | Cause | Change, and its own gain |
+| --- | --- | --- |
+| The second report took 119 s, and the median node read about 0.5 GB from disk in it. | Some node always looked slow, and each exclusion moved slices onto cold copies. | [The eighth busiest node](stragglers.md#on-one-core-machines) is the reference: 107 and 121 s cold, 76 and 58 s warm. Not timed alternately. |
+| A report failed with 08006, 3.5 minutes after a power loss elsewhere. | Three gateways in turn missed a probe of 300 ms, and the restarts of one query used up the 60 s for recovery. The client's own machine may have caused the misses: later it was losing 41% of its time to its host. | The probe's timeout grows with the run time, up to 3 s, and a query gets at least three retries. The next two nights never changed gateway. |
+| With three pairs of adjacent nodes down, the median purchase went from 10 to 43 ms on one selling machine, and to 80 ms over all four. | Some 5,000 waiting terminals each retried about ten times a second, which is three times the normal load. | The delay follows the time for which a purchase has been refused: 21 ms on that machine, in one run without the first one's rebuilds and restarts. |
+| A `count(*)` failed with 40001 while those pairs returned. | A write that was in doubt at its snapshot had since been resolved. | None. A retry succeeds. |
+
+Samples of each node's CPU time show where the 107 s go. Sales take 45% of the median core, and the cold report adds 15 s of CPU time, against about 7 s on 16 nodes. We attribute the
+difference to 255 streams for each exchange, larger broadcasts and reruns, but have not measured them apart. The median node ends each full scan in 6 to 10 s, and then waits as long again
+for five to ten machines. If those are 1.7 times as slow, sales take 75% of their core, and 25 s of work in the rest takes 100 s. The goal of 20 s is below even the floor for equal machines, 27 s.
+
+Choosing machines beforehand hardly works. The worst of 64 in a night, with a third of its time lost to its host, had ranked second in a probe of computing speed ten minutes earlier. A probe with packets and syncs found
+that machine, but said little about the others.
+
 ## What should be tried next
 
-1. Fewer packets for each purchase. It takes about 7.4 in and as many out on each node, where 4.5 carry data. Every point of CPU
-   that sales give up is a large share of what a slow node has left.
-2. Throttle a node only for delays that it causes. Today a slow backup also throttles its primary.
-3. A smaller default heap on 4 GiB, so that the report's 0.9 GB stay in the page cache.
-4. Let a node take single slices from its neighbour during a query, instead of running the query again.
+1. Let a node take single slices from its neighbour during a query, instead of running the query again.
+2. Give slow nodes smaller exchange partitions without moving their scans, which would leave every cache warm.
+3. Throttle a node only for its own delays. A slow backup still throttles its primary.
+4. Let a terminal give up at once on a fragment that is known to be down. Today its later purchases wait behind the refused one.

@@ -53,3 +53,24 @@ Eight local nodes with 900 MB, 100 million tickets, no sales. A script stops and
 - A busy loop at a lower priority, meant to slow one node, had no visible effect. We did not find out why.
 
 A slow gateway keeps one slice and the root of the tree. A write waits for its slowest primary.
+
+## On one-core machines
+
+Draw night under sales. The rows of one size ran in this order on the same machines, whose speed drifts, so small differences mean nothing.
+
+| Nodes | Policy | Result time, s | Second report, s |
+| --- | --- | --- | --- |
+| 16 | One slow node in 32; estimates halve in two minutes | 30; with a dead node 40 | 12; with a dead node 40 |
+| 16 | Nodes that have delayed a query are excluded besides that one | 40, 35, 39 | 27, 25, 29 |
+| 16 | Also, estimates halve in eight minutes, and slow nodes under four positions apart keep a share | 35, 44, 58 | 22, 15, 33 |
+| 256 | The same | 129 | 119 |
+| 256 | Also, the reference is the eighth busiest node instead of the median | 107, 121 | 76, 58 |
+
+Only the last change shows a gain in time. The others rest on traces of each node's disk reads:
+
+- In the second report of 40 s, a node that had been excluded came back and read cold data for 22 s, with no rerun. Most likely another slow node had taken the only place.
+- In the second row, excluded nodes returned after about 40 s, in the middle of the second report and with cold caches. Once, two of them were two positions apart, and the node between read twice its share.
+- The 58 s ran just after 70 more machines had been started.
+
+On 64 machines the first policy gained nothing warm (27 to 40 s, against 25 to 34 s without it), and the one cold pair was 76 against 67 s. The final policy has not been compared with none.
+It stays on, since one or two machines in a hundred lose a third to half of their time to their host.

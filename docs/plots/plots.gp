@@ -16,8 +16,8 @@ set yrange [0:*]
 # One row and two points for each run. The lines join the means.
 set output 'scaling.svg'
 set logscale x 2
-set xrange [12:680]
-set xtics (16, 32, 64, 128, 256, 512)
+set xrange [12:340]
+set xtics (16, 32, 64, 128, 256)
 set xlabel 'One-core machines, with 78 million tickets each'
 set ylabel 'Seconds'
 plot 'scaling.csv' using 'nodes':'cold_seconds' linetype 1 title 'Result time, cold', \
