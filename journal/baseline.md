@@ -70,7 +70,7 @@ A first comparison, with 200 million tickets, did not alternate. In the first ru
 
 ## The peers
 
-The manual has the runs at 79c77fb. They differ from the earlier ones below by more than any change of ours explains, because the unchanged peers
+The manual has the runs at 79c77fb. Much of their difference from the earlier ones below comes from the machine, because the unchanged peers
 moved too. DuckDB's warm report took about 45% longer, and PostgreSQL's rate of purchases fell by about a third. To fit a quiet period of 20 minutes, both
 comparisons ran at once on different cores. That was a mistake: the runs that overlapped most were the slowest of both transaction systems.
 
@@ -109,4 +109,14 @@ first three runs to 45 in the second of 79c77fb, and to over 70 in the last pair
 | Server CPU for each at 30,000/s, µs | 148, 146, 149 | 152, 150, 148 |
 
 The old commit did not repeat its own figures either, and a purchase's CPU time at 30,000/s is the same within 3%. But the new commit's p99 at that rate was far
-worse in the first two pairs. That rate is near saturation, where a small cost makes a long queue. These runs neither show nor exclude a regression.
+worse in the first two pairs. That rate is near saturation, where a small cost makes a long queue.
+
+Five more pairs ran at a load average of 43 to 72, where neither commit held 30,000/s:
+
+| Offered 30,000/s | 033253c | 79c77fb |
+| --- | --- | --- |
+| Achieved, a second | 27,214; 24,808; 27,098; 29,492; 27,697 | 23,980; 25,838; 27,459; 25,460; 27,164 |
+| Server CPU for each, µs | 158, 151, 153, 151, 146 | 173, 153, 143, 160, 157 |
+
+The new commit's medians are 4 to 5% worse, and lie within the old one's ranges. So a regression of a few percent is possible but not shown.
+An idle machine would settle it.
