@@ -176,6 +176,7 @@ in two series with one run each:
 | Twice that limit, and at least 128 KiB | 19.3 s |
 
 Fixed large chunks would bring incast back on slow links. With the chosen variant the mean chunk is 60 to 75 KB. It did not help all-to-all traffic on 256 machines without sales:
-8.4 MB/s, against 9.4 before on other machines.
+8.4 MB/s, against 9.4 before on other machines. Incast did not return: on 16 local nodes with links of 24 Mbit/s, all-to-all reached 84% of one flow with 6 retransmits,
+against 74% and 11,060 with a window for each sender.
 
 Fewer chunks also made more streams short enough for the grid. A test then showed that a node holds the relayed remainders of its whole row at once, outside its budget. Their size is now limited to fit.
