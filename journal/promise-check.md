@@ -250,12 +250,22 @@ timeouts stood at 345 and 476 ms. A node is down after three timeouts, so the re
 this limit. Counting two adjacent silent nodes as down after 750 ms was considered and not built. By arithmetic it would meet the second for timeouts
 of up to about 570 ms instead of 300, and it would fail a running report after a stall that the report now survives.
 
+Sixteen one-core machines with TLS and a six-core client. Availability and refusals were not judged.
+
+| Commit | Faults | Transactions | Result |
+| --- | --- | --- | --- |
+| 8e4f008 | Power loss of node i, then of node i + 1 with its disk erased; four partitions (one node, one way, two halves, one link), two of them while those nodes returned; a pause; a stalled disk; power loss of all at once | 269,672 | Passed. |
+| 8e4f008, 300 burst clients | Ten busy loops on one node; two adjacent nodes cut off; power loss of the overloaded gateway | 232,622 | Passed, with 7,066 overload refusals. |
+
+The counts include failed logins. Only 63 rankings committed in the two runs. The warm-up took 40 to 73 s after the power loss of all,
+so fragments served again 55 to 79 s after the restart. Earlier commits took the 16 to 29 s below.
+
 ## What falls short
 
 - **Latency.** Writes over 200 ms were common, with and without faults. The mix saturates one-core nodes (97% CPU on five
   of them at about 230 transactions a second), and JIT compilers took about half of a node's CPU time in its first minute.
   These runs say nothing in favour of the 200 ms target.
-- **Restart time.** After a power loss of all 16 machines, sales resumed after 16 to 29 s. Most of that is the JVM's start
+- **Restart time.** After a power loss of all 16 machines, sales resumed after 16 to 29 s, and at 8e4f008 after 55 to 79 s. Most of that is the JVM's start
   and the warm-up.
 - **Small data.** No table exceeds half a million rows, so rebuilds take seconds, and long rebuilds and spills are untested.
 - **Clock jumps.** The design allows a query to see the later of two unrelated transactions but not the earlier, just after
