@@ -15,7 +15,11 @@
     <module>replication</module>
     <module>transaction</module>
     <module>sql</module>
-    <module>execution</module>
+    <module>operator</module>
+    <module>catalog</module>
+    <module>keyed</module>
+    <module>dataflow</module>
+    <module>session</module>
     <module>server</module>
     <module>client</module>
     <module>workload</module>
@@ -69,7 +73,27 @@
       </dependency>
       <dependency>
         <groupId>io.lepanto</groupId>
-        <artifactId>lepanto-execution</artifactId>
+        <artifactId>lepanto-operator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lepanto</groupId>
+        <artifactId>lepanto-catalog</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lepanto</groupId>
+        <artifactId>lepanto-keyed</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lepanto</groupId>
+        <artifactId>lepanto-dataflow</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lepanto</groupId>
+        <artifactId>lepanto-session</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

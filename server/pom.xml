@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.lepanto</groupId>
-      <artifactId>lepanto-execution</artifactId>
+      <artifactId>lepanto-session</artifactId>
     </dependency>
     <dependency>
       <groupId>com.ongres.scram</groupId>

@@ -32,7 +32,11 @@ class ArchitectureTest {
             "replication",
             "transaction",
             "sql",
-            "execution",
+            "operator",
+            "catalog",
+            "keyed",
+            "dataflow",
+            "session",
             "server",
             "client",
             "workload")) {
@@ -51,6 +55,16 @@ class ArchitectureTest {
         .mayOnlyAccessLayers("common", "storage", "rpc")
         .whereLayer("transaction")
         .mayOnlyAccessLayers("common", "storage", "rpc", "replication")
+        .whereLayer("operator")
+        .mayOnlyAccessLayers("common", "sql")
+        .whereLayer("catalog")
+        .mayOnlyBeAccessedByLayers("keyed", "dataflow", "session", "server")
+        .whereLayer("keyed")
+        .mayOnlyBeAccessedByLayers("session", "server")
+        .whereLayer("dataflow")
+        .mayOnlyBeAccessedByLayers("session", "server")
+        .whereLayer("session")
+        .mayOnlyBeAccessedByLayers("server")
         .whereLayer("server")
         .mayNotBeAccessedByAnyLayer()
         // The oracle must share no code with the engine.
@@ -72,7 +86,6 @@ class ArchitectureTest {
             resideInAPackage("io.lepanto.transaction.."))
         .check(CLASSES);
     slices().matching("io.lepanto.sql.(*)..").should().beFreeOfCycles().check(CLASSES);
-    slices().matching("io.lepanto.execution.(*)..").should().beFreeOfCycles().check(CLASSES);
     slices().matching("io.lepanto.common.(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 

@@ -1,17 +1,17 @@
 package io.lepanto.server;
 
+import io.lepanto.catalog.monitor.LatencyHistogram;
 import io.lepanto.common.io.AdmissionController;
 import io.lepanto.common.io.LocalDisk;
 import io.lepanto.common.io.RateLimiter;
-import io.lepanto.execution.dataflow.QueryCoordinator;
-import io.lepanto.execution.monitor.LatencyHistogram;
-import io.lepanto.execution.session.SessionManager;
-import io.lepanto.execution.session.SessionMetrics;
+import io.lepanto.dataflow.QueryCoordinator;
 import io.lepanto.replication.Placement;
 import io.lepanto.replication.PlacementMap;
 import io.lepanto.replication.ReplicaStatus;
 import io.lepanto.replication.ReplicationService;
 import io.lepanto.rpc.netty.NettyNetwork;
+import io.lepanto.session.SessionManager;
+import io.lepanto.session.SessionMetrics;
 import io.lepanto.storage.StoreMetrics;
 import io.lepanto.transaction.TransactionService;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;

@@ -1,7 +1,7 @@
 package io.lepanto.server;
 
-import io.lepanto.execution.session.SessionManager;
 import io.lepanto.server.pgwire.LoopbackClient;
+import io.lepanto.session.SessionManager;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package io.lepanto.cli.backup;
 
 import io.lepanto.client.ClusterEndpoints;
 import io.lepanto.client.ProbedConnection;
-import io.lepanto.execution.backup.BackupProcedure;
+import io.lepanto.session.backup.BackupProcedure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

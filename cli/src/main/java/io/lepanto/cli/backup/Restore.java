@@ -1,10 +1,10 @@
 package io.lepanto.cli.backup;
 
+import io.lepanto.catalog.RestoreGuard;
 import io.lepanto.client.ClusterEndpoints;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.execution.backup.BackupProcedure;
-import io.lepanto.execution.backup.DataFileReader;
-import io.lepanto.execution.catalog.RestoreGuard;
+import io.lepanto.session.backup.BackupProcedure;
+import io.lepanto.session.backup.DataFileReader;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

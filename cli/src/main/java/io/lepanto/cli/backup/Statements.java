@@ -1,6 +1,6 @@
 package io.lepanto.cli.backup;
 
-import io.lepanto.execution.backup.BackupProcedure;
+import io.lepanto.session.backup.BackupProcedure;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;

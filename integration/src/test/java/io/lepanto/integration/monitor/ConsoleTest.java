@@ -5,12 +5,12 @@ import static io.lepanto.integration.Jdbc.queryValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import io.lepanto.catalog.monitor.ClusterReport;
+import io.lepanto.catalog.monitor.LatencyHistogram;
+import io.lepanto.catalog.monitor.NodeSample;
+import io.lepanto.catalog.monitor.QueryStatus;
+import io.lepanto.catalog.monitor.QueryStatus.TaskStatus;
 import io.lepanto.cli.cluster.LocalCluster;
-import io.lepanto.execution.monitor.ClusterReport;
-import io.lepanto.execution.monitor.LatencyHistogram;
-import io.lepanto.execution.monitor.NodeSample;
-import io.lepanto.execution.monitor.QueryStatus;
-import io.lepanto.execution.monitor.QueryStatus.TaskStatus;
 import io.lepanto.integration.Clusters;
 import io.lepanto.integration.Conditions;
 import io.lepanto.integration.SharedServers;

@@ -7,7 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.gson.Gson;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
-import io.lepanto.execution.monitor.ClusterReport;
+import io.lepanto.catalog.monitor.ClusterReport;
 import io.lepanto.server.security.LoginService;
 import io.lepanto.sql.security.Principal;
 import java.io.ByteArrayOutputStream;

@@ -1,10 +1,10 @@
 package io.lepanto.server.console;
 
-import io.lepanto.execution.monitor.ClusterReport;
-import io.lepanto.execution.monitor.LatencyHistogram;
-import io.lepanto.execution.monitor.NodeSample;
-import io.lepanto.execution.monitor.QueryStatus;
-import io.lepanto.execution.monitor.QueryStatus.TaskStatus;
+import io.lepanto.catalog.monitor.ClusterReport;
+import io.lepanto.catalog.monitor.LatencyHistogram;
+import io.lepanto.catalog.monitor.NodeSample;
+import io.lepanto.catalog.monitor.QueryStatus;
+import io.lepanto.catalog.monitor.QueryStatus.TaskStatus;
 import io.lepanto.replication.ReplicaStatus;
 import io.lepanto.replication.ReplicaStatus.Role;
 import java.util.ArrayList;

@@ -1,14 +1,14 @@
 package io.lepanto.server.monitor;
 
+import io.lepanto.catalog.monitor.NodeInspector;
+import io.lepanto.catalog.monitor.NodeSample;
+import io.lepanto.catalog.monitor.QueryStatus;
+import io.lepanto.catalog.monitor.SessionStatus;
 import io.lepanto.common.io.NodeEnvironment;
-import io.lepanto.execution.dataflow.NodeLoad;
-import io.lepanto.execution.dataflow.QueryCoordinator;
-import io.lepanto.execution.dataflow.RunningQuery;
-import io.lepanto.execution.monitor.NodeInspector;
-import io.lepanto.execution.monitor.NodeSample;
-import io.lepanto.execution.monitor.QueryStatus;
-import io.lepanto.execution.monitor.SessionStatus;
-import io.lepanto.execution.session.SessionManager;
+import io.lepanto.dataflow.NodeLoad;
+import io.lepanto.dataflow.QueryCoordinator;
+import io.lepanto.dataflow.RunningQuery;
+import io.lepanto.session.SessionManager;
 import io.lepanto.storage.TableSize;
 import io.lepanto.transaction.LockStatus;
 import io.lepanto.transaction.protocol.Futures;

@@ -1,12 +1,12 @@
 package io.lepanto.server.monitor;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.lepanto.catalog.monitor.LatencyHistogram;
+import io.lepanto.catalog.monitor.NodeSample;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.io.RateLimiter;
-import io.lepanto.execution.monitor.LatencyHistogram;
-import io.lepanto.execution.monitor.NodeSample;
-import io.lepanto.execution.session.SessionManager;
 import io.lepanto.replication.ReplicationService;
+import io.lepanto.session.SessionManager;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.concurrent.Executors;

@@ -1,8 +1,8 @@
 package io.lepanto.server.pgwire;
 
-import io.lepanto.execution.session.SessionManager;
 import io.lepanto.rpc.security.TlsContexts;
 import io.lepanto.server.security.Authenticator;
+import io.lepanto.session.SessionManager;
 import io.netty.channel.EventLoopGroup;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,8 @@ package io.lepanto.server.pgwire;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.execution.session.Formats;
-import io.lepanto.execution.session.Request;
+import io.lepanto.session.Formats;
+import io.lepanto.session.Request;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.charset.StandardCharsets;

@@ -1,11 +1,11 @@
 package io.lepanto.server.pgwire;
 
 import io.lepanto.common.io.ThreadPriority;
-import io.lepanto.execution.session.SessionManager;
 import io.lepanto.rpc.netty.NettyRuntime;
 import io.lepanto.rpc.security.LoginGate;
 import io.lepanto.rpc.security.TlsContexts;
 import io.lepanto.server.security.Authenticator;
+import io.lepanto.session.SessionManager;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

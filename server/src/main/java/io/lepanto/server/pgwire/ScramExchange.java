@@ -2,10 +2,10 @@ package io.lepanto.server.pgwire;
 
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
+import io.lepanto.catalog.security.ScramVerifier;
+import io.lepanto.catalog.security.SessionRole;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.execution.security.ScramVerifier;
-import io.lepanto.execution.security.SessionRole;
 import io.lepanto.server.security.Authenticator;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;

@@ -1,11 +1,11 @@
 package io.lepanto.server.pgwire;
 
 import io.lepanto.common.error.DatabaseException;
-import io.lepanto.execution.session.ClientConnection;
-import io.lepanto.execution.session.OverloadRefusal;
-import io.lepanto.execution.session.Request;
-import io.lepanto.execution.session.Session;
-import io.lepanto.execution.session.response.Response;
+import io.lepanto.session.ClientConnection;
+import io.lepanto.session.OverloadRefusal;
+import io.lepanto.session.Request;
+import io.lepanto.session.Session;
+import io.lepanto.session.response.Response;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;

@@ -1,14 +1,14 @@
 package io.lepanto.server.pgwire;
 
+import io.lepanto.catalog.security.ScramVerifier;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.execution.security.ScramVerifier;
-import io.lepanto.execution.session.StartupParameters;
-import io.lepanto.execution.session.response.CancelKey;
 import io.lepanto.rpc.security.LoginGate;
 import io.lepanto.rpc.security.TlsContexts;
 import io.lepanto.server.security.Authenticator;
+import io.lepanto.session.StartupParameters;
+import io.lepanto.session.response.CancelKey;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;

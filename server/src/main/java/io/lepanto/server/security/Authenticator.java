@@ -3,9 +3,9 @@ package io.lepanto.server.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
-import io.lepanto.execution.catalog.CatalogCache;
-import io.lepanto.execution.security.ScramVerifier;
-import io.lepanto.execution.security.SessionRole;
+import io.lepanto.catalog.CatalogCache;
+import io.lepanto.catalog.security.ScramVerifier;
+import io.lepanto.catalog.security.SessionRole;
 import io.lepanto.sql.security.AccessPolicy;
 import io.lepanto.sql.security.Principal;
 import io.lepanto.sql.security.RoleDescriptor;

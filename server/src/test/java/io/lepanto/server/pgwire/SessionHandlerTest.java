@@ -3,8 +3,8 @@ package io.lepanto.server.pgwire;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lepanto.execution.session.OverloadRefusal;
-import io.lepanto.execution.session.SessionMetrics;
+import io.lepanto.session.OverloadRefusal;
+import io.lepanto.session.SessionMetrics;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;

@@ -2,7 +2,7 @@ package io.lepanto.server.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lepanto.execution.session.response.Response;
+import io.lepanto.session.response.Response;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,0 +1,48 @@
+package io.lepanto.catalog;
+
+import io.lepanto.common.table.TableSchema;
+import io.lepanto.common.type.ByteString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What {@link CatalogProcedures} can do at a fragment. */
+public sealed interface CatalogRequest {
+  /**
+   * Returns as {@link Rows} the first {@code maxCount} rows whose name is after {@code lastName}.
+   */
+  record ReadRows(String lastName, int maxCount) implements CatalogRequest {
+    static final ReadRows ALL = new ReadRows("", Integer.MAX_VALUE);
+  }
+
+  /** Returns the version of one row as {@link Version}. */
+  record ReadVersion(String name) implements CatalogRequest {}
+
+  /** Advances the id counter, and returns its previous value as {@link FirstId}. */
+  record AllocateIds(int count) implements CatalogRequest {}
+
+  /** Share-locks the rows of {@code relations}, and checks their versions. */
+  record LockRelations(List<RelationVersion> relations) implements CatalogRequest {}
+
+  /** Replaces rows, and creates and alters physical tables. */
+  record Define(
+      List<RowChange> changes,
+      List<RelationVersion> dependencies,
+      List<TableSchema> createdTables,
+      List<TableSchema> alteredTables)
+      implements CatalogRequest {}
+
+  record DropTables(List<Long> tableIds) implements CatalogRequest {}
+
+  /** A compare-and-set of one row. Null means that the row is absent. */
+  record RowChange(String name, @Nullable Long expectedVersion, @Nullable Row newRow) {}
+
+  /** The content of a row of {@link CatalogTable}. */
+  record Row(String name, long version, ByteString definition) {}
+
+  record Rows(List<Row> rows) {}
+
+  /** {@code value} is null if the row is absent. */
+  record Version(@Nullable Long value) {}
+
+  record FirstId(long id) {}
+}

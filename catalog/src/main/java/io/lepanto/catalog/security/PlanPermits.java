@@ -1,0 +1,44 @@
+package io.lepanto.catalog.security;
+
+import io.lepanto.sql.security.AccessPolicy;
+import io.lepanto.sql.security.Requirement;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The privileges that a cached plan needs, and the roles that are known to have them, so that a
+ * repeated execution costs one lookup. Thread-safe.
+ */
+public final class PlanPermits {
+  private record Permits(AccessPolicy policy, Set<SessionRole> roles) {}
+
+  private final List<Requirement> requirements;
+  private volatile Permits permits = new Permits(AccessPolicy.EMPTY, ConcurrentHashMap.newKeySet());
+
+  public PlanPermits(List<Requirement> requirements) {
+    this.requirements = requirements;
+  }
+
+  public boolean isPermitted(AccessPolicy policy, SessionRole role) {
+    Permits current = permits;
+    if (!current.policy().equals(policy)) {
+      current = new Permits(policy, ConcurrentHashMap.newKeySet());
+      permits = current;
+    }
+    Set<SessionRole> roles = current.roles();
+    if (roles.contains(role)) {
+      return true;
+    }
+    if (policy.findUnmetRequirement(role.id(), requirements).isPresent()) {
+      return false;
+    }
+    roles.add(role);
+    return true;
+  }
+
+  /** Fails with 42501 unless {@link #isPermitted}. */
+  public void checkPermitted(AccessPolicy policy, SessionRole role) {
+    policy.checkRequirements(role.id(), requirements);
+  }
+}

@@ -1,0 +1,73 @@
+package io.lepanto.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lepanto.common.type.ByteString;
+import io.lepanto.common.type.TypeKind;
+import io.lepanto.operator.function.FunctionRegistry;
+import io.lepanto.sql.analyzer.Analyzer;
+import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
+import io.lepanto.sql.ast.DefinitionStatement;
+import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.parser.Parser;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+/** Existing data directories hold these bytes. If a test fails, add a format version. */
+final class RelationCodecTest {
+  private static final String DEFINITIONS =
+      """
+      CREATE TABLE t (a int PRIMARY KEY CHECK (a > 0), b numeric(5, 2) DEFAULT 1, UNIQUE (a, b));
+      CREATE VIEW v AS SELECT a FROM t
+      """;
+  private static final String STORED_BYTES =
+      """
+      0100010274020102010401010000010102000102010001020100010401010261010106010100000000010102
+      6201010a0a04000101023100010c745f706b65790102010112745f615f636865636b010a61203e2030010201
+      0104010001020101027404010401040101000001010200010401000102010201000104010102610101060101
+      000000000101026201010a0a040001010231000112745f615f625f6b65790100010001000102010276060102
+      01010261010106010100010000011e53454c45435420612046524f4d20740102010102740401020100
+      """;
+
+  @Test
+  void keepsStoredFormat() {
+    StringBuilder actualBytes = new StringBuilder();
+    for (Relation relation : defineRelations()) {
+      ByteString definition = RelationCodec.encodeRelation(relation);
+      assertThat(RelationCodec.decodeRelation(definition)).isEqualTo(relation);
+      actualBytes.append(HexFormat.of().formatHex(definition.getBytes()));
+    }
+    assertThat(actualBytes.toString()).isEqualToIgnoringWhitespace(STORED_BYTES);
+  }
+
+  @Test
+  void keepsOrdinalsOfTypes() {
+    assertThat(List.of(TypeKind.values()).toString())
+        .startsWith(
+            "[UNKNOWN, BOOLEAN, SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE, TEXT, VARCHAR,"
+                + " CHAR, BYTEA, UUID, DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL, ARRAY");
+  }
+
+  @Test
+  void rejectsUnknownFormatVersion() {
+    assertThatThrownBy(() -> RelationCodec.decodeRelation(ByteString.wrap(new byte[] {2})))
+        .hasMessageContaining("formatVersion=2");
+  }
+
+  private static List<Relation> defineRelations() {
+    Analyzer analyzer = new Analyzer(FunctionRegistry.getSignatures());
+    AtomicLong lastId = new AtomicLong();
+    CatalogSnapshot catalog = CatalogSnapshot.EMPTY;
+    for (var statement : Parser.parseStatements(DEFINITIONS)) {
+      AnalyzedDefinition definition =
+          analyzer.analyzeDefinition(
+              (DefinitionStatement) statement, catalog, lastId::incrementAndGet);
+      catalog = catalog.applyChanges(definition.changes());
+    }
+    return new ArrayList<>(catalog.listUserRelations());
+  }
+}

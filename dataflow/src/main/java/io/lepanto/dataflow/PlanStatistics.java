@@ -1,0 +1,47 @@
+package io.lepanto.dataflow;
+
+import io.lepanto.dataflow.NodeStatistics.Counter;
+import io.lepanto.dataflow.NodeStatistics.Summary;
+import io.lepanto.sql.plan.Plan;
+import io.lepanto.sql.plan.PlanNode;
+import java.util.IdentityHashMap;
+import java.util.List;
+
+/** The statistics of every node of a plan, in one task. Thread-safe. */
+final class PlanStatistics {
+  private final List<PlanNode> nodes;
+  private final IdentityHashMap<PlanNode, NodeStatistics> statisticsByNode =
+      new IdentityHashMap<>();
+
+  PlanStatistics(Plan plan) {
+    nodes = PlanNodes.listNodes(plan);
+  }
+
+  synchronized NodeStatistics getStatistics(PlanNode node) {
+    return statisticsByNode.computeIfAbsent(node, _ -> new NodeStatistics());
+  }
+
+  /** Returns the values so far, as the summary of the task on {@code nodeId}. */
+  TaskSummary summarize(
+      int nodeId, long writtenRowCount, long peakMemoryBytes, long busyNanos, boolean hasEnded) {
+    List<NodeStatistics> statistics = nodes.stream().map(this::getStatistics).toList();
+    List<Summary> summaries = statistics.stream().map(NodeStatistics::summarize).toList();
+    long completeCount = statistics.stream().filter(NodeStatistics::isComplete).count();
+    NodeLoad load =
+        new NodeLoad(
+            nodeId,
+            hasEnded ? 1 : (double) completeCount / nodes.size(),
+            sumCounter(summaries, Counter.SCANNED_ROWS),
+            sumCounter(summaries, Counter.READ_BYTES),
+            sumCounter(summaries, Counter.EXCHANGED_BYTES),
+            sumCounter(summaries, Counter.SPILLED_BYTES),
+            peakMemoryBytes,
+            sumCounter(summaries, Counter.RECEIVED_ROWS),
+            busyNanos);
+    return new TaskSummary(writtenRowCount, summaries, List.of(load));
+  }
+
+  private static long sumCounter(List<Summary> summaries, Counter counter) {
+    return summaries.stream().mapToLong(summary -> summary.getSum(counter)).sum();
+  }
+}

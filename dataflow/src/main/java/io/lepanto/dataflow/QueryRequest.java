@@ -1,0 +1,29 @@
+package io.lepanto.dataflow;
+
+import io.lepanto.catalog.RelationVersion;
+import io.lepanto.operator.function.StatementContext;
+import io.lepanto.sql.plan.Plan;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement to run as a dataflow.
+ *
+ * @param relations what the plan assumes of the catalog
+ * @param returnsRows false for a write without RETURNING, whose root is the Write node
+ * @param target the only fragment that the statement may write, or null for all
+ */
+public record QueryRequest(
+    Plan plan,
+    StatementContext context,
+    List<RelationVersion> relations,
+    QueryOptions options,
+    boolean returnsRows,
+    @Nullable TargetFragment target) {
+  /**
+   * The fragment of all rows of a statement that scans no table.
+   *
+   * @param endsTransaction whether no statement follows in the transaction
+   */
+  public record TargetFragment(int fragmentId, boolean endsTransaction) {}
+}

@@ -1,0 +1,224 @@
+package io.lepanto.dataflow;
+
+import io.lepanto.catalog.RelationVersion;
+import io.lepanto.common.table.ColumnConstraint;
+import io.lepanto.common.table.ScanConstraint;
+import io.lepanto.common.table.TableSchema;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.dataflow.Distribution.Fixed;
+import io.lepanto.dataflow.Distribution.Hashed;
+import io.lepanto.dataflow.NodeStatistics.Counter;
+import io.lepanto.operator.BatchConsumer;
+import io.lepanto.operator.Columns;
+import io.lepanto.operator.RowSource;
+import io.lepanto.operator.expression.ScanConstraints;
+import io.lepanto.operator.filter.RuntimeFilter;
+import io.lepanto.operator.memory.MemoryReservation;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.PlanNode.Scan;
+import io.lepanto.storage.Morsel;
+import io.lepanto.storage.ReadView;
+import io.lepanto.storage.ScanCursor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Scans the slices that a task owns, all through one view of each fragment. */
+final class ScanExecutor implements AutoCloseable {
+  /** Below this many rows for each driver, starting another costs more than it saves. */
+  private static final int MIN_ROWS_PER_DRIVER = 4 * RowBatch.TARGET_ROW_COUNT;
+
+  /** A block of numbers, and the vectors that a pipeline makes of it. */
+  private static final int COLUMN_BUFFER_BYTES = 256 << 10;
+
+  private record FragmentMorsel(ReadView view, Morsel morsel) {}
+
+  /**
+   * What a scan reads before any runtime filter is known.
+   *
+   * @param sliceMasks this node's slices, by fragment
+   */
+  private record ScanPlan(
+      ScanConstraint constraint, Map<Integer, Integer> sliceMasks, List<FragmentMorsel> morsels) {}
+
+  private final TaskState task;
+  private final WorkAssignment assignment;
+  private final List<Integer> localFragmentIds;
+  private final Map<Integer, ReadView> views = new HashMap<>();
+  private final IdentityHashMap<Scan, ScanPlan> scanPlans = new IdentityHashMap<>();
+
+  /** Whether every task reads a replicated table, or only the owner of the first fragment. */
+  private final boolean replicatesScans;
+
+  ScanExecutor(TaskState task) {
+    this.task = task;
+    assignment = task.getAssignment();
+    localFragmentIds = assignment.getFragmentIds(task.getNodeId());
+    // With a volatile function, the nodes would compute different rows from their copies.
+    replicatesScans =
+        !assignment.getFragmentIds(assignment.gatewayNodeId()).isEmpty()
+            && !PlanNodes.isVolatile(task.getRequest().plan());
+  }
+
+  /** Fails if a table or view has changed since the statement was planned. */
+  void checkRelations() {
+    List<RelationVersion> relations = task.getRequest().relations();
+    if (relations.isEmpty() || localFragmentIds.isEmpty()) {
+      return;
+    }
+    ReadView view = getView(localFragmentIds.getFirst());
+    for (RelationVersion relation : relations) {
+      relation.checkVersion(CatalogVersions.readVersion(view, relation.name()));
+    }
+  }
+
+  /** Returns an upper bound on the rows of this node's largest scan under {@code root}. */
+  long countLargestScan(PlanNode root) {
+    return PlanNodes.listNodes(root).stream()
+        .mapToLong(node -> node instanceof Scan scan ? countRows(planScan(scan).morsels()) : 0)
+        .max()
+        .orElseThrow();
+  }
+
+  DistributedRows scanTable(Scan scan, List<ScanFilter> offers) {
+    Distribution stored = Distribution.deriveForScan(scan);
+    ScanPlan plan = planScan(scan);
+    List<ColumnConstraint> constraints = new ArrayList<>(plan.constraint().columns());
+    List<ScanDriver.KeyFilter> keyFilters = new ArrayList<>();
+    for (ScanFilter offer : offers) {
+      boolean isPartitionedOnKey = stored instanceof Hashed hashed && hashed.isOn(offer.columns());
+      RuntimeFilter filter =
+          offer.factory().createFilter(isPartitionedOnKey, countRows(plan.morsels()));
+      if (filter != null) {
+        int[] keyColumns = Columns.findIndexes(scan.tableColumns(), offer.columns());
+        keyFilters.add(new ScanDriver.KeyFilter(keyColumns, filter));
+        for (int keyIndex = 0; keyIndex < keyColumns.length; keyIndex++) {
+          constraints.add(filter.getConstraint(keyIndex, keyColumns[keyIndex]));
+        }
+      }
+    }
+    List<FragmentMorsel> morsels =
+        keyFilters.isEmpty()
+            ? plan.morsels()
+            : listMorsels(scan, plan.sliceMasks(), new ScanConstraint(constraints));
+    return new DistributedRows(
+        scan.columns(),
+        createSource(scan, keyFilters, morsels),
+        stored == Fixed.REPLICATED && !replicatesScans ? Fixed.ARBITRARY : stored);
+  }
+
+  @Override
+  public void close() {
+    views.values().forEach(ReadView::close);
+  }
+
+  private RowSource createSource(
+      Scan scan, List<ScanDriver.KeyFilter> keyFilters, List<FragmentMorsel> morsels) {
+    TaskContext context = task.getContext();
+    NodeStatistics statistics = task.getStatistics(scan);
+    ScanDriver.Specification specification =
+        new ScanDriver.Specification(
+            scan,
+            keyFilters,
+            task.getStatementContext(),
+            statistics,
+            task.getOptions().measuresTime());
+    int driverCount =
+        (int)
+            Math.min(
+                context.getDriverCount(), Math.ceilDiv(countRows(morsels), MIN_ROWS_PER_DRIVER));
+    AtomicInteger nextMorselIndex = new AtomicInteger();
+    return consumers ->
+        context.runDrivers(
+            driverCount,
+            _ -> {
+              MemoryReservation buffers = context.getMemoryAccount().createReservation();
+              buffers.forceReserve(COLUMN_BUFFER_BYTES * (scan.columns().size() + 1L));
+              BatchConsumer consumer = consumers.get();
+              ScanDriver driver = new ScanDriver(specification, context, consumer);
+              IdentityHashMap<ReadView, ScanCursor> cursors = new IdentityHashMap<>();
+              int index;
+              while (!consumer.isSatisfied()
+                  && (index = nextMorselIndex.getAndIncrement()) < morsels.size()) {
+                FragmentMorsel next = morsels.get(index);
+                driver.scanMorsel(
+                    cursors.computeIfAbsent(next.view(), ReadView::createCursor), next.morsel());
+              }
+              buffers.close();
+              consumer.finish();
+              for (ScanCursor cursor : cursors.values()) {
+                statistics.addCount(Counter.READ_BYTES, cursor.getBytesRead());
+              }
+            });
+  }
+
+  private ScanPlan planScan(Scan scan) {
+    return scanPlans.computeIfAbsent(scan, this::createScanPlan);
+  }
+
+  private ScanPlan createScanPlan(Scan scan) {
+    TableSchema schema = scan.table().schema();
+    ScanConstraint constraint = ScanConstraints.derive(scan, task.getStatementContext());
+    SortedMap<Integer, Integer> neededSlices =
+        schema.isReplicated()
+            ? new TreeMap<>(Map.of(chooseReplicaFragment(), 1))
+            : SlicePruner.findSlices(schema, constraint, assignment.getFragmentCount());
+    Map<Integer, Integer> localSlices = new TreeMap<>();
+    neededSlices.forEach(
+        (fragmentId, sliceMask) -> {
+          task.checkAvailable(fragmentId);
+          int ownedMask = assignment.getSliceMask(fragmentId, task.getNodeId());
+          if (schema.isReplicated() && replicatesScans) {
+            localSlices.put(fragmentId, sliceMask);
+          } else if ((sliceMask & ownedMask) != 0) {
+            localSlices.put(fragmentId, sliceMask & ownedMask);
+          }
+        });
+    GatewayLink gateway = task.getGateway();
+    if (gateway != null) {
+      gateway.getTransaction().recordScan(schema.tableId(), constraint, neededSlices.keySet());
+    }
+    return new ScanPlan(constraint, localSlices, listMorsels(scan, localSlices, constraint));
+  }
+
+  /** Returns the fragment whose copy of a replicated table is read. */
+  private int chooseReplicaFragment() {
+    if (replicatesScans) {
+      return localFragmentIds.getFirst();
+    }
+    int fragmentId = 0;
+    while (fragmentId < assignment.getFragmentCount() - 1
+        && assignment.unavailableFragmentIds().contains(fragmentId)) {
+      fragmentId++;
+    }
+    return fragmentId;
+  }
+
+  private List<FragmentMorsel> listMorsels(
+      Scan scan, Map<Integer, Integer> sliceMasks, ScanConstraint constraint) {
+    List<FragmentMorsel> morsels = new ArrayList<>();
+    sliceMasks.forEach(
+        (fragmentId, sliceMask) -> {
+          ReadView view = getView(fragmentId);
+          for (Morsel morsel :
+              view.planScan(scan.table().schema().tableId(), sliceMask, constraint)) {
+            morsels.add(new FragmentMorsel(view, morsel));
+          }
+        });
+    return morsels;
+  }
+
+  private ReadView getView(int fragmentId) {
+    return views.computeIfAbsent(
+        fragmentId, _ -> task.getFragmentAccess().openReadView(task.getTransaction(), fragmentId));
+  }
+
+  private static long countRows(List<FragmentMorsel> morsels) {
+    return morsels.stream().mapToLong(entry -> entry.morsel().getRowCount()).sum();
+  }
+}

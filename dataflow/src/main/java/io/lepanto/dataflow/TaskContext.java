@@ -1,0 +1,156 @@
+package io.lepanto.dataflow;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.Pacer;
+import io.lepanto.operator.OperatorContext;
+import io.lepanto.operator.memory.MemoryAccount;
+import io.lepanto.operator.memory.SpillSpace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+
+/**
+ * The drivers and resources of one task. Drivers are virtual threads. They are stopped by {@link
+ * #abort} and never by an interrupt, which would close any file channel that they are reading.
+ */
+final class TaskContext implements OperatorContext, AutoCloseable {
+  private record BackgroundDriver(CompletableFuture<Void> completion, Runnable stopAction) {}
+
+  private final Pacer pacer;
+  private final QueryQueue.Entry queueEntry;
+  private final int driverCount;
+  private final MemoryAccount memoryAccount;
+  private final SpillDirectories spillDirectories;
+  private final OperatorProfiler profiler;
+  private final Runnable pauseAction = this::awaitTurn;
+  private final List<BackgroundDriver> backgroundDrivers = new ArrayList<>();
+  private final CompletableFuture<DatabaseException> failure = new CompletableFuture<>();
+
+  TaskContext(
+      Pacer pacer,
+      QueryQueue.Entry queueEntry,
+      int driverCount,
+      MemoryAccount memoryAccount,
+      SpillDirectories spillDirectories,
+      OperatorProfiler profiler) {
+    this.pacer = pacer;
+    this.queueEntry = queueEntry;
+    this.driverCount = driverCount;
+    this.memoryAccount = memoryAccount;
+    this.spillDirectories = spillDirectories;
+    this.profiler = profiler;
+  }
+
+  /** Makes every driver fail at its next checkpoint or wait. Only the first cause is kept. */
+  void abort(Throwable cause) {
+    failure.complete(convertFailure(cause));
+  }
+
+  static DatabaseException convertFailure(Throwable cause) {
+    return cause instanceof StackOverflowError
+        ? new DatabaseException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
+        : DatabaseException.fromThrowable(cause);
+  }
+
+  OperatorProfiler getProfiler() {
+    return profiler;
+  }
+
+  /** Runs the walk of the plan on this thread, and returns once no driver is left. */
+  void runRootDriver(Runnable body) {
+    throwIfAborted();
+    profiler.runAsDriver(profiler.getCurrentOperator(), () -> runDriver(body));
+    backgroundDrivers.forEach(driver -> driver.stopAction().run());
+    backgroundDrivers.forEach(driver -> driver.completion().join());
+    throwIfAborted();
+  }
+
+  /**
+   * Starts a driver that runs beside the walk of the plan, which alone may call this. A failure
+   * aborts the task, and does not show in the returned future.
+   *
+   * @param stopAction makes the driver end if the walk ends first
+   */
+  CompletableFuture<Void> startBackgroundDriver(Runnable body, Runnable stopAction) {
+    backgroundDrivers.removeIf(driver -> driver.completion().isDone());
+    backgroundDrivers.add(new BackgroundDriver(startDriver(body), stopAction));
+    return backgroundDrivers.getLast().completion();
+  }
+
+  /** Runs {@code listener} when the task is aborted, or now if it has been. */
+  void addAbortListener(Consumer<DatabaseException> listener) {
+    failure.thenAccept(listener);
+  }
+
+  void throwIfAborted() {
+    if (failure.isDone()) {
+      throw failure.join();
+    }
+  }
+
+  @Override
+  public int getDriverCount() {
+    return driverCount;
+  }
+
+  @Override
+  public void runDrivers(int count, IntConsumer body) {
+    CompletableFuture<?>[] drivers = new CompletableFuture<?>[Math.max(0, count - 1)];
+    for (int index = 1; index < count; index++) {
+      int driverIndex = index;
+      drivers[index - 1] = startDriver(() -> body.accept(driverIndex));
+    }
+    if (count > 0) {
+      runDriver(() -> body.accept(0));
+    }
+    profiler.runWait(CompletableFuture.allOf(drivers)::join);
+    throwIfAborted();
+  }
+
+  @Override
+  public void checkpoint() {
+    throwIfAborted();
+    profiler.runPause(pauseAction);
+  }
+
+  @Override
+  public MemoryAccount getMemoryAccount() {
+    return memoryAccount;
+  }
+
+  @Override
+  public SpillSpace getSpillSpace() {
+    return profiler.getCurrentOperator().getSpillSpace(spillDirectories::createSpace);
+  }
+
+  @Override
+  public void close() {
+    queueEntry.close();
+    memoryAccount.close();
+    spillDirectories.close();
+  }
+
+  private void awaitTurn() {
+    if (!queueEntry.tryStartBatch()) {
+      profiler.runWait(() -> queueEntry.awaitTurn(this::throwIfAborted));
+    }
+    pacer.pauseIfDue();
+  }
+
+  private CompletableFuture<Void> startDriver(Runnable body) {
+    NodeStatistics operator = profiler.getCurrentOperator();
+    return CompletableFuture.runAsync(
+        () -> profiler.runAsDriver(operator, () -> runDriver(body)), Thread::startVirtualThread);
+  }
+
+  private void runDriver(Runnable body) {
+    try {
+      body.run();
+    } catch (RuntimeException | Error cause) {
+      abort(cause);
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package io.lepanto.dataflow;
+
+import io.lepanto.dataflow.TaskMessages.TaskDescriptor;
+import io.lepanto.dataflow.exchange.Exchange;
+import io.lepanto.dataflow.exchange.QueryChannels;
+import io.lepanto.operator.BatchConsumer;
+import io.lepanto.operator.BatchSink;
+import io.lepanto.operator.RowSource;
+import io.lepanto.operator.function.StatementContext;
+import io.lepanto.replication.PlacementMap;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.transaction.FragmentAccess;
+import io.lepanto.transaction.TransactionHandle;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What the executors of one task share. Only the thread that walks the plan modifies it. */
+final class TaskState {
+  private final int nodeId;
+  private final TaskDescriptor descriptor;
+  private final TaskContext context;
+  private final FragmentAccess fragments;
+  private final PlacementMap placementMap;
+  private final @Nullable GatewayLink gateway;
+  private final Exchange exchange;
+  private final Redistributor redistributor;
+  private final PlanStatistics statistics;
+  private StatementContext statementContext;
+
+  /**
+   * Creates the state of a task.
+   *
+   * @param gateway the connection to the session, or null on every other node
+   */
+  TaskState(
+      int nodeId,
+      TaskDescriptor descriptor,
+      TaskContext context,
+      PlanStatistics statistics,
+      QueryChannels channels,
+      FragmentAccess fragments,
+      PlacementMap placementMap,
+      @Nullable GatewayLink gateway) {
+    this.nodeId = nodeId;
+    this.descriptor = descriptor;
+    this.context = context;
+    this.statistics = statistics;
+    this.fragments = fragments;
+    this.placementMap = placementMap;
+    this.gateway = gateway;
+    WorkAssignment assignment = descriptor.assignment();
+    exchange = new Exchange(channels, context, assignment.sliceOwners());
+    redistributor = new Redistributor(context, exchange, nodeId, assignment.gatewayNodeId());
+    statementContext = descriptor.request().context();
+  }
+
+  int getNodeId() {
+    return nodeId;
+  }
+
+  QueryRequest getRequest() {
+    return descriptor.request();
+  }
+
+  QueryOptions getOptions() {
+    return descriptor.request().options();
+  }
+
+  WorkAssignment getAssignment() {
+    return descriptor.assignment();
+  }
+
+  /** Returns the transaction of a query that touches tables. */
+  TransactionHandle getTransaction() {
+    return Objects.requireNonNull(descriptor.transaction());
+  }
+
+  /** Fails with 57P03 if the query has no copy of a fragment. */
+  void checkAvailable(int fragmentId) {
+    if (getAssignment().unavailableFragmentIds().contains(fragmentId)) {
+      throw placementMap.getPlacement().createUnavailableError(fragmentId);
+    }
+  }
+
+  TaskContext getContext() {
+    return context;
+  }
+
+  FragmentAccess getFragmentAccess() {
+    return fragments;
+  }
+
+  @Nullable GatewayLink getGateway() {
+    return gateway;
+  }
+
+  Exchange getExchange() {
+    return exchange;
+  }
+
+  Redistributor getRedistributor() {
+    return redistributor;
+  }
+
+  StatementContext getStatementContext() {
+    return statementContext;
+  }
+
+  /** Appends the value of an init plan to the parameters. */
+  void addParameter(@Nullable Object value) {
+    List<@Nullable Object> parameters = new ArrayList<>(statementContext.parameters());
+    parameters.add(value);
+    statementContext = statementContext.withParameters(parameters);
+  }
+
+  RowSource getGatewayInput(String name) {
+    return gateway == null ? RowSource.EMPTY : gateway.getInput(name);
+  }
+
+  /** Returns a consumer of the query's result, which has rows only on the gateway. */
+  BatchConsumer createResultConsumer() {
+    return new BatchSink(
+        gateway == null
+            ? _ -> {}
+            : batch -> context.getProfiler().runWait(() -> gateway.putResult(batch)));
+  }
+
+  NodeStatistics getStatistics(PlanNode node) {
+    return statistics.getStatistics(node);
+  }
+
+  /** Returns what this task has done so far. Any thread may call it. */
+  TaskSummary summarize(long writtenRowCount, boolean hasEnded) {
+    return statistics.summarize(
+        nodeId,
+        writtenRowCount,
+        context.getMemoryAccount().getPeakBytes(),
+        context.getProfiler().getBusyNanos(),
+        hasEnded);
+  }
+}

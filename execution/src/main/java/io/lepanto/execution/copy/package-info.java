@@ -1,2 +1,0 @@
-/** The text, CSV and binary formats of COPY, in both directions. */
-package io.lepanto.execution.copy;

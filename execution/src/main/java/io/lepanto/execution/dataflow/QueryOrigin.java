@@ -1,4 +1,0 @@
-package io.lepanto.execution.dataflow;
-
-/** The session and statement for which a query runs, as {@link RunningQuery} shows them. */
-public record QueryOrigin(int processId, String statementText) {}

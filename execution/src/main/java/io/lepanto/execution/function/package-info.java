@@ -1,2 +1,0 @@
-/** The scalar functions, operators and casts, listed in {@link FunctionRegistry}. */
-package io.lepanto.execution.function;

@@ -1,2 +1,0 @@
-/** The accounting of query memory, and the files to which operators spill. */
-package io.lepanto.execution.memory;

@@ -1,5 +1,0 @@
-/**
- * Collects the state of all nodes for the monitoring tables and the console, starting at {@link
- * ClusterMonitor}.
- */
-package io.lepanto.execution.monitor;

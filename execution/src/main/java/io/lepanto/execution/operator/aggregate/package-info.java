@@ -1,2 +1,0 @@
-/** Hash aggregation, starting at {@link HashAggregation}, and the aggregate functions. */
-package io.lepanto.execution.operator.aggregate;

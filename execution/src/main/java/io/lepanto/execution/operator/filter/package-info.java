@@ -1,2 +1,0 @@
-/** The {@link RuntimeFilter} that a join builds from its keys and pushes into a scan. */
-package io.lepanto.execution.operator.filter;

@@ -1,2 +1,0 @@
-/** The hash tables that joins and aggregations share. */
-package io.lepanto.execution.operator.hash;

@@ -1,2 +1,0 @@
-/** The {@link HashJoin} of one node, for all join types. */
-package io.lepanto.execution.operator.join;

@@ -1,2 +1,0 @@
-/** Sorting, top-N selection and the merging of sorted streams. */
-package io.lepanto.execution.operator.sort;

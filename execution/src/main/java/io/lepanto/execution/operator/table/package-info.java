@@ -1,2 +1,0 @@
-/** Set-returning functions, such as {@code generate_series}. */
-package io.lepanto.execution.operator.table;

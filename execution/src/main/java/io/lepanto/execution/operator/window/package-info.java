@@ -1,2 +1,0 @@
-/** Window functions within one node, starting at {@link Window}. */
-package io.lepanto.execution.operator.window;

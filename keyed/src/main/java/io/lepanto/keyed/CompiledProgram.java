@@ -1,0 +1,134 @@
+package io.lepanto.keyed;
+
+import io.lepanto.catalog.RelationVersion;
+import io.lepanto.common.codec.BinaryReader;
+import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.codec.RecordCodec;
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.operator.function.StatementContext;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The executable form of a {@link Program}. It belongs to the event loop. */
+final class CompiledProgram {
+  private record CompiledPipeline(List<CompiledStep> steps, int[] outputIndexes) {
+    List<List<@Nullable Object>> run(List<List<@Nullable Object>> inputRows, FragmentRun run) {
+      List<List<@Nullable Object>> rows = inputRows;
+      for (CompiledStep step : steps) {
+        rows = step.apply(rows, run);
+      }
+      return rows;
+    }
+  }
+
+  private final Program program;
+  private final int encodedLength;
+  private final int[] sentColumnIndexes;
+  private final List<CompiledPipeline> initPipelines;
+  private final CompiledPipeline root;
+
+  CompiledProgram(byte[] encodedProgram) {
+    program = RecordCodec.of(Program.class).decode(encodedProgram);
+    encodedLength = encodedProgram.length;
+    sentColumnIndexes = Rows.findIndexes(program.layout(), program.sentColumns());
+    initPipelines = program.initPipelines().stream().map(this::compilePipeline).toList();
+    root = compilePipeline(program.root());
+  }
+
+  static DatabaseException createCardinalityError() {
+    return new DatabaseException(
+        SqlState.CARDINALITY_VIOLATION,
+        "more than one row returned by a subquery used as an expression");
+  }
+
+  int getEncodedLength() {
+    return encodedLength;
+  }
+
+  List<RelationVersion> getRelations() {
+    return program.relations();
+  }
+
+  /** Runs one statement on the arguments that {@code request} holds next, and writes its result. */
+  void runStatement(BinaryReader request, FragmentRun run, BinaryWriter response) {
+    run.startStatement(readContext(request));
+    List<List<@Nullable Object>> inputRows = readRows(request);
+    for (int index = 0; index < initPipelines.size(); index++) {
+      CompiledPipeline pipeline = initPipelines.get(index);
+      List<List<@Nullable Object>> emptyRow = new ArrayList<>(1);
+      emptyRow.add(Rows.createRow(program.layout().size(), 0));
+      List<List<@Nullable Object>> rows = pipeline.run(emptyRow, run);
+      if (rows.size() > 1) {
+        throw createCardinalityError();
+      }
+      // No expression reads this parameter earlier, so none has cached its previous value.
+      run.getContext()
+          .parameters()
+          .set(
+              program.parameterCount() + index,
+              rows.isEmpty() ? null : rows.getFirst().get(pipeline.outputIndexes()[0]));
+    }
+    writeResult(root.run(inputRows, run), response);
+  }
+
+  private CompiledPipeline compilePipeline(Program.Pipeline pipeline) {
+    return new CompiledPipeline(
+        pipeline.steps().stream()
+            .map(step -> CompiledStep.compile(step, program.layout()))
+            .toList(),
+        Rows.findIndexes(program.layout(), pipeline.outputs()));
+  }
+
+  private StatementContext readContext(BinaryReader request) {
+    @Nullable Object[] parameters = new Object[program.parameterCount() + initPipelines.size()];
+    for (int index : program.sentParameters()) {
+      parameters[index] = request.readValue();
+    }
+    return new StatementContext(
+        Arrays.<@Nullable Object>asList(parameters),
+        request.readLong(),
+        request.readLong(),
+        request.readString(),
+        request.readVarInt(),
+        program.readsSettings() ? readSettings(request) : Map.of());
+  }
+
+  private static Map<String, String> readSettings(BinaryReader request) {
+    Map<String, String> settings = new HashMap<>();
+    for (int remaining = request.readVarInt(); remaining > 0; remaining--) {
+      settings.put(request.readString(), request.readString());
+    }
+    return settings;
+  }
+
+  private List<List<@Nullable Object>> readRows(BinaryReader request) {
+    int rowCount = request.readVarInt();
+    List<List<@Nullable Object>> rows = new ArrayList<>(rowCount);
+    while (rows.size() < rowCount) {
+      List<@Nullable Object> row = Rows.createRow(program.layout().size(), request.readVarInt());
+      for (int index : sentColumnIndexes) {
+        row.set(index, request.readValue());
+      }
+      rows.add(row);
+    }
+    return rows;
+  }
+
+  private void writeResult(List<List<@Nullable Object>> rows, BinaryWriter response) {
+    response.writeVarInt(rows.size());
+    if (root.outputIndexes().length == 0) {
+      return;
+    }
+    for (List<@Nullable Object> row : rows) {
+      response.writeVarInt(Rows.getOrdinal(row));
+      for (int index : root.outputIndexes()) {
+        response.writeValue(row.get(index));
+      }
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.lepanto.keyed;
+
+import io.lepanto.operator.expression.LimitBounds;
+import io.lepanto.operator.expression.RowEvaluator;
+import io.lepanto.operator.function.StatementContext;
+import io.lepanto.sql.plan.Column;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The executable form of a {@link Program.Step}. It belongs to the event loop. */
+@FunctionalInterface
+interface CompiledStep {
+  /** Returns the step's output. It may modify and return {@code rows} and each of them. */
+  List<List<@Nullable Object>> apply(List<List<@Nullable Object>> rows, FragmentRun run);
+
+  static CompiledStep compile(Program.Step step, List<Column> layout) {
+    return switch (step) {
+      case Program.Compute compute -> {
+        RowEvaluator evaluator = RowEvaluator.compile(compute.expression(), layout);
+        yield compileAssignment(layout.indexOf(compute.column()), evaluator);
+      }
+      case Program.ComputeByOrdinal compute -> {
+        List<RowEvaluator> evaluators =
+            compute.expressions().stream().map(cell -> RowEvaluator.compile(cell, layout)).toList();
+        yield compileAssignment(
+            layout.indexOf(compute.column()),
+            (List<@Nullable Object> row, StatementContext context) ->
+                evaluators.get(Rows.getOrdinal(row)).evaluate(row, context));
+      }
+      case Program.Filter filter -> {
+        RowEvaluator condition = RowEvaluator.compile(filter.condition(), layout);
+        yield (List<List<@Nullable Object>> rows, FragmentRun run) -> {
+          rows.removeIf((List<@Nullable Object> row) -> !condition.isTrue(row, run.getContext()));
+          return rows;
+        };
+      }
+      case Program.Lookup lookup -> new LookupStep(lookup, layout);
+      case Program.Write write -> new WriteStep(write.write(), layout);
+      case Program.Sort sort -> compileSort(Rows.createOrder(layout, sort.keys()));
+      case Program.Aggregate aggregate -> new AggregateStep(aggregate, layout);
+      case Program.Limit limit ->
+          (List<List<@Nullable Object>> rows, FragmentRun run) -> {
+            LimitBounds bounds = LimitBounds.evaluate(limit.limit(), run.getContext());
+            int start = (int) Math.min(bounds.offset(), rows.size());
+            return rows.subList(start, start + (int) Math.min(bounds.count(), rows.size() - start));
+          };
+    };
+  }
+
+  private static CompiledStep compileAssignment(int columnIndex, RowEvaluator evaluator) {
+    return (List<List<@Nullable Object>> rows, FragmentRun run) -> {
+      for (List<@Nullable Object> row : rows) {
+        row.set(columnIndex, evaluator.evaluate(row, run.getContext()));
+      }
+      return rows;
+    };
+  }
+
+  private static CompiledStep compileSort(Comparator<List<@Nullable Object>> order) {
+    return (List<List<@Nullable Object>> rows, FragmentRun _) -> {
+      rows.sort(order);
+      return rows;
+    };
+  }
+}

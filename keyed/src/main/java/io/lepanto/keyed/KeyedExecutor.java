@@ -1,0 +1,153 @@
+package io.lepanto.keyed;
+
+import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.io.Clock;
+import io.lepanto.transaction.Cancellation;
+import io.lepanto.transaction.Transaction;
+import io.lepanto.transaction.TransactionManager;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+
+/**
+ * Runs batches of keyed statements from a gateway. It is confined to the event loop, and its
+ * futures report failures in the outcome and never complete exceptionally.
+ */
+public final class KeyedExecutor {
+  private final TransactionManager transactions;
+  private final IntSupplier defaultFragment;
+  private final LoadShedder shedder;
+
+  /** Reused, so that encoding a call allocates only its result. */
+  private final BinaryWriter scratch = new BinaryWriter();
+
+  /** Reads replicated tables from {@code defaultFragment}, unless a batch needs another anyway. */
+  public KeyedExecutor(
+      TransactionManager transactions,
+      IntSupplier defaultFragment,
+      Clock clock,
+      int fragmentCount) {
+    this.transactions = transactions;
+    shedder = new LoadShedder(clock, fragmentCount);
+    this.defaultFragment = defaultFragment;
+  }
+
+  /**
+   * Runs {@code invocations} as one transaction, with one call for each fragment. If the outcome is
+   * declined, nothing was applied, and the caller runs the batch in an open transaction instead. An
+   * overloaded fragment is not called, and the outcome is 57P03.
+   */
+  public CompletableFuture<KeyedOutcome> executeAndCommit(
+      List<Invocation> invocations, Cancellation cancellation) {
+    List<RoutedStatement> statements = new ArrayList<>(invocations.size());
+    boolean isReadOnly = true;
+    long totalCost = 0;
+    for (Invocation invocation : invocations) {
+      RoutedStatement statement;
+      try {
+        statement = RoutedStatement.route(invocation);
+      } catch (DatabaseException failure) {
+        // An earlier statement has a result, or an error of its own that comes first.
+        return CompletableFuture.completedFuture(
+            statements.isEmpty() ? KeyedOutcome.createFailure(failure) : KeyedOutcome.DECLINED);
+      }
+      if (statement == null || totalCost + statement.cost() > RoutedStatement.MAX_COST) {
+        return CompletableFuture.completedFuture(KeyedOutcome.DECLINED);
+      }
+      statements.add(statement);
+      totalCost += statement.cost();
+      isReadOnly &= invocation.statement().isReadOnly();
+    }
+    CallBatch batch = new CallBatch(statements, Messages.Mode.AUTOCOMMIT, defaultFragment, scratch);
+    if (isReadOnly && batch.getFragmentCount() != 1) {
+      // Only a snapshot reads several fragments consistently without locks.
+      return CompletableFuture.completedFuture(KeyedOutcome.DECLINED);
+    }
+    CallBatch.Sender sender =
+        isReadOnly
+            ? calls -> transactions.readLatest(calls.getFirst()).thenApply(List::of)
+            : calls -> transactions.executeAndCommit(calls, cancellation);
+    int fragmentId = batch.getFirstFragmentId();
+    LoadShedder.Permit permit =
+        shedder.tryAcquire(fragmentId, totalCost * RoutedStatement.BYTES_PER_COST);
+    if (permit == null) {
+      return CompletableFuture.completedFuture(
+          KeyedOutcome.createFailure(shedder.createRefusal(fragmentId)));
+    }
+    return batch.runCalls(sender).whenComplete((_, _) -> shedder.releasePermit(permit));
+  }
+
+  /**
+   * Runs {@code invocations} in {@code transaction}. If the outcome is declined, the transaction
+   * holds the effects of the statements that have results, and the caller runs the next one as
+   * dataflow. After an error the caller rolls back.
+   */
+  public CompletableFuture<KeyedOutcome> execute(
+      Transaction transaction, List<Invocation> invocations) {
+    if (invocations.isEmpty()) {
+      return CompletableFuture.completedFuture(new KeyedOutcome(List.of(), null, false));
+    }
+    List<RoutedStatement> statements;
+    try {
+      statements = routeLeadingStatements(invocations);
+    } catch (DatabaseException failure) {
+      return CompletableFuture.completedFuture(KeyedOutcome.createFailure(failure));
+    }
+    if (statements.isEmpty()) {
+      return CompletableFuture.completedFuture(KeyedOutcome.DECLINED);
+    }
+    List<Invocation> remaining = invocations.subList(statements.size(), invocations.size());
+    return runInTransaction(transaction, statements)
+        .exceptionally(KeyedOutcome::createFailure)
+        .thenCompose(
+            outcome ->
+                outcome.isComplete() && !remaining.isEmpty()
+                    ? execute(transaction, remaining).thenApply(outcome::append)
+                    : CompletableFuture.completedFuture(outcome));
+  }
+
+  private CompletableFuture<KeyedOutcome> runInTransaction(
+      Transaction transaction, List<RoutedStatement> statements) {
+    if (!statements.getFirst().getStatement().isReadOnly()) {
+      return new CallBatch(statements, Messages.Mode.LOCKED, defaultFragment, scratch)
+          .runCalls(transaction::execute);
+    }
+    return new CallBatch(statements, Messages.Mode.SNAPSHOT, defaultFragment, scratch)
+        .runCalls(transaction::readSnapshot);
+  }
+
+  /**
+   * Routes the statements that can travel with the first: none if it is declined. They all read the
+   * snapshot or all take locks, and no write follows a statement that a fragment may decline.
+   */
+  private static List<RoutedStatement> routeLeadingStatements(List<Invocation> invocations) {
+    List<RoutedStatement> statements = new ArrayList<>();
+    boolean isReadOnly = invocations.getFirst().statement().isReadOnly();
+    long totalCost = 0;
+    for (Invocation invocation : invocations) {
+      KeyedStatement.Traits traits = invocation.statement().getTraits();
+      RoutedStatement statement = null;
+      try {
+        statement = traits.isReadOnly() == isReadOnly ? RoutedStatement.route(invocation) : null;
+      } catch (DatabaseException failure) {
+        if (statements.isEmpty()) {
+          throw failure;
+        }
+      }
+      boolean mayStopAfterWrites = traits.readsRanges() && !isReadOnly;
+      if (statement == null
+          || totalCost + statement.cost() > RoutedStatement.MAX_COST
+          || (mayStopAfterWrites && statement.shares().length > 1)) {
+        break;
+      }
+      statements.add(statement);
+      totalCost += statement.cost();
+      if (mayStopAfterWrites) {
+        break;
+      }
+    }
+    return statements;
+  }
+}

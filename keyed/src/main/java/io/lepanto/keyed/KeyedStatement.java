@@ -1,0 +1,128 @@
+package io.lepanto.keyed;
+
+import io.lepanto.catalog.RelationVersion;
+import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.codec.RecordCodec;
+import io.lepanto.operator.function.StatementContext;
+import io.lepanto.sql.plan.Plan;
+import io.lepanto.transaction.LockMode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement that touches only known keys, and so runs as a procedure at the fragments that hold
+ * them. Sessions may share an instance.
+ */
+public final class KeyedStatement {
+  private final GatewayInput input;
+  private final Program program;
+  private final byte[] encodedProgram;
+  private final ProgramId programId;
+  private final int[] sentColumnIndexes;
+  private final Traits traits;
+  private volatile boolean hasBeenSent;
+
+  /**
+   * What routing needs to know about a statement.
+   *
+   * @param needsAllFragments whether it writes or locks every copy of a replicated table
+   * @param isSplittable whether the result is the union of the results of the gateway's rows
+   * @param readsRanges whether a fragment may decline it for reading too many rows
+   * @param changesRows whether it updates or deletes, and so is likely to meet other writers
+   */
+  record Traits(
+      boolean isReadOnly,
+      boolean needsAllFragments,
+      boolean isSplittable,
+      boolean readsRanges,
+      boolean changesRows) {}
+
+  private KeyedStatement(GatewayInput input, Program program) {
+    this.input = input;
+    this.program = program;
+    encodedProgram = RecordCodec.of(Program.class).encode(program);
+    programId = ProgramId.compute(encodedProgram);
+    sentColumnIndexes = Rows.findIndexes(input.getColumns(), program.sentColumns());
+    List<Program.Write> writes = program.listSteps(Program.Write.class);
+    List<Program.Lookup> lookups = program.listSteps(Program.Lookup.class);
+    boolean takesExclusiveLocks =
+        lookups.stream().anyMatch(step -> step.lockMode() == LockMode.EXCLUSIVE);
+    traits =
+        new Traits(
+            writes.isEmpty() && !takesExclusiveLocks,
+            program.writesReplicatedTable() || (!input.hasDistributionKey() && takesExclusiveLocks),
+            program.root().steps().stream().noneMatch(Program.AllRowsStep.class::isInstance),
+            lookups.stream().anyMatch(step -> !step.access().isPoint(step.schema())),
+            writes.stream().anyMatch(step -> !step.write().oldKey().isEmpty()));
+  }
+
+  /**
+   * Returns the keyed form of {@code plan}, or null if it has none.
+   *
+   * @param relations the tables and views whose change makes the plan stale
+   * @param locksRows whether a query has FOR UPDATE
+   */
+  public static @Nullable KeyedStatement compile(
+      Plan plan, List<RelationVersion> relations, boolean locksRows) {
+    KeyedPlanner planner = new KeyedPlanner(plan, locksRows);
+    Program program = planner.createProgram(relations);
+    return program == null ? null : new KeyedStatement(planner.getInput(), program);
+  }
+
+  /** Returns whether the statement neither writes nor locks rows. */
+  public boolean isReadOnly() {
+    return traits.isReadOnly();
+  }
+
+  Traits getTraits() {
+    return traits;
+  }
+
+  GatewayInput getInput() {
+    return input;
+  }
+
+  int getOutputCount() {
+    return program.root().outputs().size();
+  }
+
+  /** Writes the program's id, and the program itself the first time or if {@code isRequired}. */
+  void writeProgram(BinaryWriter writer, boolean isRequired) {
+    programId.write(writer);
+    boolean includesProgram = isRequired || !hasBeenSent;
+    writer.writeBoolean(includesProgram);
+    if (includesProgram) {
+      hasBeenSent = true;
+      writer.writeBytes(encodedProgram);
+    }
+  }
+
+  /** Writes the context and the gateway's {@code rows}, as {@link CompiledProgram} reads them. */
+  void writeArguments(
+      BinaryWriter writer, StatementContext context, List<List<@Nullable Object>> rows) {
+    for (int index : program.sentParameters()) {
+      writer.writeValue(context.parameters().get(index));
+    }
+    writer.writeLong(context.transactionTimestamp());
+    writer.writeLong(context.statementTimestamp());
+    writer.writeString(context.timeZone());
+    writer.writeVarInt(context.fragmentCount());
+    if (program.readsSettings()) {
+      writer.writeVarInt(context.settings().size());
+      context
+          .settings()
+          .forEach(
+              (name, value) -> {
+                writer.writeString(name);
+                writer.writeString(value);
+              });
+    }
+    writer.writeVarInt(rows.size());
+    for (List<@Nullable Object> row : rows) {
+      writer.writeVarInt(Rows.getOrdinal(row));
+      for (int index : sentColumnIndexes) {
+        writer.writeValue(row.get(index));
+      }
+    }
+  }
+}

@@ -1,0 +1,314 @@
+package io.lepanto.keyed;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lepanto.catalog.RelationVersion;
+import io.lepanto.common.error.ErrorField;
+import io.lepanto.common.error.ErrorReport;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.SystemClock;
+import io.lepanto.common.table.Partitioning;
+import io.lepanto.common.type.Hashing;
+import io.lepanto.operator.expression.TestPlanner;
+import io.lepanto.operator.function.StatementContext;
+import io.lepanto.sql.analyzer.result.AnalyzedStatement;
+import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.transaction.Cancellation;
+import io.lepanto.transaction.Transaction;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class KeyedExecutorTest {
+  private final TestPlanner planner = new TestPlanner();
+  private final InMemoryCluster cluster = new InMemoryCluster();
+  private final KeyedExecutor executor =
+      new KeyedExecutor(cluster, () -> 0, SystemClock.INSTANCE, InMemoryCluster.FRAGMENT_COUNT);
+
+  private final TableDescriptor shops =
+      createTable("CREATE TABLE shops (id integer PRIMARY KEY, state text) DISTRIBUTED REPLICATED");
+  private final TableDescriptor orders =
+      createTable(
+          "CREATE TABLE orders (id bigint PRIMARY KEY, shop integer NOT NULL, total integer CHECK (total >= 0))");
+  private final TableDescriptor items =
+      createTable(
+          "CREATE TABLE items (id bigint, line integer, code text, PRIMARY KEY (id, line), UNIQUE (id, code))");
+  private final TableDescriptor events = createTable("CREATE TABLE events (amount integer)");
+
+  @BeforeEach
+  void insertRows() {
+    run("INSERT INTO shops VALUES (1, 'open'), (2, 'closed')");
+    run("INSERT INTO orders VALUES (1, 1, 10), (2, 1, 20), (3, 2, NULL)");
+    run(
+        "INSERT INTO items VALUES (1, 1, 'a'), (1, 2, 'b'), (1, 3, NULL), (1, 4, NULL), (2, 1, 'a')");
+    cluster.calls.clear();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT total + 1 FROM orders WHERE id = 2                                  | 1 [[21]]
+          SELECT total FROM orders WHERE id = 2 AND shop = 2                         | 0 []
+          SELECT line FROM items WHERE id = 1 AND line > 1 AND 4 > line              | 2 [[2], [3]]
+          SELECT line FROM items WHERE id = 1 AND line BETWEEN 2 AND 3               | 2 [[2], [3]]
+          SELECT line FROM items WHERE id = 1 ORDER BY code DESC, line LIMIT 2 OFFSET 1 | 2 [[4], [2]]
+          SELECT count(*), count(code), sum(line) FILTER (WHERE line > 2) FROM items WHERE id = 1 | 1 [[4, 2, 7]]
+          SELECT count(*), max(line) FROM items WHERE id = 9                         | 1 [[0, null]]
+          SELECT line % 2, sum(line) FROM items WHERE id = 1 GROUP BY 1 ORDER BY 1   | 2 [[0, 6], [1, 4]]
+          SELECT o.total, i.line FROM orders o JOIN items i USING (id) WHERE id = 2  | 1 [[20, 1]]
+          SELECT i.line FROM orders o LEFT JOIN items i USING (id) WHERE o.id = 3    | 1 [[null]]
+          SELECT s.state = 'open' FROM shops s JOIN orders o ON o.shop = s.id WHERE o.id = 3 | 1 [[0]]
+          SELECT (SELECT line FROM items WHERE id = 1) FROM orders WHERE id = 1      | 21000
+          UPDATE orders SET total = total - 5 WHERE id IN (2, 1, 2, 9) RETURNING total | 2 [[5], [15]]
+          UPDATE orders SET total = total - 15 WHERE id = 1                          | 23514
+          UPDATE items SET line = line + 1 WHERE id = 1                              | 4 []
+          UPDATE items SET line = 2 WHERE id = 1 AND line = 1                        | 23505
+          UPDATE items SET code = 'a' WHERE id = 1 AND line = 3                      | 23505
+          UPDATE shops SET state = 'closed' WHERE id = 1 RETURNING id                | 1 [[1]]
+          DELETE FROM items WHERE id = ANY ('{1,2}') AND code = 'a' RETURNING id     | 2 [[1], [2]]
+          INSERT INTO orders VALUES (7, 1), (6, 1), (5, 1), (4, 1) RETURNING id      | 4 [[7], [6], [5], [4]]
+          INSERT INTO orders VALUES (7, 1), (7, 1)                                   | 23505
+          INSERT INTO orders VALUES (NULL, 1)                                        | 23502
+          INSERT INTO orders VALUES (7, (SELECT id FROM shops WHERE id = 2 AND state = 'open')) | 23502
+          INSERT INTO orders VALUES (7, (SELECT id FROM shops WHERE id = 1)), (8, 5) RETURNING shop | 2 [[1], [5]]
+          INSERT INTO orders SELECT 7, id FROM shops WHERE id = 2 AND state = 'open' | 0 []
+          INSERT INTO orders VALUES (1, 1) ON CONFLICT DO NOTHING                    | 0 []
+          INSERT INTO orders VALUES (7, 1) ON CONFLICT DO NOTHING                    | 1 []
+          INSERT INTO items VALUES (1, 9, 'a') ON CONFLICT DO NOTHING                | 0 []
+          INSERT INTO orders VALUES (1, 1, 5) ON CONFLICT (id) DO UPDATE SET total = orders.total + excluded.total RETURNING total | 1 [[15]]
+          INSERT INTO orders VALUES (7, 1, 5) ON CONFLICT (id) DO UPDATE SET total = 0 RETURNING total | 1 [[5]]
+          """)
+  void runsStatement(String sql, String expected) {
+    assertThat(run(sql)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1",
+        "SELECT factorial(total) FROM orders WHERE id = 1",
+        "SELECT * FROM orders WHERE id > 1",
+        "SELECT * FROM items WHERE line = 1",
+        "UPDATE orders SET id = id + 1 WHERE id = 1",
+        "UPDATE shops SET state = random() WHERE id = 1",
+        "UPDATE shops SET state = (SELECT total FROM orders WHERE id = 1) WHERE id = 1",
+        "INSERT INTO orders VALUES ((SELECT id FROM shops WHERE id = 1), 1)"
+      })
+  void leavesOtherPlansToDataflow(String sql) {
+    assertThat(compile(sql)).isNull();
+  }
+
+  @Test
+  void storesEachRowOnTheFragmentOfItsKey() {
+    run("INSERT INTO events VALUES " + "(1), ".repeat(99) + "(1)");
+    run("INSERT INTO shops VALUES (3, gen_random_uuid())");
+    int eventCount = 0;
+    for (int fragmentId = 0; fragmentId < InMemoryCluster.FRAGMENT_COUNT; fragmentId++) {
+      for (TableDescriptor table : List.of(orders, items, events)) {
+        for (List<Object> row : cluster.listRows(fragmentId, table)) {
+          assertThat(findFragment(row.get(table.schema().distributionColumns().getFirst())))
+              .isEqualTo(fragmentId);
+        }
+      }
+      eventCount += cluster.listRows(fragmentId, events).size();
+      assertThat(cluster.listRows(fragmentId, shops))
+          .hasSize(3)
+          .isEqualTo(cluster.listRows(0, shops));
+    }
+    assertThat(eventCount).isEqualTo(100);
+  }
+
+  @Test
+  void sendsOneCallToEachFragmentWithUpdatesLast() {
+    long otherId = findOtherKey(1);
+    run(
+        "UPDATE orders SET total = 0 WHERE id = 1",
+        "INSERT INTO orders VALUES (%d, (SELECT id FROM shops WHERE id = 1))".formatted(otherId),
+        "INSERT INTO items VALUES (%d, 1)".formatted(otherId));
+    assertThat(cluster.calls)
+        .containsExactly("commit" + List.of(findFragment(otherId), findFragment(1L)));
+  }
+
+  @Test
+  void reportsTheFirstErrorInStatementOrderAndAppliesNothing() {
+    String outcome =
+        run(
+            "DELETE FROM orders WHERE id = 2",
+            "UPDATE orders SET total = -1 WHERE id = 1",
+            "INSERT INTO orders VALUES (%d, NULL)".formatted(findOtherKey(1)));
+    assertThat(outcome).isEqualTo("1 [], 23514");
+    assertThat(run("SELECT total FROM orders WHERE id = 2")).isEqualTo("1 [[20]]");
+  }
+
+  @Test
+  void namesTheConstraintAndKeyOfADuplicate() {
+    ErrorReport report =
+        executor
+            .executeAndCommit(
+                createBatch("INSERT INTO items VALUES (1, 9, 'b')"), new Cancellation())
+            .join()
+            .error()
+            .getReport();
+    assertThat(report.fields())
+        .containsEntry(ErrorField.CONSTRAINT, "items_id_code_key")
+        .containsEntry(ErrorField.DETAIL, "Key (id, code)=(1, b) already exists.");
+  }
+
+  @Test
+  void sendsAProgramOnlyFirstAndWhenANodeLacksIt() {
+    KeyedStatement statement =
+        compile("UPDATE orders SET total = total + $2 WHERE id = $1 RETURNING total");
+    List<Invocation> batch = List.of(new Invocation(statement, createContext(1L, 5L)));
+    executor.executeAndCommit(batch, new Cancellation());
+    executor.executeAndCommit(batch, new Cancellation());
+    assertThat(cluster.requestBytes).isLessThan(64);
+    cluster.forgetPrograms();
+    assertThat(describe(executor.executeAndCommit(batch, new Cancellation())))
+        .isEqualTo("1 [[25]]");
+    cluster.forgetPrograms();
+    assertThat(describe(executor.execute(cluster.beginTransaction(), batch))).isEqualTo("1 [[30]]");
+    assertThat(cluster.calls).hasSize(6);
+  }
+
+  @Test
+  void refusesAStalePlan() {
+    cluster.setVersion("shops", shops.version() + 100);
+    List<Invocation> batch =
+        createBatch("INSERT INTO orders VALUES (7, (SELECT id FROM shops WHERE id = 1))");
+    assertThat(executor.executeAndCommit(batch, new Cancellation()).join().error().getSqlState())
+        .isEqualTo(SqlState.STALE_PLAN);
+  }
+
+  @Test
+  void readsSeveralFragmentsOnlyFromASnapshotAndRecordsNoScan() {
+    long otherId = findOtherKey(1);
+    String query = "SELECT total FROM orders WHERE id IN (1, %d)".formatted(otherId);
+    assertThat(run(query)).isEqualTo("declined");
+    assertThat(describe(executor.execute(cluster.beginTransaction(), createBatch(query))))
+        .isEqualTo("1 [[10]]");
+    assertThat(cluster.calls).singleElement().asString().startsWith("snapshot");
+    // The transaction layer validates the keys themselves, which is far cheaper than a scan.
+    assertThat(cluster.recordedScans).isEmpty();
+  }
+
+  @Test
+  void locksRowsForUpdate() {
+    executor.execute(
+        cluster.beginTransaction(),
+        createBatch("SELECT total FROM orders WHERE id = 1 FOR UPDATE"));
+    assertThat(cluster.calls).containsExactly("execute[" + findFragment(1L) + "]");
+    assertThat(cluster.locks).endsWith(orders.schema().tableId() + " EXCLUSIVE");
+  }
+
+  @Test
+  void declinesALargeRangeWithoutRunningLaterStatements() {
+    for (int part = 0; part < 2; part++) {
+      String rows =
+          IntStream.range(part * 600, part * 600 + 600)
+              .mapToObj("(5, %d)"::formatted)
+              .collect(Collectors.joining(", "));
+      run("INSERT INTO items VALUES " + rows);
+    }
+    String[] statements = {
+      "DELETE FROM orders WHERE id = 1",
+      "DELETE FROM items WHERE id = 5",
+      "DELETE FROM orders WHERE id = 2"
+    };
+    assertThat(run(statements)).isEqualTo("declined");
+    Transaction transaction = cluster.beginTransaction();
+    assertThat(describe(executor.execute(transaction, createBatch(statements))))
+        .isEqualTo("1 [], declined");
+    transaction.commit();
+    assertThat(run("SELECT id FROM orders WHERE id = 1")).isEqualTo("0 []");
+    assertThat(run("SELECT id FROM orders WHERE id = 2")).isEqualTo("1 [[2]]");
+    assertThat(run("SELECT count(*) FROM items WHERE id = 5 AND line < 1000"))
+        .isEqualTo("1 [[1000]]");
+  }
+
+  @Test
+  void declinesAReadOfTooManyBytes() {
+    createTable("CREATE TABLE notes (id bigint, line integer, body text, PRIMARY KEY (id, line))");
+    for (int line = 1; line <= 9; line++) {
+      run("INSERT INTO notes VALUES (5, %d, repeat('x', 1000000))".formatted(line));
+    }
+    assertThat(run("SELECT count(body) FROM notes WHERE id = 5 AND line < 9")).isEqualTo("1 [[8]]");
+    assertThat(run("SELECT body FROM notes WHERE id = 5")).isEqualTo("declined");
+  }
+
+  @Test
+  void splitsALongBatchInATransaction() {
+    KeyedStatement statement = compile("INSERT INTO events VALUES ($1)");
+    List<Invocation> batch =
+        Collections.nCopies(5000, new Invocation(statement, createContext(1L)));
+    assertThat(executor.executeAndCommit(batch, new Cancellation()).join().isDeclined()).isTrue();
+    assertThat(executor.execute(cluster.beginTransaction(), batch).join().results()).hasSize(5000);
+    assertThat(cluster.calls).hasSizeGreaterThan(1);
+  }
+
+  private TableDescriptor createTable(String sql) {
+    TableDescriptor table = planner.createTable(sql);
+    cluster.setVersion(table.name(), table.version());
+    return table;
+  }
+
+  private KeyedStatement compile(String sql) {
+    AnalyzedStatement statement = planner.analyzeStatement(sql);
+    return KeyedStatement.compile(
+        planner.optimizeStatement(statement),
+        RelationVersion.listVersions(statement.relations()),
+        statement.locksRows());
+  }
+
+  private static StatementContext createContext(Object... parameters) {
+    return new StatementContext(
+        List.of(parameters), 0, 0, "UTC", InMemoryCluster.FRAGMENT_COUNT, Map.of());
+  }
+
+  private List<Invocation> createBatch(String... statements) {
+    return Stream.of(statements)
+        .map(sql -> new Invocation(requireNonNull(compile(sql), sql), createContext()))
+        .toList();
+  }
+
+  private String run(String... statements) {
+    return describe(executor.executeAndCommit(createBatch(statements), new Cancellation()));
+  }
+
+  private static String describe(CompletableFuture<KeyedOutcome> future) {
+    KeyedOutcome outcome = future.join();
+    StringJoiner text = new StringJoiner(", ");
+    outcome.results().forEach(result -> text.add(result.rowCount() + " " + result.rows()));
+    if (!outcome.isComplete()) {
+      text.add(outcome.isDeclined() ? "declined" : outcome.error().getSqlState().getCode());
+    }
+    return text.toString();
+  }
+
+  private static int findFragment(Object key) {
+    return Partitioning.getFragment(
+        Hashing.absorbValue(Hashing.SEED, key), InMemoryCluster.FRAGMENT_COUNT);
+  }
+
+  /** Returns an unused key on another fragment than {@code key}. */
+  private static long findOtherKey(long key) {
+    return LongStream.iterate(100, id -> id + 1)
+        .filter(id -> findFragment(id) != findFragment(key))
+        .findFirst()
+        .orElseThrow();
+  }
+}

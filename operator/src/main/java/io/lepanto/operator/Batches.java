@@ -1,0 +1,106 @@
+package io.lepanto.operator;
+
+import io.lepanto.common.simd.Selections;
+import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.common.vector.RowView;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Helpers for batches and for the index arrays that select their rows. */
+public final class Batches {
+  private static final int[] IDENTITY = IntStream.range(0, 2 * RowBatch.TARGET_ROW_COUNT).toArray();
+
+  /** An operator copies at most this many bytes of rows before it next checks its memory. */
+  private static final long MAX_COPIED_BYTES = 2 << 20;
+
+  private Batches() {}
+
+  /** Returns a read-only array that starts with the indexes 0 to {@code count - 1}. */
+  public static int[] getIdentity(int count) {
+    return count <= IDENTITY.length ? IDENTITY : IntStream.range(0, count).toArray();
+  }
+
+  /** Returns {@code array} if it has {@code count} elements, and otherwise a new, larger array. */
+  public static int[] ensureLength(int[] array, int count) {
+    return array.length >= count ? array : new int[Math.max(count, 2 * array.length)];
+  }
+
+  /** Returns {@code array} if it has {@code count} elements, and otherwise a new, larger array. */
+  public static long[] ensureLength(long[] array, int count) {
+    return array.length >= count ? array : new long[Math.max(count, 2 * array.length)];
+  }
+
+  /** Returns a batch that shares the vectors of {@code batch} and then has {@code columns}. */
+  public static RowBatch appendColumns(RowBatch batch, List<ColumnVector> columns) {
+    Stream<ColumnVector> leadingColumns =
+        IntStream.range(0, batch.getColumnCount()).mapToObj(batch::getColumn);
+    return new RowBatch(
+        Stream.concat(leadingColumns, columns.stream()).toArray(ColumnVector[]::new),
+        batch.getRowCount());
+  }
+
+  /**
+   * Passes the two halves of {@code batch} to {@code consumer} and returns true if it is too large
+   * to copy at once. Rows may share one long string, so a copy can be far larger than the batch.
+   */
+  public static boolean splitIfLarge(RowBatch batch, BatchConsumer consumer) {
+    int rowCount = batch.getRowCount();
+    if (rowCount < 2 || batch.getSizeInBytes() <= MAX_COPIED_BYTES) {
+      return false;
+    }
+    RowView half = new RowView(batch.getRepresentations());
+    int middle = rowCount / 2;
+    consumer.accept(half.selectRows(batch, getIdentity(middle), middle));
+    consumer.accept(
+        half.selectRows(batch, IntStream.range(middle, rowCount).toArray(), rowCount - middle));
+    return true;
+  }
+
+  /** Returns an empty batch that holds {@code capacity} rows without growing. */
+  public static RowBatch allocateBatch(List<Representation> representations, int capacity) {
+    RowBatch batch = RowBatch.create(representations);
+    for (int columnIndex = 0; columnIndex < batch.getColumnCount(); columnIndex++) {
+      batch.getColumn(columnIndex).reset(capacity);
+    }
+    batch.clear();
+    return batch;
+  }
+
+  /** Compacts {@code selection[0, count)} to the rows that are not NULL; returns the new count. */
+  public static int removeNulls(ColumnVector column, int[] selection, int count) {
+    if (!column.mayHaveNulls()) {
+      return count;
+    }
+    boolean[] nulls = column.getNulls();
+    int selectedCount = 0;
+    for (int index = 0; index < count; index++) {
+      int row = selection[index];
+      selection[selectedCount] = row;
+      selectedCount += nulls[row] ? 0 : 1;
+    }
+    return selectedCount;
+  }
+
+  /** Stores the indexes of the values of {@code column} that are not NULL; returns their count. */
+  public static int selectNonNull(ColumnVector column, int[] selection) {
+    int count = column.getSize();
+    return Selections.selectFlags(column.getNulls(), count, false, getIdentity(count), selection);
+  }
+
+  /** Sets {@code target[i] = source[selection[i]]}; in place if the selection is ascending. */
+  public static void gatherLongs(long[] source, int[] selection, int count, long[] target) {
+    for (int index = 0; index < count; index++) {
+      target[index] = source[selection[index]];
+    }
+  }
+
+  /** Sets {@code target[i] = source[selection[i]]}; in place if the selection is ascending. */
+  public static void gatherInts(int[] source, int[] selection, int count, int[] target) {
+    for (int index = 0; index < count; index++) {
+      target[index] = source[selection[index]];
+    }
+  }
+}

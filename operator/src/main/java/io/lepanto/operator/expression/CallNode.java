@@ -1,0 +1,96 @@
+package io.lepanto.operator.expression;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.operator.function.Kernel;
+import io.lepanto.operator.function.StatementContext;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the kernel of a function or cast, and hides NULL rows from it as it requires. */
+final class CallNode extends Node {
+  private final Node[] operands;
+  private final Kernel kernel;
+  private final Kernel.NullHandling nullHandling;
+  private final ColumnVector[] arguments;
+  private final ColumnVector result;
+  private @Nullable RowBatch nonNullArguments;
+  private final ColumnVector nonNullResult;
+  private int[] positions = new int[0];
+
+  CallNode(
+      List<Node> operands,
+      Kernel kernel,
+      Kernel.NullHandling nullHandling,
+      Representation representation) {
+    this.operands = operands.toArray(Node[]::new);
+    this.kernel = kernel;
+    this.nullHandling = nullHandling;
+    arguments = new ColumnVector[operands.size()];
+    result = ColumnVector.create(representation);
+    nonNullResult = ColumnVector.create(representation);
+  }
+
+  @Override
+  ColumnVector evaluate(Frame frame, int[] rows, int count) {
+    boolean mayHaveNulls = false;
+    for (int index = 0; index < operands.length; index++) {
+      arguments[index] = operands[index].evaluate(frame, rows, count);
+      mayHaveNulls |= arguments[index].mayHaveNulls();
+    }
+    result.reset(count);
+    if (!mayHaveNulls || nullHandling == Kernel.NullHandling.VISIBLE) {
+      kernel.apply(arguments, result, frame.context());
+      return result;
+    }
+    for (ColumnVector argument : arguments) {
+      addNulls(argument, result);
+    }
+    if (nullHandling == Kernel.NullHandling.REMOVED || !applySpeculatively(frame.context())) {
+      applyToNonNullRows(frame.context(), count);
+    }
+    return result;
+  }
+
+  @Override
+  List<ColumnVector> getResultVectors() {
+    return List.of(result, nonNullResult);
+  }
+
+  private boolean applySpeculatively(StatementContext context) {
+    try {
+      kernel.apply(arguments, result, context);
+      return true;
+    } catch (DatabaseException _) {
+      return false;
+    }
+  }
+
+  private void applyToNonNullRows(StatementContext context, int count) {
+    if (positions.length < count) {
+      positions = new int[count];
+    }
+    boolean[] nulls = result.getNulls();
+    int nonNullCount = 0;
+    for (int index = 0; index < count; index++) {
+      positions[nonNullCount] = index;
+      nonNullCount += nulls[index] ? 0 : 1;
+    }
+    if (nonNullCount == 0) {
+      return;
+    }
+    RowBatch allArguments = new RowBatch(arguments, count);
+    if (nonNullArguments == null) {
+      nonNullArguments = RowBatch.create(allArguments.getRepresentations());
+    }
+    nonNullArguments.gather(allArguments, positions, nonNullCount);
+    ColumnVector[] vectors = new ColumnVector[arguments.length];
+    Arrays.setAll(vectors, nonNullArguments::getColumn);
+    nonNullResult.reset(nonNullCount);
+    kernel.apply(vectors, nonNullResult, context);
+    scatter(nonNullResult, positions, result);
+  }
+}

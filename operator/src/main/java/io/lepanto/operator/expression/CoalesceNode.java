@@ -1,0 +1,40 @@
+package io.lepanto.operator.expression;
+
+import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.ColumnVector;
+import java.util.List;
+
+/** COALESCE. Each operand sees only the rows in which all earlier ones are NULL. */
+final class CoalesceNode extends Node {
+  private final List<Node> operands;
+  private final ColumnVector result;
+  private final RowSubset pending = new RowSubset();
+
+  CoalesceNode(List<Node> operands, Representation representation) {
+    this.operands = operands;
+    result = ColumnVector.create(representation);
+  }
+
+  @Override
+  ColumnVector evaluate(Frame frame, int[] rows, int count) {
+    ColumnVector first = operands.getFirst().evaluate(frame, rows, count);
+    if (!first.mayHaveNulls()) {
+      return first;
+    }
+    result.clear();
+    result.appendRange(first, 0, count);
+    pending.setRows(rows, count);
+    pending.retainNulls(first);
+    for (int index = 1; index < operands.size() && !pending.isEmpty(); index++) {
+      ColumnVector values = pending.evaluate(operands.get(index), frame);
+      scatter(values, pending.getPositions(), result);
+      pending.retainNulls(values);
+    }
+    return result;
+  }
+
+  @Override
+  List<ColumnVector> getResultVectors() {
+    return List.of(result);
+  }
+}

@@ -1,0 +1,158 @@
+package io.lepanto.operator.function;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.lepanto.common.format.ArrayValues;
+import io.lepanto.common.format.TypeCodec;
+import io.lepanto.common.type.ByteString;
+import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.DateTimes;
+import io.lepanto.common.type.Interval;
+import io.lepanto.common.type.Values;
+import io.lepanto.common.vector.BytesVector;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.DecimalVector;
+import io.lepanto.common.vector.LongVector;
+import java.math.BigDecimal;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The arguments of a {@link RowKernel} in the current row. Typed getters require non-NULL. */
+final class Arguments {
+  /** A function of a range of bytes. */
+  @FunctionalInterface
+  interface RangeFunction<T> {
+    T apply(byte[] bytes, int offset, int length);
+  }
+
+  private final List<DataType> types;
+  private final @Nullable TypeCodec[] codecs;
+  private final @Nullable ByteString[] parsedTexts;
+  private final @Nullable Object[] parsedValues;
+  private ColumnVector[] vectors = new ColumnVector[0];
+  private StatementContext context = StatementContext.DEFAULT;
+  private ZoneId timeZone = ZoneOffset.UTC;
+  private int row;
+
+  Arguments(List<DataType> types) {
+    this.types = types;
+    codecs = new TypeCodec[types.size()];
+    parsedTexts = new ByteString[types.size()];
+    parsedValues = new Object[types.size()];
+  }
+
+  void bindVectors(ColumnVector[] newVectors, StatementContext newContext) {
+    if (!newContext.timeZone().equals(context.timeZone())) {
+      timeZone = DateTimes.parseTimeZone(newContext.timeZone());
+      Arrays.fill(codecs, null);
+    }
+    vectors = newVectors;
+    context = newContext;
+  }
+
+  void setRow(int row) {
+    this.row = row;
+  }
+
+  StatementContext getContext() {
+    return context;
+  }
+
+  ZoneId getTimeZone() {
+    return timeZone;
+  }
+
+  int getCount() {
+    return vectors.length;
+  }
+
+  DataType getType(int index) {
+    return types.get(index);
+  }
+
+  boolean isNull(int index) {
+    return vectors[index].isNull(row);
+  }
+
+  @Nullable Object getScalar(int index) {
+    return vectors[index].getValue(row);
+  }
+
+  long getLong(int index) {
+    return ((LongVector) vectors[index]).getValues()[row];
+  }
+
+  int getInt(int index) {
+    return (int) getLong(index);
+  }
+
+  double getDouble(int index) {
+    return Values.decodeDouble(getLong(index));
+  }
+
+  BigDecimal getDecimal(int index) {
+    return ((DecimalVector) vectors[index]).getDecimal(row);
+  }
+
+  /** Applies {@code function} to the bytes of an argument without copying them. */
+  <T> T applyToBytes(int index, RangeFunction<T> function) {
+    BytesVector vector = (BytesVector) vectors[index];
+    return function.apply(vector.getData(), vector.getStarts()[row], vector.getLengths()[row]);
+  }
+
+  ByteString getByteString(int index) {
+    return applyToBytes(index, ByteString::copyOf);
+  }
+
+  byte[] getBytes(int index) {
+    return getByteString(index).getBytes();
+  }
+
+  String getText(int index) {
+    return applyToBytes(index, (bytes, offset, length) -> new String(bytes, offset, length, UTF_8));
+  }
+
+  /** Returns an optional text argument, or {@code defaultText} if the call omits it. */
+  String getText(int index, String defaultText) {
+    return index < getCount() ? getText(index) : defaultText;
+  }
+
+  Interval getInterval(int index) {
+    return Interval.decode(getByteString(index));
+  }
+
+  List<@Nullable Object> getArray(int index) {
+    return ArrayValues.decode(getByteString(index));
+  }
+
+  /** Returns the text output of an argument of any type. */
+  String formatText(int index) {
+    TypeCodec codec = codecs[index];
+    if (codec == null) {
+      codec = TypeCodec.of(types.get(index), timeZone);
+      codecs[index] = codec;
+    }
+    return codec.formatText(requireNonNull(getScalar(index)));
+  }
+
+  /** Parses a text argument, or returns the previous row's result if its text was the same. */
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // An index has one parser.
+  <T> T getParsed(int index, Function<String, T> parser) {
+    ByteString previous = parsedTexts[index];
+    BytesVector vector = (BytesVector) vectors[index];
+    int start = vector.getStarts()[row];
+    int end = start + vector.getLengths()[row];
+    if (previous == null
+        || !Arrays.equals(
+            previous.getBytes(), 0, previous.getLength(), vector.getData(), start, end)) {
+      parsedValues[index] = parser.apply(getText(index));
+      parsedTexts[index] = getByteString(index);
+    }
+    return (T) requireNonNull(parsedValues[index]);
+  }
+}

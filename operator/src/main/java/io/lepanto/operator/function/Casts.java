@@ -1,0 +1,244 @@
+package io.lepanto.operator.function;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.format.TypeCodec;
+import io.lepanto.common.type.ByteString;
+import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.DateTimes;
+import io.lepanto.common.type.Numerics;
+import io.lepanto.common.type.TypeKind;
+import io.lepanto.common.type.TypeOids;
+import io.lepanto.common.type.Utf8;
+import io.lepanto.common.type.Values;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.DecimalVector;
+import io.lepanto.common.vector.LongVector;
+import io.lepanto.sql.plan.Expression;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The conversions between types. The analyzer decides which of them a context allows. */
+public final class Casts {
+  private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
+  private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
+
+  private Casts() {}
+
+  /** Returns whether the conversion keeps every scalar as it is, and so needs no kernel. */
+  public static boolean isIdentity(DataType source, DataType target) {
+    if (source.elementType() != null && target.elementType() != null) {
+      return isIdentity(source.elementType(), target.elementType());
+    }
+    boolean isUnconstrained = target.precision() == DataType.UNSPECIFIED;
+    return source.equals(target)
+        || (source.kind() == target.kind() && isUnconstrained)
+        || (isString(source)
+            && isString(target)
+            && isUnconstrained
+            && target.kind() != TypeKind.CHAR)
+        || (isInteger(source)
+            && isInteger(target)
+            && TypeOids.getLength(source) <= TypeOids.getLength(target))
+        || (source.kind() == TypeKind.BOOLEAN && isInteger(target))
+        || (source.kind() == TypeKind.REAL && target.kind() == TypeKind.DOUBLE);
+  }
+
+  /** Returns {@code expression} without the outer casts that keep every scalar as it is. */
+  public static Expression removeIdentityCasts(Expression expression) {
+    return expression instanceof Expression.Cast cast
+            && isIdentity(cast.operand().type(), cast.type())
+        ? removeIdentityCasts(cast.operand())
+        : expression;
+  }
+
+  /** Returns how the kernel of a conversion treats NULL, which always stays NULL. */
+  public static Kernel.NullHandling getNullHandling(DataType source, DataType target) {
+    return isInteger(source) && (isInteger(target) || isFloat(target))
+        ? Kernel.NullHandling.SPECULATIVE
+        : Kernel.NullHandling.REMOVED;
+  }
+
+  /** Returns the kernel of a conversion that is not the identity, or fails with 42846. */
+  public static Kernel createKernel(DataType source, DataType target, boolean isExplicit) {
+    if (isString(target)) {
+      return new RowKernel(List.of(source), call -> convertToString(call, target, isExplicit));
+    } else if (isString(source)) {
+      return new RowKernel(
+          List.of(source),
+          call -> TypeCodec.of(target, call.getTimeZone()).parseText(call.formatText(0)));
+    } else if (source.elementType() != null && target.elementType() != null) {
+      return createArrayKernel(source.elementType(), target.elementType(), isExplicit);
+    } else if (isInteger(source) && target.kind() == TypeKind.BOOLEAN) {
+      return LongKernel.createUnary(value -> value == 0 ? 0 : 1);
+    } else if (isNumber(source) && isNumber(target)) {
+      return createNumberKernel(source, target);
+    } else if (isDateTime(source) && isDateTime(target)) {
+      return new RowKernel(List.of(source), call -> convertDateTime(call, target));
+    }
+    throw new DatabaseException(
+        SqlState.CANNOT_COERCE, "cannot cast type %s to %s".formatted(source, target));
+  }
+
+  private static Kernel createNumberKernel(DataType source, DataType target) {
+    if (target.kind() == TypeKind.NUMERIC) {
+      return createNumericKernel(source, target);
+    }
+    boolean isReal = target.kind() == TypeKind.REAL;
+    if (source.kind() == TypeKind.NUMERIC) {
+      return new RowKernel(
+          List.of(source),
+          call ->
+              isInteger(target)
+                  ? (Object) roundToInteger(call.getDecimal(0), target.kind())
+                  : (Object) convertToFloat(call.getDecimal(0), isReal));
+    } else if (isInteger(target)) {
+      return IntegerArithmetic.addRangeCheck(
+          target.kind(),
+          isInteger(source)
+              ? (values, _, result, count) -> System.arraycopy(values, 0, result, 0, count)
+              : LongKernel.createUnary(value -> roundToLong(Values.decodeDouble(value))));
+    } else if (isInteger(source)) {
+      return LongKernel.createUnary(
+          value -> Values.encodeDouble(isReal ? (double) (float) value : (double) value));
+    }
+    return FloatArithmetic.createUnary(
+        value -> FloatArithmetic.checkResult((float) value, Double.isInfinite(value), value == 0));
+  }
+
+  private static Kernel createNumericKernel(DataType source, DataType target) {
+    if (source.kind() == TypeKind.NUMERIC) {
+      return DecimalArithmetic.createRescalingKernel(target);
+    } else if (isFloat(source)) {
+      MathContext digits = source.kind() == TypeKind.REAL ? REAL_DIGITS : DOUBLE_DIGITS;
+      return new RowKernel(
+          List.of(source),
+          call -> Numerics.applyModifiers(convertToDecimal(call.getDouble(0), digits), target));
+    } else if (target.precision() == DataType.UNSPECIFIED) {
+      return (arguments, result, _) -> copyIntegers(arguments[0], result);
+    }
+    ColumnVector[] integers = {new DecimalVector()};
+    Kernel rescaling = DecimalArithmetic.createRescalingKernel(target);
+    return (arguments, result, context) -> {
+      copyIntegers(arguments[0], integers[0]);
+      rescaling.apply(integers, result, context);
+    };
+  }
+
+  private static void copyIntegers(ColumnVector source, ColumnVector target) {
+    DecimalVector decimals = (DecimalVector) target;
+    decimals.resetCompact(source.getSize(), 0);
+    System.arraycopy(
+        ((LongVector) source).getValues(), 0, decimals.getUnscaledValues(), 0, source.getSize());
+  }
+
+  static BigDecimal convertToDecimal(double value, MathContext digits) {
+    if (!Double.isFinite(value)) {
+      throw DatabaseException.createUnsupported("numeric value " + value);
+    }
+    return new BigDecimal(value, digits).stripTrailingZeros();
+  }
+
+  private static double convertToFloat(BigDecimal value, boolean isReal) {
+    return FloatArithmetic.checkResult(
+        isReal ? value.floatValue() : value.doubleValue(), false, value.signum() == 0);
+  }
+
+  private static long roundToInteger(BigDecimal value, TypeKind kind) {
+    BigInteger rounded = value.setScale(0, RoundingMode.HALF_UP).unscaledValue();
+    if (rounded.bitLength() > Long.bitCount(Numerics.getMaximum(kind))) {
+      throw Numerics.createOutOfRangeError(kind);
+    }
+    return rounded.longValue();
+  }
+
+  private static long roundToLong(double value) {
+    if (!(value >= -0x1p63 && value < 0x1p63)) {
+      throw new ArithmeticException("the value does not fit a long");
+    }
+    return (long) Math.rint(value);
+  }
+
+  private static ByteString convertToString(Arguments call, DataType target, boolean isExplicit) {
+    byte[] bytes =
+        isString(call.getType(0)) ? call.getBytes(0) : convertToText(call, 0).getBytes(UTF_8);
+    return ByteString.copyOf(bytes, 0, Utf8.fitToType(bytes, 0, bytes.length, target, isExplicit));
+  }
+
+  /** Returns an argument of any type cast to text, which differs from its output in two types. */
+  static String convertToText(Arguments call, int index) {
+    return switch (call.getType(index).kind()) {
+      case BOOLEAN -> Boolean.toString(call.getLong(index) != 0);
+      case CHAR -> call.getText(index);
+      default -> call.formatText(index);
+    };
+  }
+
+  private static long convertDateTime(Arguments call, DataType target) {
+    TypeKind sourceKind = call.getType(0).kind();
+    long value = call.getLong(0);
+    if (sourceKind == TypeKind.DATE) {
+      value = DateTimes.convertDateToTimestamp(value);
+    }
+    if (sourceKind == TypeKind.TIMESTAMPTZ && target.kind() != TypeKind.TIMESTAMPTZ) {
+      value = DateTimes.convertToLocal(value, call.getTimeZone());
+    } else if (sourceKind != TypeKind.TIMESTAMPTZ && target.kind() == TypeKind.TIMESTAMPTZ) {
+      value = DateTimes.convertToInstant(value, call.getTimeZone());
+    }
+    return target.kind() == TypeKind.DATE
+        ? DateTimes.convertTimestampToDate(value)
+        : DateTimes.applyPrecision(value, target);
+  }
+
+  private static Kernel createArrayKernel(DataType source, DataType target, boolean isExplicit) {
+    Kernel elementKernel = createKernel(source, target, isExplicit);
+    ColumnVector[] input = {ColumnVector.create(source.getRepresentation())};
+    ColumnVector output = ColumnVector.create(target.getRepresentation());
+    return new RowKernel(
+        List.of(DataType.createArray(source)),
+        call -> {
+          List<@Nullable Object> elements = call.getArray(0);
+          for (int index = 0; index < elements.size(); index++) {
+            if (elements.get(index) != null) {
+              input[0].fill(elements.get(index), 1);
+              output.reset(1);
+              elementKernel.apply(input, output, call.getContext());
+              elements.set(index, output.getValue(0));
+            }
+          }
+          return elements;
+        });
+  }
+
+  private static boolean isString(DataType type) {
+    return switch (type.kind()) {
+      case UNKNOWN, TEXT, VARCHAR, CHAR -> true;
+      default -> false;
+    };
+  }
+
+  private static boolean isInteger(DataType type) {
+    return IntegerArithmetic.INTEGER_TYPES.contains(type);
+  }
+
+  private static boolean isFloat(DataType type) {
+    return type.kind() == TypeKind.REAL || type.kind() == TypeKind.DOUBLE;
+  }
+
+  private static boolean isNumber(DataType type) {
+    return isInteger(type) || isFloat(type) || type.kind() == TypeKind.NUMERIC;
+  }
+
+  private static boolean isDateTime(DataType type) {
+    return switch (type.kind()) {
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> true;
+      default -> false;
+    };
+  }
+}

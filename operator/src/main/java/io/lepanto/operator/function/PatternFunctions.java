@@ -1,0 +1,72 @@
+package io.lepanto.operator.function;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.ErrorField;
+import io.lepanto.common.error.SqlState;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The operators of LIKE, SIMILAR TO and regular expressions. */
+final class PatternFunctions {
+  private PatternFunctions() {}
+
+  static void define(Definitions functions) {
+    functions.defineCostlyKernel("~~(text, text) bool", call -> new LikeKernel(call, false));
+    functions.defineCostlyKernel("!~~(text, text) bool", call -> new LikeKernel(call, true));
+    defineOperator(functions, "~~*", PatternFunctions::matchesIgnoringCase);
+    defineOperator(functions, "~", call -> RegexFunctions.matches(call, ""));
+    defineOperator(functions, "~*", call -> RegexFunctions.matches(call, "i"));
+    for (String arguments : List.of("(text) text", "(text, text) text")) {
+      functions.define(
+          "similar_to_escape" + arguments,
+          call ->
+              RegularExpression.convertSimilarPattern(
+                  call.getText(0), checkEscape(call.getText(1, "\\"))));
+    }
+    functions.define(
+        "like_escape(text, text) text",
+        call -> replaceEscape(call.getText(0), checkEscape(call.getText(1))));
+  }
+
+  /** Defines an operator and its negation. */
+  private static void defineOperator(
+      Definitions functions, String symbol, Predicate<Arguments> predicate) {
+    functions.define(symbol + "(text, text) bool", predicate::test);
+    functions.define("!" + symbol + "(text, text) bool", call -> !predicate.test(call));
+  }
+
+  private static boolean matchesIgnoringCase(Arguments call) {
+    byte[] text = StringFunctions.convertToLowerCase(call.getText(0)).getBytes(UTF_8);
+    return call.getParsed(
+            1, pattern -> new LikePattern(StringFunctions.convertToLowerCase(pattern)))
+        .matches(text, 0, text.length);
+  }
+
+  private static String checkEscape(String escape) {
+    if (escape.codePointCount(0, escape.length()) > 1) {
+      throw new DatabaseException(SqlState.INVALID_ESCAPE_SEQUENCE, "invalid escape string")
+          .withField(ErrorField.HINT, "Escape string must be empty or one character.");
+    }
+    return escape;
+  }
+
+  /** Rewrites {@code pattern} so that its escape character is the backslash. */
+  private static String replaceEscape(String pattern, String escape) {
+    int escapeCharacter = escape.isEmpty() ? -1 : escape.codePointAt(0);
+    StringBuilder result = new StringBuilder();
+    boolean isEscaped = false;
+    for (int character : pattern.codePoints().toArray()) {
+      boolean isEscape = !isEscaped && character == escapeCharacter;
+      if (isEscape || (!isEscaped && character == '\\')) {
+        result.append('\\');
+      }
+      if (!isEscape) {
+        result.appendCodePoint(character);
+      }
+      isEscaped = isEscape;
+    }
+    return result.toString();
+  }
+}

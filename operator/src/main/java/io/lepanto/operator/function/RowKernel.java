@@ -1,0 +1,84 @@
+package io.lepanto.operator.function;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.format.ArrayValues;
+import io.lepanto.common.type.ByteString;
+import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.Interval;
+import io.lepanto.common.type.Numerics;
+import io.lepanto.common.type.Values;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.sql.plan.Expression;
+import java.math.BigDecimal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a function of Java values once for each row. */
+final class RowKernel implements Kernel {
+  /** The longest string or array, in bytes, that a function may build. */
+  static final int MAX_VALUE_BYTES = 64 << 20;
+
+  /** The body of a function. */
+  @FunctionalInterface
+  interface RowFunction {
+    /**
+     * Returns null for NULL, a scalar, or a Boolean, Integer, Double, String, byte array, {@link
+     * Interval} or list of such values.
+     */
+    @Nullable Object apply(Arguments arguments);
+  }
+
+  private final Arguments arguments;
+  private final RowFunction function;
+
+  RowKernel(List<DataType> argumentTypes, RowFunction function) {
+    arguments = new Arguments(argumentTypes);
+    this.function = function;
+  }
+
+  static RowKernel create(Expression.Call call, RowFunction function) {
+    return new RowKernel(call.arguments().stream().map(Expression::type).toList(), function);
+  }
+
+  /** Fails with 54000 if a result of {@code length} bytes or characters would be too long. */
+  static int checkLength(long length) {
+    if (length > MAX_VALUE_BYTES) {
+      throw new DatabaseException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "requested length too large: length=%d, limit=%d".formatted(length, MAX_VALUE_BYTES));
+    }
+    return (int) length;
+  }
+
+  @Override
+  public void apply(ColumnVector[] vectors, ColumnVector result, StatementContext context) {
+    arguments.bindVectors(vectors, context);
+    for (int row = 0; row < result.getSize(); row++) {
+      arguments.setRow(row);
+      result.setValue(row, convertToScalar(function.apply(arguments)));
+    }
+  }
+
+  private static @Nullable Object convertToScalar(@Nullable Object value) {
+    return switch (value) {
+      case null -> null;
+      case Long number -> number;
+      case Boolean flag -> flag ? 1L : 0L;
+      case Integer number -> (long) number;
+      case Double number -> Values.encodeDouble(number);
+      case BigDecimal decimal -> Numerics.checkLimits(decimal);
+      case Interval interval -> interval.encode();
+      case String text -> convertToScalar(ByteString.encodeUtf8(text));
+      case byte[] bytes -> convertToScalar(ByteString.wrap(bytes));
+      case List<?> elements ->
+          convertToScalar(
+              ArrayValues.encode(elements.stream().map(RowKernel::convertToScalar).toList()));
+      case ByteString bytes -> {
+        checkLength(bytes.getLength());
+        yield bytes;
+      }
+      default -> throw new IllegalArgumentException("not a function result: " + value.getClass());
+    };
+  }
+}

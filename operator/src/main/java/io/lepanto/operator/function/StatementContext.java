@@ -1,0 +1,32 @@
+package io.lepanto.operator.function;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything besides the input rows on which a statement's expressions depend. It is equal on all
+ * nodes that run the statement, and evaluators cache values for as long as they get one instance.
+ *
+ * @param parameters the scalars of the bind parameters, and then those of the init plans
+ * @param transactionTimestamp the timestamptz that {@code now()} returns
+ * @param timeZone a name that {@link DateTimes#parseTimeZone} accepts
+ * @param settings what {@code current_setting} reads, by lower-case name
+ */
+public record StatementContext(
+    List<@Nullable Object> parameters,
+    long transactionTimestamp,
+    long statementTimestamp,
+    String timeZone,
+    int fragmentCount,
+    Map<String, String> settings) {
+
+  /** The context of expressions that have no parameters and only immutable functions. */
+  public static final StatementContext DEFAULT =
+      new StatementContext(List.of(), 0, 0, "UTC", 1, Map.of());
+
+  public StatementContext withParameters(List<@Nullable Object> newParameters) {
+    return new StatementContext(
+        newParameters, transactionTimestamp, statementTimestamp, timeZone, fragmentCount, settings);
+  }
+}

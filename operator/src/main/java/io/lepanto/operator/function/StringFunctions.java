@@ -1,0 +1,299 @@
+package io.lepanto.operator.function;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.ByteString;
+import io.lepanto.common.type.Utf8;
+import io.lepanto.common.vector.BytesVector;
+import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.LongVector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The functions of text. Positions and lengths count Unicode code points. */
+final class StringFunctions {
+  private StringFunctions() {}
+
+  static void define(Definitions functions) {
+    defineConcatenation(functions);
+    defineSlicing(functions);
+    defineSearching(functions);
+    functions.define(
+        "length char_length character_length(text) int4",
+        call -> call.applyToBytes(0, Utf8::countCharacters));
+    functions.define("octet_length(text) int4", call -> call.getBytes(0).length);
+    functions.define("bit_length(text) int4", call -> call.getBytes(0).length * Byte.SIZE);
+    functions.define("lower(text) text", call -> convertToLowerCase(call.getText(0)));
+    functions.define(
+        "upper(text) text", call -> join(call.getText(0).codePoints().map(Character::toUpperCase)));
+    functions.define("initcap(text) text", call -> capitalizeWords(call.getText(0)));
+    functions.define(
+        "reverse(text) text", call -> new StringBuilder(call.getText(0)).reverse().toString());
+    functions.define(
+        "repeat(text, int4) text",
+        call -> {
+          int count = Math.max(call.getInt(1), 0);
+          RowKernel.checkLength((long) call.getBytes(0).length * count);
+          return call.getText(0).repeat(count);
+        });
+    functions.define(
+        "ascii(text) int4", call -> call.getText(0).codePoints().findFirst().orElse(0));
+    functions.define("chr(int4) text", call -> createCharacter(call.getInt(0)));
+    for (String arguments : List.of("(text) text", "(text, text) text")) {
+      functions.define("btrim" + arguments, call -> trim(call, true, true));
+      functions.define("ltrim" + arguments, call -> trim(call, true, false));
+      functions.define("rtrim" + arguments, call -> trim(call, false, true));
+    }
+    for (String arguments : List.of("(text, int4) text", "(text, int4, text) text")) {
+      functions.define("lpad" + arguments, call -> createPadding(call) + truncateForPadding(call));
+      functions.define("rpad" + arguments, call -> truncateForPadding(call) + createPadding(call));
+    }
+  }
+
+  private static void defineConcatenation(Definitions functions) {
+    functions.defineKernel("||(text, text) text", StringFunctions::concatenate);
+    functions.defineKernel("||(bytea, bytea) bytea", StringFunctions::concatenate);
+    // A polymorphic operand would also match an array, which has its own operator.
+    for (String type :
+        "bool int2 int4 int8 numeric float4 float8 bytea uuid date timestamp timestamptz interval"
+            .split(" ", -1)) {
+      String result = type.equals("timestamptz") ? " text stable" : " text";
+      functions.define(
+          "||(text, " + type + ")" + result,
+          call -> call.getText(0) + Casts.convertToText(call, 1));
+      functions.define(
+          "||(" + type + ", text)" + result,
+          call -> Casts.convertToText(call, 0) + call.getText(1));
+    }
+    functions.defineNullable("concat(any...) text", call -> joinArguments(call, 0, ""));
+    functions.defineNullable(
+        "concat_ws(text, any...) text",
+        call -> call.isNull(0) ? null : joinArguments(call, 1, call.getText(0)));
+  }
+
+  private static void defineSlicing(Definitions functions) {
+    functions.define(
+        "substr substring(text, int4) text", call -> slice(call, call.getLong(1), Long.MAX_VALUE));
+    functions.defineKernel(
+        "substr substring(text, int4, int4) text", StringFunctions::copySubstrings);
+    functions.define("left(text, int4) text", call -> slice(call, 1, getKeptLength(call) + 1));
+    functions.define(
+        "right(text, int4) text",
+        call -> slice(call, countCharacters(call, 0) - getKeptLength(call) + 1, Long.MAX_VALUE));
+    functions.define(
+        "overlay(text, text, int4) text", call -> overlay(call, countCharacters(call, 1)));
+    functions.define("overlay(text, text, int4, int4) text", call -> overlay(call, call.getInt(3)));
+  }
+
+  private static void defineSearching(Definitions functions) {
+    functions.define(
+        "strpos position(text, text) int4",
+        call -> {
+          String text = call.getText(0);
+          int index = text.indexOf(call.getText(1));
+          return index < 0 ? 0 : text.codePointCount(0, index) + 1;
+        });
+    functions.define(
+        "^@ starts_with(text, text) bool",
+        call -> call.getByteString(0).startsWith(call.getByteString(1)));
+    functions.define(
+        "replace(text, text, text) text",
+        call -> joinWithLimit(split(call.getText(0), call.getText(1)), call.getText(2)));
+    functions.define("split_part(text, text, int4) text", StringFunctions::getPart);
+    functions.define("translate(text, text, text) text", StringFunctions::translate);
+  }
+
+  static String convertToLowerCase(String text) {
+    return join(text.codePoints().map(Character::toLowerCase));
+  }
+
+  /** Splits at every occurrence of {@code delimiter}. An empty one does not split. */
+  static List<String> split(String text, String delimiter) {
+    List<String> parts = new ArrayList<>();
+    int start = 0;
+    int end = delimiter.isEmpty() ? -1 : text.indexOf(delimiter);
+    for (; end >= 0; end = text.indexOf(delimiter, start)) {
+      parts.add(text.substring(start, end));
+      start = end + delimiter.length();
+    }
+    parts.add(text.substring(start));
+    return parts;
+  }
+
+  /** Joins {@code parts}, failing with 54000 before it allocates a string that is too long. */
+  static String joinWithLimit(List<String> parts, String separator) {
+    RowKernel.checkLength(
+        parts.stream().mapToLong(part -> (long) part.length() + separator.length()).sum());
+    return String.join(separator, parts);
+  }
+
+  /** Returns the position after a substring whose start and length are arguments 1 and 2. */
+  static long getSubstringEnd(Arguments call) {
+    if (call.getLong(2) < 0) {
+      throw createNegativeLengthError();
+    }
+    return call.getLong(1) + call.getLong(2);
+  }
+
+  private static DatabaseException createNegativeLengthError() {
+    return new DatabaseException(SqlState.SUBSTRING_ERROR, "negative substring length not allowed");
+  }
+
+  private static void copySubstrings(
+      ColumnVector[] arguments, ColumnVector output, StatementContext context) {
+    BytesVector texts = (BytesVector) arguments[0];
+    long[] positions = ((LongVector) arguments[1]).getValues();
+    long[] counts = ((LongVector) arguments[2]).getValues();
+    byte[] data = texts.getData();
+    int[] lengths = texts.getLengths();
+    for (int row = 0; row < output.getSize(); row++) {
+      if (counts[row] < 0) {
+        throw createNegativeLengthError();
+      }
+      long firstPosition = Math.max(1, positions[row]);
+      int limit = texts.getStarts()[row] + lengths[row];
+      int start = Utf8.skipCharacters(data, texts.getStarts()[row], limit, firstPosition - 1);
+      int end =
+          Utf8.skipCharacters(data, start, limit, positions[row] + counts[row] - firstPosition);
+      ((BytesVector) output).setBytes(row, data, start, end - start);
+    }
+  }
+
+  private static void concatenate(
+      ColumnVector[] arguments, ColumnVector output, StatementContext context) {
+    BytesVector left = (BytesVector) arguments[0];
+    BytesVector right = (BytesVector) arguments[1];
+    BytesVector result = (BytesVector) output;
+    for (int row = 0; row < result.getSize(); row++) {
+      int leftLength = left.getLengths()[row];
+      int rightLength = right.getLengths()[row];
+      int start = result.allocateValue(row, RowKernel.checkLength((long) leftLength + rightLength));
+      System.arraycopy(left.getData(), left.getStarts()[row], result.getData(), start, leftLength);
+      System.arraycopy(
+          right.getData(),
+          right.getStarts()[row],
+          result.getData(),
+          start + leftLength,
+          rightLength);
+    }
+  }
+
+  private static String joinArguments(Arguments call, int firstIndex, String separator) {
+    return joinWithLimit(
+        IntStream.range(firstIndex, call.getCount())
+            .filter(index -> !call.isNull(index))
+            .mapToObj(call::formatText)
+            .toList(),
+        separator);
+  }
+
+  private static String join(IntStream codePoints) {
+    return codePoints
+        .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+        .toString();
+  }
+
+  private static int countCharacters(Arguments call, int index) {
+    return call.applyToBytes(index, Utf8::countCharacters);
+  }
+
+  /** Returns the characters of argument 0 from one-based {@code start} to before {@code end}. */
+  private static ByteString slice(Arguments call, long start, long end) {
+    long first = Math.max(start, 1);
+    return call.applyToBytes(
+        0,
+        (bytes, offset, length) -> {
+          int from = Utf8.skipCharacters(bytes, offset, offset + length, first - 1);
+          int to = Utf8.skipCharacters(bytes, from, offset + length, end - first);
+          return ByteString.copyOf(bytes, from, to - from);
+        });
+  }
+
+  /** Returns the length of {@code left} or {@code right}; a negative count drops characters. */
+  private static long getKeptLength(Arguments call) {
+    return call.getLong(1) < 0 ? countCharacters(call, 0) + call.getLong(1) : call.getLong(1);
+  }
+
+  private static String overlay(Arguments call, int replacedLength) {
+    long start = call.getLong(2);
+    if (start < 1) {
+      throw createNegativeLengthError();
+    }
+    return slice(call, 1, start).decodeUtf8()
+        + call.getText(1)
+        + slice(call, start + replacedLength, Long.MAX_VALUE).decodeUtf8();
+  }
+
+  private static String trim(Arguments call, boolean trimsStart, boolean trimsEnd) {
+    String text = call.getText(0);
+    String removed = call.getText(1, " ");
+    int start = 0;
+    int end = text.length();
+    while (trimsStart && start < end && removed.indexOf(text.codePointAt(start)) >= 0) {
+      start = text.offsetByCodePoints(start, 1);
+    }
+    while (trimsEnd && start < end && removed.indexOf(text.codePointBefore(end)) >= 0) {
+      end = text.offsetByCodePoints(end, -1);
+    }
+    return text.substring(start, end);
+  }
+
+  private static String truncateForPadding(Arguments call) {
+    return slice(call, 1, call.getLong(1) + 1).decodeUtf8();
+  }
+
+  private static String createPadding(Arguments call) {
+    int[] fill = call.getText(2, " ").codePoints().toArray();
+    int length = RowKernel.checkLength(Math.max(0, call.getLong(1) - countCharacters(call, 0)));
+    return join(
+        IntStream.range(0, fill.length == 0 ? 0 : length).map(index -> fill[index % fill.length]));
+  }
+
+  private static String capitalizeWords(String text) {
+    StringBuilder result = new StringBuilder(text.length());
+    boolean isInWord = false;
+    for (int character : text.codePoints().toArray()) {
+      result.appendCodePoint(
+          isInWord ? Character.toLowerCase(character) : Character.toUpperCase(character));
+      isInWord = Character.isLetterOrDigit(character);
+    }
+    return result.toString();
+  }
+
+  private static String createCharacter(int codePoint) {
+    if (codePoint <= 0
+        || !Character.isValidCodePoint(codePoint)
+        || Character.getType(codePoint) == Character.SURROGATE) {
+      throw new DatabaseException(
+          codePoint < 0 ? SqlState.INVALID_PARAMETER_VALUE : SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "requested character not valid for encoding: " + codePoint);
+    }
+    return Character.toString(codePoint);
+  }
+
+  private static String getPart(Arguments call) {
+    int position = call.getInt(2);
+    if (position == 0) {
+      throw new DatabaseException(
+          SqlState.INVALID_PARAMETER_VALUE, "field position must not be zero");
+    }
+    List<String> parts = split(call.getText(0), call.getText(1));
+    int index = position > 0 ? position - 1 : parts.size() + position;
+    return index >= 0 && index < parts.size() ? parts.get(index) : "";
+  }
+
+  private static String translate(Arguments call) {
+    String sources = call.getText(1);
+    int[] targets = call.getText(2).codePoints().toArray();
+    StringBuilder result = new StringBuilder();
+    for (int character : call.getText(0).codePoints().toArray()) {
+      int offset = sources.indexOf(character);
+      int index = offset < 0 ? -1 : sources.codePointCount(0, offset);
+      if (index < targets.length) {
+        result.appendCodePoint(index < 0 ? character : targets[index]);
+      }
+    }
+    return result.toString();
+  }
+}

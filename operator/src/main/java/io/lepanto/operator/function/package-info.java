@@ -1,0 +1,2 @@
+/** The scalar functions, operators and casts, listed in {@link FunctionRegistry}. */
+package io.lepanto.operator.function;

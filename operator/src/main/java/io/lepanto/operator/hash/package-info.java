@@ -1,0 +1,2 @@
+/** The hash tables that joins and aggregations share. */
+package io.lepanto.operator.hash;

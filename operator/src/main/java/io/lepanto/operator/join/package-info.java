@@ -1,0 +1,2 @@
+/** The {@link HashJoin} of one node, for all join types. */
+package io.lepanto.operator.join;

@@ -1,0 +1,2 @@
+/** Window functions within one node, starting at {@link Window}. */
+package io.lepanto.operator.window;

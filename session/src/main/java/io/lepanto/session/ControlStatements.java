@@ -1,0 +1,171 @@
+package io.lepanto.session;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.ByteString;
+import io.lepanto.operator.expression.ExpressionEvaluator;
+import io.lepanto.operator.function.StatementContext;
+import io.lepanto.session.SessionTransaction.State;
+import io.lepanto.session.response.RowChunkBuilder;
+import io.lepanto.session.setting.Setting;
+import io.lepanto.session.setting.Settings;
+import io.lepanto.sql.ast.SessionStatement;
+import io.lepanto.sql.ast.TransactionStatement;
+import io.lepanto.sql.plan.Expression;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the statements that control the transaction or the session. Each returns its tag. */
+final class ControlStatements {
+  private final SessionState state;
+
+  ControlStatements(SessionState state) {
+    this.state = state;
+  }
+
+  CompletableFuture<String> runStatement(TransactionStatement statement) {
+    SessionTransaction transaction = state.getTransaction();
+    return switch (statement) {
+      case TransactionStatement.Begin begin -> {
+        if (transaction.getState() == State.EXPLICIT) {
+          addWarning(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
+        }
+        transaction.beginBlock();
+        yield setAccessMode(begin.isReadOnly(), begin.commandTag());
+      }
+      case TransactionStatement.Commit _ when transaction.getState() != State.FAILED -> {
+        warnOutsideBlock();
+        transaction.endBlock();
+        yield state.commitTransaction().thenApply(_ -> "COMMIT");
+      }
+      case TransactionStatement.Commit _, TransactionStatement.Rollback _ -> {
+        warnOutsideBlock();
+        state.rollbackTransaction();
+        yield CompletableFuture.completedFuture("ROLLBACK");
+      }
+      case TransactionStatement.SetTransaction set -> setAccessMode(set.isReadOnly(), "SET");
+      case TransactionStatement.SetSessionCharacteristics set -> {
+        Boolean isReadOnly = set.isReadOnly();
+        if (isReadOnly != null) {
+          transaction.changeSetting(
+              Setting.DEFAULT_TRANSACTION_READ_ONLY, isReadOnly.toString(), false);
+        }
+        yield CompletableFuture.completedFuture("SET");
+      }
+      case TransactionStatement.SetSnapshot(String snapshotId) -> {
+        if (!transaction.getRole().isAdministrator()) {
+          // Version checks at an old snapshot cannot reveal a revocation that the cache has missed.
+          state.services.catalogCache().invalidateCatalog();
+        }
+        yield transaction.openTransaction().importSnapshot(snapshotId).thenApply(_ -> "SET");
+      }
+    };
+  }
+
+  String runStatement(SessionStatement statement, Portal portal) {
+    return switch (statement) {
+      case SessionStatement.SetSetting(String name, List<String> values, boolean isLocal) -> {
+        changeSetting(Setting.getByName(name), values, isLocal);
+        yield "SET";
+      }
+      case SessionStatement.ResetSetting reset -> {
+        String name = reset.name();
+        if (name == null) {
+          state.getTransaction().replaceSettings(state.startupSettings);
+        } else {
+          changeSetting(Setting.getByName(name), List.of(), false);
+        }
+        yield "RESET";
+      }
+      case SessionStatement.ShowSetting show -> showSettings(show.name(), portal);
+      case SessionStatement.Deallocate deallocate -> deallocateStatements(deallocate.name());
+      case SessionStatement.DiscardAll _ -> {
+        if (state.getTransaction().getState() != State.IMPLICIT) {
+          throw new DatabaseException(
+              SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+        }
+        state.getTransaction().replaceSettings(state.startupSettings);
+        state.statements.removeNamedStatements();
+        yield "DISCARD ALL";
+      }
+    };
+  }
+
+  /** Runs a query that consists of calls of set_config, and returns the new values as its row. */
+  String runSettingChanges(Portal portal) {
+    StatementContext context = state.createContext(portal);
+    List<String> newValues = new ArrayList<>();
+    for (Expression.Call call : portal.getQuery().features().getSettingChanges()) {
+      List<@Nullable Object> arguments = new ArrayList<>();
+      call.arguments()
+          .forEach(
+              argument -> arguments.add(ExpressionEvaluator.evaluateConstant(argument, context)));
+      if (!(arguments.getFirst() instanceof ByteString name)) {
+        throw new DatabaseException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+      }
+      Setting setting = Setting.getByName(name.decodeUtf8());
+      changeSetting(
+          setting,
+          arguments.get(1) instanceof ByteString value ? List.of(value.decodeUtf8()) : List.of(),
+          Objects.equals(arguments.get(2), 1L));
+      newValues.add(state.getTransaction().describeSettings().getValue(setting));
+    }
+    emitRows(Stream.of(newValues), portal);
+    return "SELECT";
+  }
+
+  private CompletableFuture<String> setAccessMode(@Nullable Boolean isReadOnly, String tag) {
+    if (isReadOnly != null) {
+      state.getTransaction().setReadOnly(isReadOnly);
+    }
+    return CompletableFuture.completedFuture(tag);
+  }
+
+  private void changeSetting(Setting setting, List<String> values, boolean isLocal) {
+    String value =
+        values.isEmpty() ? state.startupSettings.getValue(setting) : String.join(", ", values);
+    state.getTransaction().changeSetting(setting, value, isLocal);
+  }
+
+  private String showSettings(@Nullable String name, Portal portal) {
+    Settings settings = state.getTransaction().describeSettings();
+    Stream<List<String>> rows =
+        name == null
+            ? Stream.of(Setting.values())
+                .map(setting -> List.of(setting.getDisplayName(), settings.getValue(setting)))
+            : Stream.of(List.of(settings.getValue(Setting.getByName(name))));
+    emitRows(rows, portal);
+    return "SHOW";
+  }
+
+  private void emitRows(Stream<List<String>> rows, Portal portal) {
+    RowChunkBuilder builder =
+        portal.createRowBuilder(state.getSettings(), portal.output()::addResponse);
+    rows.forEach(builder::addTextRow);
+    builder.finishRows();
+  }
+
+  private String deallocateStatements(@Nullable String name) {
+    if (name == null) {
+      state.statements.removeNamedStatements();
+      return "DEALLOCATE ALL";
+    }
+    state.statements.getStatement(name);
+    state.statements.removeStatement(name);
+    return "DEALLOCATE";
+  }
+
+  private void warnOutsideBlock() {
+    if (state.getTransaction().getState() == State.IMPLICIT) {
+      addWarning(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
+    }
+  }
+
+  private void addWarning(SqlState sqlState, String message) {
+    state.responses.addResponse(ResponseQueue.createWarning(sqlState, message));
+  }
+}

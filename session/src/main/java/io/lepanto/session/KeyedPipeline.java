@@ -1,0 +1,140 @@
+package io.lepanto.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.keyed.Invocation;
+import io.lepanto.keyed.KeyedExecutor;
+import io.lepanto.keyed.KeyedOutcome;
+import io.lepanto.keyed.KeyedResult;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Collects consecutive keyed statements, so that they travel to their fragments together and, if
+ * they are a whole transaction, commit in that one exchange.
+ *
+ * <p>Meanwhile the session runs ahead and answers Parse, Bind, Describe and Close. When the outcome
+ * arrives, each statement's results are inserted at its place among those responses, and whatever
+ * the session did after a failed statement is undone.
+ */
+final class KeyedPipeline {
+  /** These bound the time for which one procedure occupies its fragment's event loop. */
+  static final int MAX_STATEMENT_COUNT = 128;
+
+  static final long MAX_PARAMETER_BYTES = 1 << 20;
+
+  private record Entry(Portal portal, Invocation invocation, ResponseQueue.Mark mark) {}
+
+  private final SessionState state;
+  private final KeyedExecutor executor;
+  private List<Entry> entries = new ArrayList<>();
+  private long parameterBytes;
+
+  KeyedPipeline(SessionState state) {
+    this.state = state;
+    executor = state.services.keyedExecutor();
+  }
+
+  boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  boolean isFull() {
+    return entries.size() >= MAX_STATEMENT_COUNT || parameterBytes >= MAX_PARAMETER_BYTES;
+  }
+
+  void addStatement(Portal portal) {
+    state.services.metrics().countEvent(SessionMetrics.Event.KEYED_STATEMENTS);
+    Invocation invocation =
+        new Invocation(requireNonNull(portal.getQuery().keyed()), state.createContext(portal));
+    entries.add(new Entry(portal, invocation, state.responses.createMark()));
+    parameterBytes += portal.parameterBytes();
+  }
+
+  /** Drops the collected statements, and what the session did after them. */
+  void discardStatements() {
+    if (!isEmpty()) {
+      state.responses.removeTail(takeEntries().getFirst().mark());
+    }
+  }
+
+  /** Runs the collected statements in the session's transaction. */
+  CompletableFuture<Void> runStatements() {
+    return runInTransaction(takeEntries());
+  }
+
+  /**
+   * Runs the collected statements as a transaction of their own, and ends the session's unused
+   * transaction. If the executor declines that, it runs them as {@link #runStatements} does.
+   */
+  CompletableFuture<Void> runAndCommitStatements() {
+    List<Entry> batch = takeEntries();
+    return executor
+        .executeAndCommit(listInvocations(batch), state.createCancellation())
+        .thenCompose(
+            outcome -> {
+              if (outcome.isDeclined()) {
+                return runInTransaction(batch);
+              }
+              applyOutcome(batch, outcome);
+              return state.commitTransaction();
+            });
+  }
+
+  private CompletableFuture<Void> runInTransaction(List<Entry> batch) {
+    return executor
+        .execute(state.getTransaction().openTransaction(), listInvocations(batch))
+        .thenAccept(outcome -> applyOutcome(batch, outcome));
+  }
+
+  private List<Entry> takeEntries() {
+    List<Entry> batch = entries;
+    entries = new ArrayList<>();
+    parameterBytes = 0;
+    return batch;
+  }
+
+  private static List<Invocation> listInvocations(List<Entry> batch) {
+    List<Invocation> invocations = new ArrayList<>(batch.size());
+    batch.forEach(entry -> invocations.add(entry.invocation()));
+    return invocations;
+  }
+
+  private void applyOutcome(List<Entry> batch, KeyedOutcome outcome) {
+    Deque<ResponseQueue.Tail> tails = new ArrayDeque<>(batch.size());
+    batch.reversed().forEach(entry -> tails.push(state.responses.removeTail(entry.mark())));
+    int resultCount = outcome.results().size();
+    for (int index = 0; index < resultCount; index++) {
+      addResult(batch.get(index).portal(), outcome.results().get(index));
+      state.responses.restoreTail(tails.pop());
+    }
+    DatabaseException error = outcome.error();
+    if (error != null) {
+      throw error;
+    }
+    for (int index = batch.size() - 1; index >= resultCount; index--) {
+      Portal portal = batch.get(index).portal();
+      state.steps.addFirst(new Step.Restore(tails.removeLast()));
+      state.steps.addFirst(
+          index == resultCount ? new Step.RunAsDataflow(portal) : new Step.Requeue(portal));
+    }
+  }
+
+  private void addResult(Portal portal, KeyedResult result) {
+    PortalOutput output = portal.output();
+    StatementShape shape = portal.prepared().shape();
+    if (shape.returnsRows()) {
+      shape.encodeRows(
+          result.rows(),
+          portal.resultFormats(),
+          state.getSettings().getTimeZone(),
+          output::addResponse);
+    }
+    output.finishOutput(portal.getQuery().formatTag(result.rowCount()));
+    output.transferResponses(state.responses);
+  }
+}

@@ -1,0 +1,57 @@
+package io.lepanto.session;
+
+import io.lepanto.common.type.DataType;
+import io.lepanto.sql.ast.DataStatement;
+import io.lepanto.sql.ast.Statement;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A syntax tree with its most recent plan, shared by all sessions of a node. Thread-safe. */
+final class ParsedStatement {
+  private final String text;
+  private final @Nullable Statement syntax;
+  private final List<DataType> declaredTypes;
+  private volatile @Nullable CompiledQuery lastQuery;
+
+  /**
+   * Creates a statement without a plan.
+   *
+   * @param text the text that was parsed, which may hold other statements too
+   * @param syntax null for an empty text
+   * @param declaredTypes the parameter types that the client declared, some perhaps unknown
+   */
+  ParsedStatement(String text, @Nullable Statement syntax, List<DataType> declaredTypes) {
+    this.text = text;
+    this.syntax = syntax;
+    this.declaredTypes = declaredTypes;
+  }
+
+  String getText() {
+    return text;
+  }
+
+  @Nullable Statement getSyntax() {
+    return syntax;
+  }
+
+  List<DataType> getDeclaredTypes() {
+    return declaredTypes;
+  }
+
+  /** Returns the part that has a cached plan. COPY and DDL are analyzed whenever they run. */
+  @Nullable DataStatement findDataStatement() {
+    return switch (syntax) {
+      case DataStatement statement -> statement;
+      case Statement.Explain explain -> explain.statement();
+      case null, default -> null;
+    };
+  }
+
+  @Nullable CompiledQuery getLastQuery() {
+    return lastQuery;
+  }
+
+  void setLastQuery(CompiledQuery query) {
+    lastQuery = query;
+  }
+}

@@ -1,0 +1,160 @@
+package io.lepanto.session;
+
+import io.lepanto.session.backup.BackupProcedure;
+import io.lepanto.session.response.Response;
+import io.lepanto.sql.ast.AccessStatement;
+import io.lepanto.sql.ast.DataStatement;
+import io.lepanto.sql.ast.DefinitionStatement;
+import io.lepanto.sql.ast.Query;
+import io.lepanto.sql.ast.SessionStatement;
+import io.lepanto.sql.ast.Statement;
+import io.lepanto.sql.ast.TransactionStatement;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Serves Execute requests. A keyed statement joins the {@link KeyedPipeline}, a control statement
+ * runs on the event loop, and everything else runs on a worker.
+ */
+final class PortalRunner {
+  private final SessionState state;
+  private final KeyedPipeline keyedPipeline;
+  private final SessionActivity activity;
+
+  PortalRunner(SessionState state, KeyedPipeline keyedPipeline, SessionActivity activity) {
+    this.activity = activity;
+    this.state = state;
+    this.keyedPipeline = keyedPipeline;
+  }
+
+  /** Returns whether {@code execute} would only add a statement to the pipeline. */
+  boolean isKeyed(Request.Execute execute) {
+    Portal portal = state.portals.findPortal(execute.portalName());
+    return portal != null && isKeyed(portal);
+  }
+
+  CompletableFuture<Void> executePortal(Request.Execute execute) {
+    Portal portal = state.portals.getPortal(execute.portalName());
+    activity.setStatement(portal.prepared().statement());
+    Statement syntax = portal.prepared().statement().getSyntax();
+    if (syntax == null) {
+      state.responses.addResponse(Response.Signal.EMPTY_QUERY);
+      return Session.DONE;
+    }
+    boolean isKeyed = isKeyed(portal);
+    if (!portal.output().beginFetch(execute.rowLimit())) {
+      return deliverOutput(portal);
+    } else if (isKeyed) {
+      portal.getQuery().beginStatement(state.getTransaction());
+      CompletableFuture<Void> ready = portal.getQuery().isWrite() ? prepareWrite() : Session.DONE;
+      return ready.thenRun(() -> keyedPipeline.addStatement(portal));
+    }
+    return startStatement(portal, syntax).thenCompose(_ -> deliverOutput(portal));
+  }
+
+  CompletableFuture<Void> runAsDataflow(Portal portal) {
+    return startQuery(portal).thenCompose(_ -> deliverOutput(portal));
+  }
+
+  /** Passes on the portal's available output, and queues another step if more is to come. */
+  CompletableFuture<Void> deliverOutput(Portal portal) {
+    if (portal.output().transferResponses(state.responses)) {
+      return Session.DONE;
+    }
+    state.steps.addFirst(new Step.Deliver(portal));
+    return portal.output().awaitResponse();
+  }
+
+  private static boolean isKeyed(Portal portal) {
+    return portal.prepared().statement().getSyntax() instanceof DataStatement
+        && portal.getQuery().keyed() != null
+        && !portal.output().isStarted();
+  }
+
+  private CompletableFuture<Void> startQuery(Portal portal) {
+    CompiledQuery query = portal.getQuery();
+    query.beginStatement(state.getTransaction());
+    CompletableFuture<Void> start =
+        startWorker(portal, query.isWrite(), statement -> statement.runQuery(query));
+    // A write takes effect as a whole, however few of its rows the client fetches.
+    return query.isWrite() && portal.output().hasRowLimit()
+        ? start.thenCompose(_ -> portal.output().materializeRows())
+        : start;
+  }
+
+  private CompletableFuture<Void> startStatement(Portal portal, Statement syntax) {
+    PortalOutput output = portal.output();
+    return switch (syntax) {
+      case TransactionStatement statement ->
+          new ControlStatements(state).runStatement(statement).thenAccept(output::finishOutput);
+      case SessionStatement statement -> {
+        output.finishOutput(new ControlStatements(state).runStatement(statement, portal));
+        yield Session.DONE;
+      }
+      case DataStatement _ when !portal.getQuery().features().getSettingChanges().isEmpty() -> {
+        output.finishOutput(new ControlStatements(state).runSettingChanges(portal));
+        yield Session.DONE;
+      }
+      case DataStatement _ -> startQuery(portal);
+      case Statement.Explain explain -> {
+        CompiledQuery query = portal.getQuery();
+        if (explain.isAnalyze()) {
+          query.beginStatement(state.getTransaction());
+        }
+        yield startWorker(
+            portal, query.isWrite(), statement -> statement.explainQuery(explain, query));
+      }
+      case Statement.Copy copy when copy.isFrom() -> {
+        state.getTransaction().beginStatement("COPY FROM", true);
+        CopyInput input = state.openCopyInput();
+        yield startWorker(portal, true, statement -> statement.copyFromClient(copy, input));
+      }
+      case Statement.Copy copy -> {
+        boolean isWrite = copy.query() != null && !(copy.query() instanceof Query);
+        state.getTransaction().beginStatement("COPY", isWrite);
+        yield startWorker(portal, isWrite, statement -> statement.copyToClient(copy));
+      }
+      case DefinitionStatement definition -> {
+        state.getTransaction().beginStatement("DDL", true);
+        yield startWorker(portal, true, statement -> statement.runDefinition(definition));
+      }
+      case AccessStatement access -> {
+        state.getTransaction().beginStatement("DDL", true);
+        yield startWorker(portal, true, statement -> statement.runAccessChange(access));
+      }
+      case Statement.Call call -> {
+        boolean isWrite = BackupProcedure.resolveCall(call).isWrite();
+        state.getTransaction().beginStatement("CALL", isWrite);
+        yield startWorker(portal, isWrite, statement -> statement.runCall(call));
+      }
+      case Statement.Maintenance maintenance ->
+          startWorker(portal, false, statement -> statement.runMaintenance(maintenance));
+    };
+  }
+
+  private CompletableFuture<Void> startWorker(
+      Portal portal, boolean isWrite, Function<WorkerStatement, String> task) {
+    return (isWrite ? prepareWrite() : Session.DONE)
+        .thenRun(
+            () -> {
+              WorkerStatement.Inputs inputs = WorkerStatement.captureInputs(state, portal);
+              if (state.getTransaction().hasWritten()) {
+                portal.output().markReadsOwnWrites();
+              }
+              portal
+                  .output()
+                  .startWorker(
+                      state.getEventLoop(), sink -> task.apply(new WorkerStatement(inputs, sink)));
+              state.portals.addWorker(portal);
+            });
+  }
+
+  /**
+   * Keeps suspended portals from seeing the next write. One that began before the transaction's
+   * first write reads the snapshot only, and can stay suspended.
+   */
+  private CompletableFuture<Void> prepareWrite() {
+    state.getTransaction().markWritten();
+    return state.portals.materializePortals();
+  }
+}

@@ -1,0 +1,24 @@
+package io.lepanto.session;
+
+import io.lepanto.catalog.CatalogCache;
+import io.lepanto.catalog.CatalogWriter;
+import io.lepanto.catalog.monitor.ClusterMonitor;
+import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.dataflow.QueryCoordinator;
+import io.lepanto.keyed.KeyedExecutor;
+import io.lepanto.session.backup.BackupService;
+import io.lepanto.transaction.TransactionManager;
+
+/** The components of a node that all its sessions share. */
+record SessionServices(
+    NodeEnvironment environment,
+    TransactionManager transactions,
+    CatalogCache catalogCache,
+    CatalogWriter catalogWriter,
+    StatementCompiler compiler,
+    KeyedExecutor keyedExecutor,
+    QueryCoordinator coordinator,
+    BackupService backup,
+    ClusterMonitor monitor,
+    SessionMetrics metrics,
+    OverloadRefusal overloadRefusal) {}

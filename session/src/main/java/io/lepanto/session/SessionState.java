@@ -1,0 +1,225 @@
+package io.lepanto.session;
+
+import io.lepanto.catalog.security.ErrorFilter;
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.ErrorReport;
+import io.lepanto.common.io.EventLoop;
+import io.lepanto.common.type.DateTimes;
+import io.lepanto.operator.function.StatementContext;
+import io.lepanto.session.response.CancelKey;
+import io.lepanto.session.setting.Settings;
+import io.lepanto.transaction.Cancellation;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the parts of one session share, and the transitions between its transactions. There is
+ * always a current transaction, which costs nothing until a statement uses it. Confined to the
+ * event loop.
+ */
+final class SessionState {
+  final SessionServices services;
+  final CancelKey cancelKey;
+
+  /** The settings of the StartupMessage, to which RESET returns. */
+  final Settings startupSettings;
+
+  /** Steps that precede {@link #requests}: the rest of a simple query, or a retry. */
+  final Deque<Step> steps = new ArrayDeque<>(2);
+
+  final RequestQueue requests;
+  final PreparedStatements statements = new PreparedStatements();
+  final Portals portals = new Portals();
+  final ResponseQueue responses;
+  final ReplayLog replayLog;
+
+  /** See {@link Session#setOverloaded}. */
+  boolean refusesNextTransaction;
+
+  private final SessionTimer clientTimer;
+  private final SessionTimer preemptionTimer;
+  private boolean isCountingClientWait;
+  private long clientWaitStartNanos;
+  private SessionTransaction transaction;
+  private @Nullable CopyInput copyInput;
+  private @Nullable Cancellation commitCancellation;
+  private @Nullable CompletableFuture<?> cancellableTask;
+
+  SessionState(
+      SessionServices services,
+      CancelKey cancelKey,
+      Settings startupSettings,
+      ClientConnection connection,
+      Runnable onClientTimeout) {
+    this.services = services;
+    this.cancelKey = cancelKey;
+    this.startupSettings = startupSettings;
+    requests = new RequestQueue(connection);
+    responses = new ResponseQueue(connection, statements);
+    replayLog = new ReplayLog(responses);
+    clientTimer = new SessionTimer(services.environment(), onClientTimeout);
+    transaction = new SessionTransaction(services.transactions(), startupSettings);
+    preemptionTimer = new SessionTimer(services.environment(), () -> transaction.allowPreemption());
+  }
+
+  EventLoop getEventLoop() {
+    return services.environment().eventLoop();
+  }
+
+  SessionTransaction getTransaction() {
+    return transaction;
+  }
+
+  Settings getSettings() {
+    return transaction.getSettings();
+  }
+
+  /** Fails if {@code query} would begin a keyed transaction that an overloaded node refuses. */
+  void checkAdmission(@Nullable CompiledQuery query) {
+    if (refusesNextTransaction && query != null && query.keyed() != null && !transaction.isOpen()) {
+      refusesNextTransaction = false;
+      throw new DatabaseException(services.overloadRefusal().recordRefusal());
+    }
+  }
+
+  /** Returns what the session's role may see of {@code error}. */
+  ErrorReport filterError(DatabaseException error) {
+    return ErrorFilter.hideRowValues(
+        error.getReport(), transaction.getRole(), services.catalogCache().getLastPolicy());
+  }
+
+  void sendResponses() {
+    responses.sendResponses(getSettings());
+  }
+
+  /** Limits how long the session waits for its client while it holds locks or buffers. */
+  void startClientTimer() {
+    clientTimer.startTimer(transaction.getClientTimeout());
+    if (transaction.isOpen() && !isCountingClientWait) {
+      isCountingClientWait = true;
+      clientWaitStartNanos = services.environment().clock().getNanos();
+      preemptionTimer.startTimer(transaction.getPreemptionDelay());
+    }
+  }
+
+  void closeTimers() {
+    clientTimer.close();
+    preemptionTimer.close();
+  }
+
+  void stopClientTimer() {
+    clientTimer.stopTimer();
+    if (isCountingClientWait) {
+      isCountingClientWait = false;
+      preemptionTimer.stopTimer();
+      transaction.addClientWait(services.environment().clock().getNanos() - clientWaitStartNanos);
+    }
+  }
+
+  /** Returns what the expressions of the portal's statement can observe, except for settings. */
+  StatementContext createContext(Portal portal) {
+    long timestamp = getCurrentTimestamp();
+    return createContext(portal.parameters(), transaction.fixStartTimestamp(timestamp), timestamp);
+  }
+
+  StatementContext createContext(
+      List<@Nullable Object> parameters, long transactionTimestamp, long statementTimestamp) {
+    return new StatementContext(
+        parameters,
+        transactionTimestamp,
+        statementTimestamp,
+        getSettings().getTimeZoneName(),
+        services.environment().nodeCount(),
+        Map.of());
+  }
+
+  long getCurrentTimestamp() {
+    return DateTimes.convertUnixMicros(services.environment().clock().getEpochMicros());
+  }
+
+  /** Returns the means by which {@link #cancelCommit} reaches a transaction of one exchange. */
+  Cancellation createCancellation() {
+    commitCancellation = new Cancellation();
+    return commitCancellation;
+  }
+
+  /** Aborts the transaction of one exchange, unless it is already committing. */
+  void cancelCommit() {
+    if (commitCancellation != null) {
+      commitCancellation.requestCancellation();
+    }
+  }
+
+  /** Keeps an idle session from retaining its last transaction's parameters. */
+  void forgetCancellation() {
+    commitCancellation = null;
+  }
+
+  CopyInput openCopyInput() {
+    copyInput = new CopyInput(this);
+    return copyInput;
+  }
+
+  void serveCopyInput() {
+    if (copyInput != null) {
+      copyInput.serveRead();
+    }
+  }
+
+  /** Makes {@link #stopWork} cancel {@code task}, which must have no effect on data. */
+  <T> CompletableFuture<T> registerCancellable(CompletableFuture<T> task) {
+    cancellableTask = task;
+    return task;
+  }
+
+  /** Aborts the transaction and whatever runs in it, which ends the session's current wait soon. */
+  void stopWork() {
+    CopyInput input = copyInput;
+    CompletableFuture<?> task = cancellableTask;
+    copyInput = null;
+    cancellableTask = null;
+    transaction.rollback();
+    if (input != null) {
+      input.close();
+    }
+    portals.closePortals();
+    if (task != null) {
+      task.completeExceptionally(Worker.createCancellation());
+    }
+  }
+
+  /** Commits. After a failure, the caller ends or retries the transaction. */
+  CompletableFuture<Void> commitTransaction() {
+    portals.closePortals();
+    if (!transaction.isOpen()) {
+      endTransaction(true);
+      return Session.DONE;
+    }
+    CompletableFuture<Void> commit = transaction.commit();
+    if (transaction.hasCatalogChanges()) {
+      commit = commit.thenCompose(_ -> services.catalogCache().invalidateCluster());
+    }
+    return commit.thenRun(() -> endTransaction(true));
+  }
+
+  void rollbackTransaction() {
+    stopWork();
+    endTransaction(false);
+  }
+
+  void restartTransaction() {
+    stopWork();
+    transaction = transaction.createRetry();
+  }
+
+  private void endTransaction(boolean isCommitted) {
+    copyInput = null;
+    cancellableTask = null;
+    replayLog.reset();
+    transaction = transaction.createSuccessor(isCommitted);
+  }
+}

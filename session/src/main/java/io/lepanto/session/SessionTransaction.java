@@ -1,0 +1,239 @@
+package io.lepanto.session;
+
+import io.lepanto.catalog.CatalogSnapshot;
+import io.lepanto.catalog.security.SessionRole;
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.session.setting.Setting;
+import io.lepanto.session.setting.Settings;
+import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
+import io.lepanto.sql.analyzer.result.AnalyzedDefinition.CatalogChange;
+import io.lepanto.sql.security.SecurityEntry;
+import io.lepanto.transaction.Transaction;
+import io.lepanto.transaction.TransactionManager;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt of a session's transaction, with everything that ends with it. Confined to the event
+ * loop, except for the catalog changes, which a statement's worker thread reads and adds.
+ *
+ * <pre>
+ * IMPLICIT --BEGIN--> EXPLICIT --error--> FAILED
+ * </pre>
+ *
+ * An implicit transaction ends at Sync or at an error, and the others at COMMIT or ROLLBACK.
+ */
+public final class SessionTransaction {
+  enum State {
+    IMPLICIT,
+    EXPLICIT,
+    FAILED
+  }
+
+  private final TransactionManager manager;
+  private final Settings initialSettings;
+  private State state = State.IMPLICIT;
+
+  /** The settings that outlast a commit; {@code currentSettings} adds those of SET LOCAL. */
+  private Settings sessionSettings;
+
+  private Settings currentSettings;
+  private boolean isReadOnly;
+  private boolean hasStatement;
+  private boolean hasWritten;
+  private long startTimestamp;
+  private long clientWaitNanos;
+  private @Nullable Transaction abortedAttempt;
+  private @Nullable Transaction transaction;
+  private volatile List<CatalogChange> catalogChanges = List.of();
+  private volatile List<SecurityEntry.Change> securityChanges = List.of();
+
+  SessionTransaction(TransactionManager manager, Settings settings) {
+    this.manager = manager;
+    initialSettings = settings;
+    sessionSettings = settings;
+    currentSettings = settings;
+    isReadOnly = settings.isOn(Setting.DEFAULT_TRANSACTION_READ_ONLY);
+  }
+
+  /** Returns the transaction that follows this one. */
+  SessionTransaction createSuccessor(boolean isCommitted) {
+    return new SessionTransaction(manager, isCommitted ? sessionSettings : initialSettings);
+  }
+
+  /** Returns a new attempt of this transaction, which keeps its priority in lock conflicts. */
+  SessionTransaction createRetry() {
+    SessionTransaction retry = createSuccessor(false);
+    retry.abortedAttempt = transaction == null ? abortedAttempt : transaction;
+    return retry;
+  }
+
+  State getState() {
+    return state;
+  }
+
+  void beginBlock() {
+    state = State.EXPLICIT;
+  }
+
+  /** Turns the block into an implicit transaction, so that a failed commit also ends it. */
+  void endBlock() {
+    state = State.IMPLICIT;
+  }
+
+  void markFailed() {
+    state = State.FAILED;
+    currentSettings = initialSettings;
+  }
+
+  /** Returns whether the distributed transaction has begun, and so may hold locks or a snapshot. */
+  boolean isOpen() {
+    return transaction != null;
+  }
+
+  Transaction openTransaction() {
+    if (transaction == null) {
+      transaction =
+          abortedAttempt == null ? manager.beginTransaction() : manager.beginRetry(abortedAttempt);
+    }
+    return transaction;
+  }
+
+  void addClientWait(long nanos) {
+    clientWaitNanos += nanos;
+  }
+
+  /**
+   * Returns how much longer it may wait for its client and keep its locks, or zero for no limit.
+   */
+  Duration getPreemptionDelay() {
+    return subtractClientWait(currentSettings.getPreemptionTimeout());
+  }
+
+  /** Returns how long its next wait for its client may last, or zero for no limit. */
+  Duration getClientTimeout() {
+    Duration idleTimeout = currentSettings.getIdleTimeout();
+    if (!isOpen()) {
+      return idleTimeout;
+    }
+    Duration remaining = subtractClientWait(currentSettings.getClientWaitTimeout());
+    return idleTimeout.isZero() || (!remaining.isZero() && remaining.compareTo(idleTimeout) < 0)
+        ? remaining
+        : idleTimeout;
+  }
+
+  private Duration subtractClientWait(Duration timeout) {
+    return timeout.isZero()
+        ? timeout
+        : Duration.ofNanos(Math.max(1, timeout.toNanos() - clientWaitNanos));
+  }
+
+  void allowPreemption() {
+    if (transaction != null) {
+      transaction.allowPreemption();
+    }
+  }
+
+  CompletableFuture<Void> commit() {
+    return transaction == null ? Session.DONE : transaction.commit();
+  }
+
+  /** Aborts the distributed transaction, and fails its calls in progress with 57014. */
+  void rollback() {
+    if (transaction != null) {
+      transaction.rollback();
+    }
+  }
+
+  /** Returns the value of {@code now()}, which the first call sets to {@code currentTimestamp}. */
+  long fixStartTimestamp(long currentTimestamp) {
+    if (startTimestamp == 0) {
+      startTimestamp = currentTimestamp;
+    }
+    return startTimestamp;
+  }
+
+  /** Registers a statement that reads or writes data, or fails if a write is not allowed. */
+  void beginStatement(String commandName, boolean isWrite) {
+    if (isWrite && isReadOnly) {
+      throw new DatabaseException(
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "cannot execute %s in a read-only transaction".formatted(commandName));
+    }
+    hasStatement = true;
+  }
+
+  void markWritten() {
+    hasWritten = true;
+  }
+
+  boolean hasWritten() {
+    return hasWritten;
+  }
+
+  boolean isReadOnly() {
+    return isReadOnly;
+  }
+
+  void setReadOnly(boolean newIsReadOnly) {
+    if (isReadOnly && !newIsReadOnly && hasStatement) {
+      throw new DatabaseException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "transaction read-write mode must be set before any query");
+    }
+    isReadOnly = newIsReadOnly;
+  }
+
+  /** May be called from any thread. */
+  SessionRole getRole() {
+    return initialSettings.getRole();
+  }
+
+  Settings getSettings() {
+    return currentSettings;
+  }
+
+  /** Returns the settings as SHOW reports them, which includes the access mode. */
+  Settings describeSettings() {
+    return currentSettings.withValue(Setting.TRANSACTION_READ_ONLY, Boolean.toString(isReadOnly));
+  }
+
+  void changeSetting(Setting setting, String value, boolean isLocal) {
+    Settings changedSettings = currentSettings.withValue(setting, value);
+    if (setting == Setting.TRANSACTION_READ_ONLY) {
+      setReadOnly(changedSettings.isOn(setting));
+      return;
+    }
+    if (!isLocal) {
+      sessionSettings =
+          sessionSettings.equals(currentSettings)
+              ? changedSettings
+              : sessionSettings.withValue(setting, value);
+    }
+    currentSettings = changedSettings;
+  }
+
+  void replaceSettings(Settings settings) {
+    sessionSettings = settings;
+    currentSettings = settings;
+  }
+
+  void addCatalogChanges(AnalyzedDefinition definition) {
+    securityChanges =
+        Stream.concat(securityChanges.stream(), definition.securityChanges().stream()).toList();
+    catalogChanges = Stream.concat(catalogChanges.stream(), definition.changes().stream()).toList();
+  }
+
+  boolean hasCatalogChanges() {
+    return !catalogChanges.isEmpty() || !securityChanges.isEmpty();
+  }
+
+  /** Returns {@code committedCatalog} together with this transaction's own DDL. */
+  CatalogSnapshot viewCatalog(CatalogSnapshot committedCatalog) {
+    return committedCatalog.applyChanges(catalogChanges).applySecurityChanges(securityChanges);
+  }
+}

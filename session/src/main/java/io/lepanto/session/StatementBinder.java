@@ -1,0 +1,178 @@
+package io.lepanto.session;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.DataType;
+import io.lepanto.session.backup.BackupProcedure;
+import io.lepanto.session.response.Response;
+import io.lepanto.session.setting.Setting;
+import io.lepanto.sql.ast.SessionStatement;
+import io.lepanto.sql.ast.Statement;
+import io.lepanto.sql.ast.TransactionStatement;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the requests that create, describe and close prepared statements and portals. */
+final class StatementBinder {
+  private static final String UNNAMED = "";
+  private static final Request EXECUTE_UNNAMED = new Request.Execute(UNNAMED, 0);
+
+  private final SessionState state;
+  private final StatementCompiler compiler;
+
+  StatementBinder(SessionState state) {
+    this.state = state;
+    compiler = state.services.compiler();
+  }
+
+  /** Replaces a simple query with the steps of its statements, followed by a Sync. */
+  CompletableFuture<Void> divideQuery(String sql) {
+    state.steps.addFirst(new Request.Sync());
+    state.statements.removeStatement(UNNAMED);
+    return state
+        .registerCancellable(compiler.parseText(sql, new int[0]))
+        .thenAccept(
+            statements -> {
+              for (ParsedStatement statement : statements.reversed()) {
+                state.steps.addFirst(EXECUTE_UNNAMED);
+                state.steps.addFirst(new Step.BindSimple(statement));
+              }
+            });
+  }
+
+  CompletableFuture<Void> bindSimple(ParsedStatement statement) {
+    return compileStatement(
+        statement,
+        query -> {
+          state.checkAdmission(query);
+          StatementShape shape = describeShape(statement, query);
+          if (!shape.parameterTypes().isEmpty()) {
+            throw new DatabaseException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
+          }
+          PreparedStatement prepared = new PreparedStatement(statement, shape);
+          state.portals.addPortal(
+              UNNAMED,
+              new Portal(prepared, query, List.of(), 0, Formats.TEXT, prepared.createOutput()));
+          if (shape.returnsRows()) {
+            state.responses.addResponse(shape.describeRows(Formats.TEXT));
+          }
+        });
+  }
+
+  CompletableFuture<Void> prepareStatement(Request.Parse parse) {
+    if (parse.statementName().isEmpty()) {
+      state.statements.removeStatement(UNNAMED);
+    }
+    return state
+        .registerCancellable(compiler.parseText(parse.sql(), parse.parameterTypeOids()))
+        .thenCompose(
+            statements -> {
+              if (statements.size() > 1) {
+                throw new DatabaseException(
+                    SqlState.SYNTAX_ERROR,
+                    "cannot insert multiple commands into a prepared statement");
+              }
+              ParsedStatement statement = statements.getFirst();
+              return compileStatement(
+                  statement,
+                  query -> {
+                    state.statements.addStatement(
+                        parse.statementName(),
+                        new PreparedStatement(statement, describeShape(statement, query)));
+                    state.responses.addResponse(Response.Signal.PARSE_COMPLETE);
+                  });
+            });
+  }
+
+  CompletableFuture<Void> bindPortal(Request.Bind bind) {
+    PreparedStatement prepared = state.statements.getStatement(bind.statementName());
+    return compileStatement(
+        prepared.statement(),
+        query -> {
+          state.checkAdmission(query);
+          List<@Nullable Object> parameters =
+              prepared.bindParameters(bind, query, state.getSettings().getTimeZone());
+          state.portals.addPortal(
+              bind.portalName(),
+              new Portal(
+                  prepared,
+                  query,
+                  parameters,
+                  bind.getPayloadBytes(),
+                  bind.resultFormats(),
+                  prepared.createOutput()));
+          state.responses.addResponse(Response.Signal.BIND_COMPLETE);
+        });
+  }
+
+  CompletableFuture<Void> describeStatement(String name) {
+    StatementShape shape = state.statements.getStatement(name).shape();
+    state.responses.addResponse(shape.describeParameters());
+    return addResponse(shape.describeRows(Formats.TEXT));
+  }
+
+  CompletableFuture<Void> describePortal(String name) {
+    Portal portal = state.portals.getPortal(name);
+    return addResponse(portal.prepared().shape().describeRows(portal.resultFormats()));
+  }
+
+  CompletableFuture<Void> closeStatement(String name) {
+    state.statements.removeStatement(name);
+    return addResponse(Response.Signal.CLOSE_COMPLETE);
+  }
+
+  CompletableFuture<Void> closePortal(String name) {
+    state.portals.closePortal(name);
+    return addResponse(Response.Signal.CLOSE_COMPLETE);
+  }
+
+  private CompletableFuture<Void> addResponse(Response response) {
+    state.responses.addResponse(response);
+    return Session.DONE;
+  }
+
+  /** Passes the current plan, or null if the statement has none, to {@code action}. */
+  private CompletableFuture<Void> compileStatement(
+      ParsedStatement statement, Consumer<@Nullable CompiledQuery> action) {
+    SessionTransaction transaction = state.getTransaction();
+    boolean isAllowedAfterFailure =
+        switch (statement.getSyntax()) {
+          case TransactionStatement.Commit _, TransactionStatement.Rollback _ -> true;
+          case null -> true;
+          default -> false;
+        };
+    if (transaction.getState() == SessionTransaction.State.FAILED && !isAllowedAfterFailure) {
+      throw new DatabaseException(
+          SqlState.IN_FAILED_SQL_TRANSACTION,
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
+    CompiledQuery query = compiler.findCurrentQuery(statement, transaction);
+    if (query != null || statement.findDataStatement() == null) {
+      action.accept(query);
+      return Session.DONE;
+    }
+    return state
+        .registerCancellable(compiler.compileQuery(statement, transaction))
+        .thenAccept(action);
+  }
+
+  static StatementShape describeShape(ParsedStatement statement, @Nullable CompiledQuery query) {
+    if (query != null) {
+      return query.shape();
+    }
+    List<DataType> parameterTypes = statement.getDeclaredTypes();
+    if (statement.getSyntax() instanceof SessionStatement.ShowSetting show) {
+      String name = show.name();
+      return name == null
+          ? StatementShape.createText(parameterTypes, "name", "setting")
+          : StatementShape.createText(parameterTypes, Setting.getByName(name).getDisplayName());
+    }
+    if (statement.getSyntax() instanceof Statement.Call call) {
+      return StatementShape.createText(
+          parameterTypes, BackupProcedure.resolveCall(call).getColumnNames());
+    }
+    return StatementShape.createWithoutRows(parameterTypes);
+  }
+}

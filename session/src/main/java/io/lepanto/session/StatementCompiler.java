@@ -1,0 +1,300 @@
+package io.lepanto.session;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.lepanto.catalog.CatalogCache;
+import io.lepanto.catalog.CatalogSnapshot;
+import io.lepanto.catalog.RelationVersion;
+import io.lepanto.catalog.security.ErrorFilter;
+import io.lepanto.catalog.security.PlanPermits;
+import io.lepanto.catalog.security.SessionRole;
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.TypeOids;
+import io.lepanto.keyed.KeyedStatement;
+import io.lepanto.operator.aggregate.AggregateFunctions;
+import io.lepanto.operator.expression.ExpressionEvaluator;
+import io.lepanto.operator.function.FunctionRegistry;
+import io.lepanto.operator.function.StatementContext;
+import io.lepanto.operator.table.TableFunctions;
+import io.lepanto.operator.window.WindowFunctions;
+import io.lepanto.sql.analyzer.Analyzer;
+import io.lepanto.sql.analyzer.result.AnalyzedStatement;
+import io.lepanto.sql.ast.Statement;
+import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.function.FunctionSignature;
+import io.lepanto.sql.optimizer.Optimizer;
+import io.lepanto.sql.optimizer.StatisticsProvider;
+import io.lepanto.sql.parser.Parser;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Plan;
+import io.lepanto.transaction.protocol.Futures;
+import java.nio.IntBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns SQL text into plans for all sessions of a node. Texts are cached with their plans, so
+ * thousands of connections that prepare the same statement share one.
+ */
+final class StatementCompiler {
+  /** A longer text is parsed on a worker, so that it does not delay the event loop. */
+  private static final int MAX_INLINE_TEXT_LENGTH = 2048;
+
+  private static final int MAX_CACHED_TEXT_LENGTH = 64 << 10;
+
+  /** Rough sizes of a syntax tree with its plan, by which the cache is bounded. */
+  private static final int ENTRY_BYTES = 4096;
+
+  private static final int BYTES_PER_CHARACTER = 64;
+
+  /** A join order is chosen again after this time, since the tables may have grown. */
+  private static final long JOIN_PLAN_LIFETIME_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final List<FunctionSignature> SIGNATURES =
+      Stream.of(
+              FunctionRegistry.getSignatures(),
+              AggregateFunctions.getSignatures(),
+              WindowFunctions.getSignatures(),
+              TableFunctions.getSignatures())
+          .flatMap(List::stream)
+          .toList();
+
+  /** The buffer is never read relatively, so it compares as its array does. */
+  private record CacheKey(String text, IntBuffer typeOids) {}
+
+  private final NodeEnvironment environment;
+  private final CatalogCache catalogCache;
+  private final SessionMetrics metrics;
+  private final Analyzer analyzer = new Analyzer(SIGNATURES);
+  private final Optimizer optimizer;
+  private final Cache<CacheKey, List<ParsedStatement>> cache;
+
+  StatementCompiler(
+      NodeEnvironment environment,
+      CatalogCache catalogCache,
+      StatisticsProvider statistics,
+      SessionMetrics metrics,
+      long cacheBytes) {
+    this.environment = environment;
+    this.catalogCache = catalogCache;
+    this.metrics = metrics;
+    optimizer =
+        new Optimizer(
+            SIGNATURES,
+            expression ->
+                ExpressionEvaluator.evaluateConstant(expression, StatementContext.DEFAULT),
+            statistics);
+    cache =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(cacheBytes)
+            .<CacheKey, List<ParsedStatement>>weigher(
+                (key, _) ->
+                    ENTRY_BYTES
+                        + BYTES_PER_CHARACTER * (key.text().length() + key.typeOids().limit()))
+            .build();
+  }
+
+  Analyzer getAnalyzer() {
+    return analyzer;
+  }
+
+  /** Returns the statements of {@code text}, or one without syntax if it has none. */
+  CompletableFuture<List<ParsedStatement>> parseText(String text, int[] parameterTypeOids) {
+    List<ParsedStatement> cached = findParsedText(text, parameterTypeOids);
+    if (cached != null) {
+      return CompletableFuture.completedFuture(cached);
+    }
+    CacheKey key = new CacheKey(text, IntBuffer.wrap(parameterTypeOids));
+    return text.length() <= MAX_INLINE_TEXT_LENGTH
+        ? CompletableFuture.completedFuture(parseStatements(key))
+        : Worker.startTask(environment.eventLoop(), () -> parseStatements(key));
+  }
+
+  /** Returns what {@link #parseText} would, or null if that is not cached. */
+  @Nullable List<ParsedStatement> findParsedText(String text, int[] parameterTypeOids) {
+    return isCacheable(text)
+        ? cache.getIfPresent(new CacheKey(text, IntBuffer.wrap(parameterTypeOids)))
+        : null;
+  }
+
+  /** Returns the cached plan if the cached catalog agrees with it and permits it. Does not wait. */
+  @Nullable CompiledQuery findCurrentQuery(
+      ParsedStatement statement, SessionTransaction transaction) {
+    CompiledQuery query = statement.getLastQuery();
+    if (query == null || query.relations().isEmpty()) {
+      return query;
+    }
+    CatalogSnapshot committed = catalogCache.findCatalog();
+    if (committed == null) {
+      return null;
+    }
+    CatalogSnapshot catalog = transaction.viewCatalog(committed);
+    return isCurrent(query, catalog)
+            && query.permits().isPermitted(catalog.getPolicy(), transaction.getRole())
+        ? query
+        : null;
+  }
+
+  /** Plans {@code statement} on a worker. */
+  CompletableFuture<CompiledQuery> compileQuery(
+      ParsedStatement statement, SessionTransaction transaction) {
+    Supplier<CompiledQuery> task =
+        () -> {
+          CatalogSnapshot cached;
+          try {
+            cached = Futures.awaitResult(catalogCache.getCatalog());
+          } catch (DatabaseException unavailability) {
+            return compileWithoutCatalog(statement, transaction.getRole(), unavailability);
+          }
+          try {
+            return getPermittedQuery(
+                statement, transaction.viewCatalog(cached), transaction.getRole());
+          } catch (DatabaseException _) {
+            // An error has no version check, so it must not rest on a cache that missed DDL.
+            return getPermittedQuery(statement, readCatalog(transaction), transaction.getRole());
+          }
+        };
+    return statement.getText().length() <= MAX_INLINE_TEXT_LENGTH
+        ? Worker.startPlanning(environment.eventLoop(), task)
+        : Worker.startTask(environment.eventLoop(), task);
+  }
+
+  /** Returns the catalog with all DDL that has been acknowledged so far. Blocks. */
+  CatalogSnapshot readCatalog(SessionTransaction transaction) {
+    return transaction.viewCatalog(Futures.awaitResult(catalogCache.refreshCatalog()));
+  }
+
+  /** Optimizes a statement for a dataflow that checks the versions of {@code relations}. Blocks. */
+  CompiledQuery optimizeStatement(AnalyzedStatement analyzed, List<Relation> relations) {
+    return createQuery(analyzed, relations, describeShape(analyzed), false);
+  }
+
+  private CompiledQuery getPermittedQuery(
+      ParsedStatement statement, CatalogSnapshot catalog, SessionRole role) {
+    CompiledQuery query = getOrCompile(statement, catalog);
+    query.permits().checkPermitted(catalog.getPolicy(), role);
+    return query;
+  }
+
+  /** Lets an operator read the system tables while no fragment serves the catalog. */
+  private CompiledQuery compileWithoutCatalog(
+      ParsedStatement statement, SessionRole role, DatabaseException unavailability) {
+    if (unavailability.getSqlState() != SqlState.CANNOT_CONNECT_NOW) {
+      throw unavailability;
+    }
+    try {
+      return getPermittedQuery(statement, CatalogSnapshot.EMPTY, role);
+    } catch (DatabaseException _) {
+      throw unavailability;
+    }
+  }
+
+  private CompiledQuery getOrCompile(ParsedStatement statement, CatalogSnapshot catalog) {
+    // Sessions that miss the same plan at once wait for one of them.
+    synchronized (statement) {
+      CompiledQuery query = statement.getLastQuery();
+      if (query != null && isCurrent(query, catalog)) {
+        return query;
+      }
+      AnalyzedStatement analyzed =
+          analyzer.analyzeStatement(
+              requireNonNull(statement.findDataStatement()), catalog, statement.getDeclaredTypes());
+      StatementShape shape =
+          statement.getSyntax() instanceof Statement.Explain
+              ? StatementShape.createText(analyzed.parameterTypes(), "QUERY PLAN")
+              : describeShape(analyzed);
+      query = createQuery(analyzed, analyzed.relations(), shape, true);
+      statement.setLastQuery(query);
+      return query;
+    }
+  }
+
+  private CompiledQuery createQuery(
+      AnalyzedStatement analyzed,
+      List<Relation> checkedRelations,
+      StatementShape shape,
+      boolean mayBeKeyed) {
+    metrics.countEvent(SessionMetrics.Event.PLANS_COMPILED);
+    Plan plan = optimizer.optimizeStatement(analyzed);
+    PlanFeatures features = new PlanFeatures(plan);
+    List<RelationVersion> relations = RelationVersion.listVersions(checkedRelations);
+    KeyedStatement keyed =
+        mayBeKeyed && !features.readsSettings() && !relations.isEmpty()
+            ? KeyedStatement.compile(plan, relations, analyzed.locksRows())
+            : null;
+    return new CompiledQuery(
+        analyzed.command(),
+        analyzed.locksRows(),
+        shape,
+        plan,
+        features,
+        relations,
+        new PlanPermits(analyzed.requirements()),
+        keyed,
+        environment.clock().getNanos());
+  }
+
+  private boolean isCurrent(CompiledQuery query, CatalogSnapshot catalog) {
+    boolean hasExpired =
+        query.keyed() == null
+            && query.features().hasJoin()
+            && environment.clock().getNanos() - query.compiledNanos() > JOIN_PLAN_LIFETIME_NANOS;
+    return !hasExpired && catalog.containsVersions(query.relations());
+  }
+
+  private List<ParsedStatement> parseStatements(CacheKey key) {
+    List<DataType> declaredTypes =
+        Arrays.stream(key.typeOids().array()).mapToObj(StatementCompiler::getType).toList();
+    List<Statement> syntaxTrees;
+    try {
+      syntaxTrees = Parser.parseStatements(key.text());
+    } catch (DatabaseException e) {
+      throw ErrorFilter.hidePassword(e, key.text());
+    }
+    List<ParsedStatement> statements =
+        syntaxTrees.isEmpty()
+            ? List.of(new ParsedStatement(key.text(), null, declaredTypes))
+            : syntaxTrees.stream()
+                .map(syntax -> new ParsedStatement(key.text(), syntax, declaredTypes))
+                .toList();
+    if (isCacheable(key.text())) {
+      cache.put(key, statements);
+    }
+    return statements;
+  }
+
+  private static boolean isCacheable(String text) {
+    return text.length() <= MAX_CACHED_TEXT_LENGTH;
+  }
+
+  private static StatementShape describeShape(AnalyzedStatement analyzed) {
+    return new StatementShape(
+        analyzed.parameterTypes(),
+        analyzed.returnsRows(),
+        analyzed.columnNames(),
+        analyzed.returnsRows()
+            ? analyzed.root().getOutputs().stream().map(Column::type).toList()
+            : List.of(),
+        analyzed.columnOrigins());
+  }
+
+  private static DataType getType(int oid) {
+    DataType type = oid == 0 ? DataType.UNKNOWN : TypeOids.findType(oid);
+    if (type == null) {
+      throw DatabaseException.createUnsupported(
+          "the parameter type with OID " + Integer.toUnsignedString(oid));
+    }
+    return type;
+  }
+}

@@ -1,0 +1,378 @@
+package io.lepanto.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lepanto.catalog.CatalogSnapshot;
+import io.lepanto.catalog.CatalogWriter;
+import io.lepanto.catalog.RestoreGuard;
+import io.lepanto.catalog.security.ScramVerifier;
+import io.lepanto.catalog.system.ObjectDescriptions;
+import io.lepanto.catalog.system.SystemContext;
+import io.lepanto.catalog.system.SystemTables;
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.ErrorReport;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.Pacer;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.dataflow.QueryOrigin;
+import io.lepanto.dataflow.QueryRequest;
+import io.lepanto.dataflow.QueryRequest.TargetFragment;
+import io.lepanto.dataflow.QueryResult;
+import io.lepanto.operator.RowSource;
+import io.lepanto.operator.function.SignalFunctions;
+import io.lepanto.operator.function.StatementContext;
+import io.lepanto.session.backup.BackupService;
+import io.lepanto.session.copy.CopyFormat;
+import io.lepanto.session.copy.CopyOptions;
+import io.lepanto.session.copy.CopyReader;
+import io.lepanto.session.copy.CopySource;
+import io.lepanto.session.response.ParallelRowFormatter;
+import io.lepanto.session.response.Response;
+import io.lepanto.session.response.RowChunkBuilder;
+import io.lepanto.session.setting.Settings;
+import io.lepanto.sql.analyzer.AccessAnalyzer;
+import io.lepanto.sql.analyzer.result.AnalyzedCopy;
+import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
+import io.lepanto.sql.analyzer.result.AnalyzedStatement;
+import io.lepanto.sql.ast.AccessStatement;
+import io.lepanto.sql.ast.DefinitionStatement;
+import io.lepanto.sql.ast.RelationName;
+import io.lepanto.sql.ast.Statement;
+import io.lepanto.sql.catalog.Catalog;
+import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.explain.PlanPrinter;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.security.Principal;
+import io.lepanto.transaction.Transaction;
+import io.lepanto.transaction.protocol.Futures;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One statement that runs on a worker thread in blocking style. Each entry method emits the
+ * statement's responses and returns its command tag.
+ */
+final class WorkerStatement {
+  /** The names under which functions find these values among the settings. */
+  private static final String EXPORTED_SNAPSHOT_KEY = "lepanto.exported_snapshot";
+
+  private static final String PROCESS_ID_KEY = "lepanto.backend_pid";
+
+  /** The threads that parse or format one COPY. More would wait for its single connection. */
+  private static final int COPY_THREAD_COUNT =
+      Math.min(8, Runtime.getRuntime().availableProcessors());
+
+  /** The session's state at the start of the statement. The worker reads nothing else of it. */
+  record Inputs(
+      SessionServices services,
+      SessionTransaction session,
+      Transaction transaction,
+      Settings settings,
+      StatementContext context,
+      Portal portal,
+      int processId,
+      boolean isInBlock) {}
+
+  private final Inputs inputs;
+  private final SessionServices services;
+  private final StatementCompiler compiler;
+  private final Transaction transaction;
+  private final Consumer<Response> sink;
+
+  /** Set by a COPY that has the option FRAGMENT. */
+  private @Nullable TargetFragment targetFragment;
+
+  WorkerStatement(Inputs inputs, Consumer<Response> sink) {
+    this.inputs = inputs;
+    this.sink = sink;
+    services = inputs.services();
+    compiler = services.compiler();
+    transaction = inputs.transaction();
+  }
+
+  /** Must be called on the event loop. */
+  static Inputs captureInputs(SessionState state, Portal portal) {
+    SessionTransaction session = state.getTransaction();
+    return new Inputs(
+        state.services,
+        session,
+        session.openTransaction(),
+        session.describeSettings(),
+        state.createContext(portal),
+        portal,
+        state.cancelKey.processId(),
+        session.getState() != SessionTransaction.State.IMPLICIT);
+  }
+
+  String runQuery(CompiledQuery query) {
+    RowChunkBuilder rows = inputs.portal().createRowBuilder(inputs.settings(), sink);
+    QueryResult result =
+        runDataflow(query, Map.of(), false, query.shape().returnsRows(), rows::addRows);
+    rows.finishRows();
+    return query.formatTag(result.writtenRowCount());
+  }
+
+  String explainQuery(Statement.Explain explain, CompiledQuery query) {
+    Function<PlanNode, List<String>> annotator = _ -> List.of();
+    List<String> summary = new ArrayList<>();
+    if (query.keyed() != null) {
+      summary.add("Runs as a procedure on known keys, without a dataflow");
+    }
+    if (explain.isAnalyze()) {
+      long startNanos = services.environment().clock().getNanos();
+      boolean returnsRows = !query.isWrite() || !(query.plan().root() instanceof PlanNode.Write);
+      annotator = runDataflow(query, Map.of(), true, returnsRows, _ -> {}).profile()::describeNode;
+      double millis = (services.environment().clock().getNanos() - startNanos) / 1e6;
+      summary.add(String.format(Locale.ROOT, "Execution Time: %.3f ms", millis));
+    } else {
+      readCatalog().checkVersions(query.relations());
+    }
+    RowChunkBuilder rows = inputs.portal().createRowBuilder(inputs.settings(), sink);
+    PlanPrinter.formatPlan(query.plan(), explain.isVerbose(), annotator)
+        .forEach(line -> rows.addTextRow(List.of(line)));
+    summary.forEach(line -> rows.addTextRow(List.of(line)));
+    rows.finishRows();
+    return "EXPLAIN";
+  }
+
+  String copyFromClient(Statement.Copy copy, CopyInput input) {
+    return "COPY "
+        + copyRows(copy, readCatalog(), format -> input.createSource(describeCopy(copy, format)));
+  }
+
+  String runCall(Statement.Call call) {
+    readPrincipal().checkSuperuser("call " + call.name());
+    RowChunkBuilder rows = inputs.portal().createRowBuilder(inputs.settings(), sink);
+    services.backup().runProcedure(call, new ProcedureCaller()).forEach(rows::addTextRow);
+    rows.finishRows();
+    return "CALL";
+  }
+
+  private long copyRows(
+      Statement.Copy copy,
+      CatalogSnapshot catalog,
+      Function<CopyFormat, CopySource> sourceFactory) {
+    AnalyzedCopy analyzed = analyzeCopy(copy, catalog);
+    CopyFormat format = createFormat(copy, analyzed);
+    format
+        .options()
+        .findFragment(inputs.context().fragmentCount())
+        .ifPresent(id -> targetFragment = new TargetFragment(id, !inputs.isInBlock()));
+    RowSource reader =
+        new CopyReader(
+            requireNonNull(copy.table()).name(),
+            format,
+            sourceFactory.apply(format),
+            COPY_THREAD_COUNT,
+            new Pacer(services.environment().clock(), services.environment().admission()));
+    AnalyzedStatement insert = analyzed.statement();
+    return runWrite(insert, insert.relations(), Map.of(AnalyzedCopy.INPUT_NAME, reader));
+  }
+
+  String copyToClient(Statement.Copy copy) {
+    AnalyzedCopy analyzed = analyzeCopy(copy, readCatalog());
+    CopyFormat format = createFormat(copy, analyzed);
+    CompiledQuery query =
+        compiler.optimizeStatement(analyzed.statement(), analyzed.statement().relations());
+    sink.accept(describeCopy(copy, format));
+    ParallelRowFormatter rows =
+        new ParallelRowFormatter(
+            format::createEncoder,
+            chunk -> sink.accept(new Response.CopyRows(chunk)),
+            COPY_THREAD_COUNT);
+    runDataflow(query, Map.of(), false, true, rows::addRows);
+    long rowCount = rows.finishRows();
+    sink.accept(Response.Signal.COPY_DONE);
+    return "COPY " + rowCount;
+  }
+
+  private AnalyzedCopy analyzeCopy(Statement.Copy copy, CatalogSnapshot catalog) {
+    AnalyzedCopy analyzed = compiler.getAnalyzer().analyzeCopy(copy, catalog);
+    catalog.getPolicy().checkRequirements(getRoleId(), analyzed.statement().requirements());
+    return analyzed;
+  }
+
+  String runAccessChange(AccessStatement statement) {
+    CatalogSnapshot catalog = readCatalog();
+    return applyDefinition(
+        createAccessAnalyzer(catalog).analyzeStatement(statement, ScramVerifier::encodePassword),
+        catalog);
+  }
+
+  String runDefinition(DefinitionStatement statement) {
+    CatalogWriter writer = services.catalogWriter();
+    CatalogSnapshot catalog = readCatalog();
+    AnalyzedDefinition definition =
+        compiler.getAnalyzer().analyzeDefinition(statement, catalog, writer::allocateId);
+    RestoreGuard.checkDefinition(definition, catalog.getPolicy().resolvePrincipal(getRoleId()));
+    return applyDefinition(
+        createAccessAnalyzer(catalog).authorizeDefinition(statement, definition), catalog);
+  }
+
+  private AccessAnalyzer createAccessAnalyzer(CatalogSnapshot catalog) {
+    return new AccessAnalyzer(
+        catalog, catalog.getPolicy(), getRoleId(), services.catalogWriter()::allocateId);
+  }
+
+  private String applyDefinition(AnalyzedDefinition definition, CatalogSnapshot catalog) {
+    CatalogWriter writer = services.catalogWriter();
+    for (String notice : definition.notices()) {
+      ErrorReport report = new ErrorReport(SqlState.SUCCESSFUL_COMPLETION, notice, Map.of());
+      sink.accept(new Response.Diagnostic(Response.Severity.NOTICE, report));
+    }
+    if (definition.changes().isEmpty() && definition.securityChanges().isEmpty()) {
+      return definition.commandTag();
+    }
+    writer.beginDefinition(transaction, definition);
+    CatalogWriter.checkDefinition(definition, catalog, readCatalog());
+    inputs.session().addCatalogChanges(definition);
+    AnalyzedStatement load = definition.load();
+    // The load needs no version check: its relations are locked, and some already replaced.
+    long rowCount = load == null ? 0 : runWrite(load, List.of(), Map.of());
+    writer.finishDefinition(transaction, definition);
+    String tag = definition.commandTag();
+    return tag.equals("SELECT") ? tag + " " + rowCount : tag;
+  }
+
+  /** Checks the names only, because compaction and statistics need no command. */
+  String runMaintenance(Statement.Maintenance maintenance) {
+    CatalogSnapshot catalog = readCatalog();
+    for (RelationName name : maintenance.tables()) {
+      String schema = Objects.requireNonNullElse(name.schema(), Catalog.USER_SCHEMA);
+      if (catalog.findRelation(schema, name.name()) == null) {
+        throw new DatabaseException(
+            SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
+      }
+    }
+    return maintenance.isVacuum() ? "VACUUM" : "ANALYZE";
+  }
+
+  private long runWrite(
+      AnalyzedStatement statement, List<Relation> relations, Map<String, RowSource> sources) {
+    CompiledQuery query = compiler.optimizeStatement(statement, relations);
+    return runDataflow(query, sources, false, statement.returnsRows(), _ -> {}).writtenRowCount();
+  }
+
+  private QueryResult runDataflow(
+      CompiledQuery query,
+      Map<String, RowSource> sources,
+      boolean collectsStatistics,
+      boolean returnsRows,
+      Consumer<RowBatch> results) {
+    services.metrics().countEvent(SessionMetrics.Event.DATAFLOW_STATEMENTS);
+    if (query.isWrite()) {
+      services.catalogWriter().lockRelations(transaction, query.relations());
+    }
+    Map<String, RowSource> allSources = new HashMap<>(sources);
+    Map<String, String> settings = collectSettings(query.features());
+    if (query.features().readsDescriptions() || !query.features().getSystemTableNames().isEmpty()) {
+      SystemContext system =
+          new SystemContext(
+              this::readCatalog,
+              inputs.settings().collectValues(),
+              services.monitor(),
+              inputs.session().getRole());
+      for (String name : query.features().getSystemTableNames()) {
+        allSources.put(name, SystemTables.createSource(name, system));
+      }
+      if (query.features().readsDescriptions()) {
+        settings.putAll(ObjectDescriptions.describeObjects(system));
+      }
+    }
+    try (var _ =
+        query.features().signalsSessions()
+            ? SignalFunctions.registerSignaler(settings, this::signalSession)
+            : null) {
+      QueryRequest request =
+          new QueryRequest(
+              query.plan(),
+              createContext(settings),
+              query.relations(),
+              inputs.settings().createQueryOptions(collectsStatistics),
+              returnsRows,
+              targetFragment);
+      QueryOrigin origin =
+          new QueryOrigin(inputs.processId(), inputs.portal().prepared().statement().getText());
+      return services.coordinator().executeQuery(request, origin, transaction, allSources, results);
+    }
+  }
+
+  private boolean signalSession(int processId, boolean terminates) {
+    return services.monitor().signalSession(readPrincipal(), processId, terminates);
+  }
+
+  private Map<String, String> collectSettings(PlanFeatures features) {
+    if (!features.readsSettings()) {
+      return Map.of();
+    }
+    Map<String, String> settings = inputs.settings().collectValues();
+    settings.put(PROCESS_ID_KEY, Integer.toString(inputs.processId()));
+    if (features.exportsSnapshot()) {
+      settings.put(EXPORTED_SNAPSHOT_KEY, Futures.awaitResult(transaction.exportSnapshot()));
+    }
+    return settings;
+  }
+
+  private StatementContext createContext(Map<String, String> settings) {
+    StatementContext context = inputs.context();
+    return new StatementContext(
+        context.parameters(),
+        context.transactionTimestamp(),
+        context.statementTimestamp(),
+        context.timeZone(),
+        context.fragmentCount(),
+        settings);
+  }
+
+  private long getRoleId() {
+    return inputs.session().getRole().id();
+  }
+
+  /** Returns the session's role with its current rights. */
+  private Principal readPrincipal() {
+    return inputs.session().getRole().isAdministrator()
+        ? Principal.ADMINISTRATOR
+        : readCatalog().getPolicy().resolvePrincipal(getRoleId());
+  }
+
+  private CatalogSnapshot readCatalog() {
+    return compiler.readCatalog(inputs.session());
+  }
+
+  private CopyFormat createFormat(Statement.Copy copy, AnalyzedCopy analyzed) {
+    return new CopyFormat(
+        CopyOptions.parseOptions(copy, analyzed.columnNames()),
+        analyzed.columnNames(),
+        analyzed.columnTypes(),
+        inputs.settings().getTimeZone());
+  }
+
+  private static Response.CopyStart describeCopy(Statement.Copy copy, CopyFormat format) {
+    return new Response.CopyStart(
+        copy.isFrom(), format.options().isBinary(), format.columnNames().size());
+  }
+
+  private final class ProcedureCaller implements BackupService.Caller {
+    @Override
+    public Transaction getTransaction() {
+      return transaction;
+    }
+
+    @Override
+    public CatalogSnapshot readSnapshotCatalog() {
+      return Futures.awaitResult(services.catalogCache().readSnapshotCatalog(transaction));
+    }
+
+    @Override
+    public long loadRows(Statement.Copy copy, CopySource source) {
+      return copyRows(copy, RestoreGuard.removeGuard(readCatalog()), _ -> source);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The text, CSV and binary formats of COPY, in both directions. */
+package io.lepanto.session.copy;

@@ -1,0 +1,141 @@
+package io.lepanto.session.setting;
+
+import io.lepanto.catalog.security.SessionRole;
+import io.lepanto.common.type.DateTimes;
+import io.lepanto.dataflow.QueryOptions;
+import io.lepanto.session.response.Response;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A value for every {@link Setting}. Immutable, so a rollback only restores a reference. */
+public final class Settings {
+  private final EnumMap<Setting, String> changedValues;
+  private final SessionRole role;
+  private final String timeZoneName;
+  private final ZoneId timeZone;
+  private final Duration statementTimeout;
+  private final Duration idleTimeout;
+  private final Duration preemptionTimeout;
+  private final Duration clientWaitTimeout;
+
+  private Settings(EnumMap<Setting, String> changedValues, SessionRole role) {
+    this.role = role;
+    this.changedValues = changedValues;
+    timeZoneName = getValue(Setting.TIMEZONE);
+    timeZone = DateTimes.parseTimeZone(timeZoneName);
+    statementTimeout = parseDuration(Setting.STATEMENT_TIMEOUT);
+    preemptionTimeout = parseDuration(Setting.LOCK_PREEMPTION_TIMEOUT);
+    clientWaitTimeout = parseDuration(Setting.CLIENT_WAIT_TIMEOUT);
+    idleTimeout = parseDuration(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT);
+  }
+
+  /** Returns a copy in which {@code setting} has {@code value}, which it validates. */
+  public Settings withValue(Setting setting, String value) {
+    String normalizedValue = setting.normalizeValue(value);
+    if (normalizedValue.equals(getValue(setting))) {
+      return this;
+    }
+    EnumMap<Setting, String> values = new EnumMap<>(changedValues);
+    values.put(setting, normalizedValue);
+    return new Settings(values, role);
+  }
+
+  /** Returns the default settings of a session of {@code role}. */
+  public static Settings createForRole(SessionRole role) {
+    EnumMap<Setting, String> values = new EnumMap<>(Setting.class);
+    values.put(Setting.SESSION_AUTHORIZATION, role.name());
+    values.put(Setting.IS_SUPERUSER, role.wasSuperuser() ? "on" : "off");
+    return new Settings(values, role);
+  }
+
+  public SessionRole getRole() {
+    return role;
+  }
+
+  public String getValue(Setting setting) {
+    return changedValues.getOrDefault(setting, setting.getDefaultValue());
+  }
+
+  public boolean isOn(Setting setting) {
+    return getValue(setting).equals("on");
+  }
+
+  public String getTimeZoneName() {
+    return timeZoneName;
+  }
+
+  public ZoneId getTimeZone() {
+    return timeZone;
+  }
+
+  /** Returns zero for no timeout. */
+  public Duration getStatementTimeout() {
+    return statementTimeout;
+  }
+
+  /** Returns how long an open transaction may wait for its client, or zero for no timeout. */
+  public Duration getIdleTimeout() {
+    return idleTimeout;
+  }
+
+  /**
+   * Returns how long a transaction may wait for its client, in all, before its locks yield to other
+   * transactions, or zero if they never do.
+   */
+  public Duration getPreemptionTimeout() {
+    return preemptionTimeout;
+  }
+
+  /** Returns how long a transaction may wait for its client in all, or zero for no timeout. */
+  public Duration getClientWaitTimeout() {
+    return clientWaitTimeout;
+  }
+
+  public boolean showsSeverity(Response.Severity severity) {
+    return switch (getValue(Setting.CLIENT_MIN_MESSAGES)) {
+      case "error" -> severity.compareTo(Response.Severity.ERROR) >= 0;
+      case "warning" -> severity.compareTo(Response.Severity.WARNING) >= 0;
+      default -> true;
+    };
+  }
+
+  public QueryOptions createQueryOptions(boolean collectsStatistics) {
+
+    return new QueryOptions(
+        QueryOptions.JoinDistribution.valueOf(
+            getValue(Setting.JOIN_DISTRIBUTION).toUpperCase(Locale.ROOT)),
+        isOn(Setting.RUNTIME_FILTERS),
+        QueryOptions.SkewHandling.valueOf(getValue(Setting.SKEW_HANDLING).toUpperCase(Locale.ROOT)),
+        QueryOptions.TopGroupPruning.valueOf(
+            getValue(Setting.TOP_GROUP_PRUNING).toUpperCase(Locale.ROOT)),
+        isOn(Setting.SHARED_EXCHANGE_CREDIT),
+        parseBytes(Setting.EXCHANGE_CREDIT),
+        Integer.parseInt(getValue(Setting.RELAY_FAN_OUT)),
+        isOn(Setting.LOAD_SPREADING),
+        isOn(Setting.STRAGGLER_AVOIDANCE),
+        parseBytes(Setting.QUERY_MEMORY_LIMIT),
+        collectsStatistics);
+  }
+
+  /** Returns a new, modifiable map of all values by {@link Setting#getKey}, in order of key. */
+  public Map<String, String> collectValues() {
+    Map<String, String> values = new TreeMap<>();
+    for (Setting setting : Setting.values()) {
+      values.put(setting.getKey(), getValue(setting));
+    }
+    return values;
+  }
+
+  private long parseBytes(Setting setting) {
+    return SettingValues.MEMORY.parseValue(setting.getKey(), getValue(setting)) << 10;
+  }
+
+  private Duration parseDuration(Setting setting) {
+    return Duration.ofMillis(
+        SettingValues.DURATION.parseValue(setting.getKey(), getValue(setting)));
+  }
+}
