@@ -83,7 +83,12 @@ class CatalogCacheTest {
 
     @Override
     public CompletableFuture<List<ProcedureResult>> executeAndCommit(
-        List<ProcedureCall> calls, Cancellation cancellation) {
+        List<ProcedureCall> calls, long priority, Cancellation cancellation) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long generatePriority() {
       throw new UnsupportedOperationException();
     }
 

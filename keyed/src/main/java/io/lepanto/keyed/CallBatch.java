@@ -109,7 +109,13 @@ final class CallBatch {
                   outcome.complete(KeyedOutcome.createFailure(failure));
                 }
               } catch (RuntimeException defect) {
-                outcome.complete(KeyedOutcome.createFailure(defect));
+                DatabaseException error = DatabaseException.fromThrowable(defect);
+                boolean isCommitted =
+                    mode == Messages.Mode.AUTOCOMMIT
+                        && failure == null
+                        && results.stream().noneMatch(ProcedureResult::isFailed);
+                outcome.complete(
+                    KeyedOutcome.createFailure(isCommitted ? error.withUnknownOutcome() : error));
               }
             });
   }

@@ -35,12 +35,12 @@ public final class KeyedExecutor {
   }
 
   /**
-   * Runs {@code invocations} as one transaction, with one call for each fragment. If the outcome is
-   * declined, nothing was applied, and the caller runs the batch in an open transaction instead. An
-   * overloaded fragment is not called, and the outcome is 57P03.
+   * Runs {@code invocations} as one attempt of a transaction, with one call for each fragment. If
+   * the outcome is declined, nothing was applied, and the caller runs the batch in an open
+   * transaction instead. An overloaded fragment is not called, and the outcome is 57P03.
    */
   public CompletableFuture<KeyedOutcome> executeAndCommit(
-      List<Invocation> invocations, Cancellation cancellation) {
+      List<Invocation> invocations, long priority, Cancellation cancellation) {
     List<RoutedStatement> statements = new ArrayList<>(invocations.size());
     boolean isReadOnly = true;
     long totalCost = 0;
@@ -68,7 +68,7 @@ public final class KeyedExecutor {
     CallBatch.Sender sender =
         isReadOnly
             ? calls -> transactions.readLatest(calls.getFirst()).thenApply(List::of)
-            : calls -> transactions.executeAndCommit(calls, cancellation);
+            : calls -> transactions.executeAndCommit(calls, priority, cancellation);
     int fragmentId = batch.getFirstFragmentId();
     LoadShedder.Permit permit =
         shedder.tryAcquire(fragmentId, totalCost * RoutedStatement.BYTES_PER_COST);

@@ -17,11 +17,11 @@ public record KeyedOutcome(
     List<KeyedResult> results, @Nullable DatabaseException error, boolean isDeclined) {
   static final KeyedOutcome DECLINED = new KeyedOutcome(List.of(), null, true);
 
-  static KeyedOutcome createFailure(Throwable failure) {
+  public static KeyedOutcome createFailure(Throwable failure) {
     return new KeyedOutcome(List.of(), DatabaseException.fromThrowable(failure), false);
   }
 
-  boolean isComplete() {
+  public boolean isComplete() {
     return error == null && !isDeclined;
   }
 

@@ -66,7 +66,7 @@ public final class KeyedProcedures implements ProcedureHandler {
       return Messages.Status.DECLINED;
     } catch (DatabaseException failure) {
       if (failure.getSqlState() == SqlState.SERIALIZATION_FAILURE) {
-        throw failure; // The transaction layer may retry it.
+        throw failure; // It aborts the attempt, and is no result of the statement.
       }
       Messages.ERROR_CODEC.write(response, failure.getReport());
       return Messages.Status.FAILED;

@@ -74,13 +74,18 @@ final class InMemoryCluster implements TransactionManager {
   }
 
   @Override
+  public long generatePriority() {
+    return 1;
+  }
+
+  @Override
   public Transaction beginRetry(Transaction aborted) {
     return beginTransaction();
   }
 
   @Override
   public CompletableFuture<List<ProcedureResult>> executeAndCommit(
-      List<ProcedureCall> batch, Cancellation cancellation) {
+      List<ProcedureCall> batch, long priority, Cancellation cancellation) {
     OpenTransaction transaction = new OpenTransaction();
     CompletableFuture<List<ProcedureResult>> results = transaction.runCalls("commit", batch);
     if (results.join().stream().noneMatch(ProcedureResult::isFailed)) {

@@ -160,7 +160,7 @@ class KeyedExecutorTest {
     ErrorReport report =
         executor
             .executeAndCommit(
-                createBatch("INSERT INTO items VALUES (1, 9, 'b')"), new Cancellation())
+                createBatch("INSERT INTO items VALUES (1, 9, 'b')"), 1, new Cancellation())
             .join()
             .error()
             .getReport();
@@ -174,11 +174,11 @@ class KeyedExecutorTest {
     KeyedStatement statement =
         compile("UPDATE orders SET total = total + $2 WHERE id = $1 RETURNING total");
     List<Invocation> batch = List.of(new Invocation(statement, createContext(1L, 5L)));
-    executor.executeAndCommit(batch, new Cancellation());
-    executor.executeAndCommit(batch, new Cancellation());
+    executor.executeAndCommit(batch, 1, new Cancellation());
+    executor.executeAndCommit(batch, 1, new Cancellation());
     assertThat(cluster.requestBytes).isLessThan(64);
     cluster.forgetPrograms();
-    assertThat(describe(executor.executeAndCommit(batch, new Cancellation())))
+    assertThat(describe(executor.executeAndCommit(batch, 1, new Cancellation())))
         .isEqualTo("1 [[25]]");
     cluster.forgetPrograms();
     assertThat(describe(executor.execute(cluster.beginTransaction(), batch))).isEqualTo("1 [[30]]");
@@ -190,7 +190,7 @@ class KeyedExecutorTest {
     cluster.setVersion("shops", shops.version() + 100);
     List<Invocation> batch =
         createBatch("INSERT INTO orders VALUES (7, (SELECT id FROM shops WHERE id = 1))");
-    assertThat(executor.executeAndCommit(batch, new Cancellation()).join().error().getSqlState())
+    assertThat(executor.executeAndCommit(batch, 1, new Cancellation()).join().error().getSqlState())
         .isEqualTo(SqlState.STALE_PLAN);
   }
 
@@ -255,7 +255,8 @@ class KeyedExecutorTest {
     KeyedStatement statement = compile("INSERT INTO events VALUES ($1)");
     List<Invocation> batch =
         Collections.nCopies(5000, new Invocation(statement, createContext(1L)));
-    assertThat(executor.executeAndCommit(batch, new Cancellation()).join().isDeclined()).isTrue();
+    assertThat(executor.executeAndCommit(batch, 1, new Cancellation()).join().isDeclined())
+        .isTrue();
     assertThat(executor.execute(cluster.beginTransaction(), batch).join().results()).hasSize(5000);
     assertThat(cluster.calls).hasSizeGreaterThan(1);
   }
@@ -286,7 +287,7 @@ class KeyedExecutorTest {
   }
 
   private String run(String... statements) {
-    return describe(executor.executeAndCommit(createBatch(statements), new Cancellation()));
+    return describe(executor.executeAndCommit(createBatch(statements), 1, new Cancellation()));
   }
 
   private static String describe(CompletableFuture<KeyedOutcome> future) {

@@ -7,6 +7,7 @@ import io.lepanto.keyed.Invocation;
 import io.lepanto.keyed.KeyedExecutor;
 import io.lepanto.keyed.KeyedOutcome;
 import io.lepanto.keyed.KeyedResult;
+import io.lepanto.transaction.Cancellation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -23,9 +24,9 @@ import java.util.concurrent.CompletableFuture;
  */
 final class KeyedPipeline {
   /** These bound the time for which one procedure occupies its fragment's event loop. */
-  static final int MAX_STATEMENT_COUNT = 128;
+  private static final int MAX_STATEMENT_COUNT = 128;
 
-  static final long MAX_PARAMETER_BYTES = 1 << 20;
+  private static final long MAX_PARAMETER_BYTES = 1 << 20;
 
   private record Entry(Portal portal, Invocation invocation, ResponseQueue.Mark mark) {}
 
@@ -33,6 +34,7 @@ final class KeyedPipeline {
   private final KeyedExecutor executor;
   private List<Entry> entries = new ArrayList<>();
   private long parameterBytes;
+  private boolean hasRunInOneExchange;
 
   KeyedPipeline(SessionState state) {
     this.state = state;
@@ -68,21 +70,36 @@ final class KeyedPipeline {
   }
 
   /**
-   * Runs the collected statements as a transaction of their own, and ends the session's unused
-   * transaction. If the executor declines that, it runs them as {@link #runStatements} does.
+   * Runs and commits the collected statements, which must be the whole transaction, so that the
+   * Sync or COMMIT that follows has nothing left to send. If the executor declines that, it runs
+   * them as {@link #runStatements} does.
    */
   CompletableFuture<Void> runAndCommitStatements() {
     List<Entry> batch = takeEntries();
+    SessionTransaction transaction = state.getTransaction();
+    Cancellation cancellation = transaction.beginOneExchangeCommit();
     return executor
-        .executeAndCommit(listInvocations(batch), state.createCancellation())
+        .executeAndCommit(listInvocations(batch), transaction.getOrGeneratePriority(), cancellation)
         .thenCompose(
             outcome -> {
-              if (outcome.isDeclined()) {
+              transaction.finishCommit(outcome.isComplete());
+              hasRunInOneExchange = !outcome.isDeclined();
+              if (!outcome.isDeclined()) {
+                applyOutcome(batch, outcome);
+              } else if (cancellation.isRequested()) {
+                applyOutcome(batch, KeyedOutcome.createFailure(Worker.createCancellation()));
+              } else {
                 return runInTransaction(batch);
               }
-              applyOutcome(batch, outcome);
-              return state.commitTransaction();
+              return Session.DONE;
             });
+  }
+
+  /** Returns whether a transaction has run in one exchange since the last call. */
+  boolean takeOneExchangeFlag() {
+    boolean flag = hasRunInOneExchange;
+    hasRunInOneExchange = false;
+    return flag;
   }
 
   private CompletableFuture<Void> runInTransaction(List<Entry> batch) {

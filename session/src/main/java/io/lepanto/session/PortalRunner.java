@@ -19,10 +19,8 @@ import java.util.function.Function;
 final class PortalRunner {
   private final SessionState state;
   private final KeyedPipeline keyedPipeline;
-  private final SessionActivity activity;
 
-  PortalRunner(SessionState state, KeyedPipeline keyedPipeline, SessionActivity activity) {
-    this.activity = activity;
+  PortalRunner(SessionState state, KeyedPipeline keyedPipeline) {
     this.state = state;
     this.keyedPipeline = keyedPipeline;
   }
@@ -33,9 +31,16 @@ final class PortalRunner {
     return portal != null && isKeyed(portal);
   }
 
+  /** Returns whether {@code execute} would run COMMIT. */
+  boolean isCommit(Request.Execute execute) {
+    Portal portal = state.portals.findPortal(execute.portalName());
+    return portal != null
+        && portal.prepared().statement().getSyntax() instanceof TransactionStatement.Commit;
+  }
+
   CompletableFuture<Void> executePortal(Request.Execute execute) {
     Portal portal = state.portals.getPortal(execute.portalName());
-    activity.setStatement(portal.prepared().statement());
+    state.activity.setStatement(portal.prepared().statement());
     Statement syntax = portal.prepared().statement().getSyntax();
     if (syntax == null) {
       state.responses.addResponse(Response.Signal.EMPTY_QUERY);
@@ -138,6 +143,7 @@ final class PortalRunner {
         .thenRun(
             () -> {
               WorkerStatement.Inputs inputs = WorkerStatement.captureInputs(state, portal);
+              state.getTransaction().markWorkerUsed();
               if (state.getTransaction().hasWritten()) {
                 portal.output().markReadsOwnWrites();
               }

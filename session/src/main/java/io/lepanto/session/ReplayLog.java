@@ -1,5 +1,6 @@
 package io.lepanto.session;
 
+import io.lepanto.common.io.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -16,26 +17,39 @@ final class ReplayLog {
   private static final long LARGE_PAYLOAD_BYTES = 64 << 10;
   private static final int MAX_STEP_COUNT = 10_000;
 
-  /** No attempt begins later than this after the first one failed. */
+  /**
+   * No attempt begins later than this after the first one began. A statement on a worker may take
+   * any time, so for a transaction with one the period begins at the first failure.
+   */
   private static final long RETRY_PERIOD_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final long MAX_BACKOFF_MILLIS = 64;
 
   private final ResponseQueue responses;
+  private final Clock clock;
   private final List<Step> steps = new ArrayList<>();
   private ResponseQueue.Mark start;
   private long payloadBytes;
   private int retryCount;
-  private long firstFailureNanos;
+  private long deadlineNanos;
+  private boolean hasPortal;
 
-  ReplayLog(ResponseQueue responses) {
+  ReplayLog(ResponseQueue responses, Clock clock) {
+    this.clock = clock;
     this.responses = responses;
     start = responses.createMark();
   }
 
   void recordStep(Step step) {
+    if (!hasPortal && !responses.isValid(start)) {
+      reset(); // The client has heard only of prepared statements, which outlast an attempt.
+    }
+    hasPortal |= step instanceof Request.Bind || step instanceof Step.BindSimple;
     if (steps.isEmpty() && payloadBytes == 0) {
       start = responses.createMark();
+      if (retryCount == 0) {
+        deadlineNanos = clock.getNanos() + RETRY_PERIOD_NANOS;
+      }
     }
     payloadBytes += 1 + (step instanceof Request request ? request.getPayloadBytes() : 0);
     if (payloadBytes <= MAX_PAYLOAD_BYTES
@@ -53,6 +67,7 @@ final class ReplayLog {
     steps.clear();
     payloadBytes = 0;
     retryCount = 0;
+    hasPortal = false;
   }
 
   /** Returns whether the steps take enough memory that an idle session must not keep them. */
@@ -60,10 +75,12 @@ final class ReplayLog {
     return !steps.isEmpty() && payloadBytes > LARGE_PAYLOAD_BYTES;
   }
 
-  boolean canRetry(long currentNanos) {
-    return !steps.isEmpty()
-        && responses.isValid(start)
-        && (retryCount == 0 || currentNanos - firstFailureNanos < RETRY_PERIOD_NANOS);
+  /** Registers the failure of an attempt, and returns whether another one may follow. */
+  boolean admitRetry(boolean hasUsedWorker) {
+    if (retryCount == 0 && hasUsedWorker) {
+      deadlineNanos = clock.getNanos() + RETRY_PERIOD_NANOS;
+    }
+    return !steps.isEmpty() && responses.isValid(start) && clock.getNanos() - deadlineNanos < 0;
   }
 
   /**
@@ -71,16 +88,13 @@ final class ReplayLog {
    *
    * @return how long to wait before the next attempt
    */
-  Duration rewindAttempt(Deque<Step> queue, long currentNanos, RandomGenerator random) {
+  Duration rewindAttempt(Deque<Step> queue, RandomGenerator random) {
     responses.removeTail(start);
     queue.removeIf(step -> step instanceof Step.Continuation);
     steps.reversed().forEach(queue::addFirst);
     steps.clear();
     payloadBytes = 0;
-    if (retryCount++ == 0) {
-      firstFailureNanos = currentNanos;
-    }
-    long limitMillis = Math.min(1L << Math.min(retryCount - 1, Short.SIZE), MAX_BACKOFF_MILLIS);
+    long limitMillis = Math.min(1L << Math.min(retryCount++, Short.SIZE), MAX_BACKOFF_MILLIS);
     return Duration.ofMillis(random.nextLong(limitMillis));
   }
 }

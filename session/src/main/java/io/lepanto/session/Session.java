@@ -5,7 +5,6 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
-import io.lepanto.keyed.KeyedOutcome;
 import io.lepanto.session.SessionMetrics.Event;
 import io.lepanto.session.SessionTransaction.State;
 import io.lepanto.session.response.CancelKey;
@@ -29,6 +28,9 @@ import org.slf4j.LoggerFactory;
  * <p>A failed step aborts the transaction. After a serialization failure of which the client knows
  * nothing yet, the {@link ReplayLog} repeats the transaction. Otherwise the client receives the
  * error, and the steps up to the next Sync are skipped.
+ *
+ * <p>Every error but 40003 tells the client that its transaction was not applied. So once a commit
+ * has been sent, any other failure than that commit's own abort is reported as 40003.
  */
 public final class Session {
   /** The result of a step that did not wait. */
@@ -42,14 +44,12 @@ public final class Session {
   private final KeyedPipeline keyedPipeline;
   private final StatementBinder binder;
   private final PortalRunner runner;
-  private final SessionActivity activity;
   private final SessionTimer statementTimer;
   private Settings reportedSettings;
 
-  /** Whether the next request begins a transaction, and so may begin a {@link KeyedTransaction}. */
+  /** Whether the session has answered a Sync outside a block, and has run no step since. */
   private boolean isBetweenTransactions;
 
-  private @Nullable KeyedTransaction keyedTransaction;
   private boolean isWaiting;
   private boolean isSkippingToSync;
   private boolean isClosed;
@@ -69,8 +69,7 @@ public final class Session {
     state = new SessionState(services, cancelKey, settings, connection, this::handleClientTimeout);
     keyedPipeline = new KeyedPipeline(state);
     binder = new StatementBinder(state);
-    activity = new SessionActivity(services.environment().clock(), services.metrics());
-    runner = new PortalRunner(state, keyedPipeline, activity);
+    runner = new PortalRunner(state, keyedPipeline);
     statementTimer = new SessionTimer(services.environment(), this::handleStatementTimeout);
   }
 
@@ -79,20 +78,11 @@ public final class Session {
     if (isClosed) {
       return;
     }
-    if (isBetweenTransactions
-        && !isWaiting
-        && state.requests.isEmpty()
-        && connection.isWritable()) {
-      addToKeyedTransaction(request);
-      if (!isBetweenTransactions) {
-        runSteps();
-      }
-      return;
-    }
-    state.requests.addRequest(request);
     if (isWaiting) {
+      state.requests.addRequest(request);
       state.serveCopyInput();
     } else {
+      state.steps.add(request); // A session that does not wait has emptied both queues.
       runSteps();
     }
   }
@@ -103,12 +93,7 @@ public final class Session {
    */
   public void setOverloaded(boolean isOverloaded) {
     state.refusesNextTransaction =
-        isOverloaded
-            && !isWaiting
-            && !isSkippingToSync
-            && keyedTransaction == null
-            && keyedPipeline.isEmpty();
-    isBetweenTransactions &= !state.refusesNextTransaction;
+        isOverloaded && !isWaiting && !isSkippingToSync && keyedPipeline.isEmpty();
   }
 
   /** Has the effect of a failed Parse, so that no later Bind finds the previous statement. */
@@ -155,7 +140,7 @@ public final class Session {
 
   /** May be called from any thread. */
   SessionStatus describeSession() {
-    return activity.describeSession(
+    return state.activity.describeSession(
         state.cancelKey.processId(), connection.getClientAddress(), state.getTransaction());
   }
 
@@ -165,23 +150,43 @@ public final class Session {
 
   /** Fails the running statement with {@code reason}, unless its commit has been logged. */
   void cancelStatement(DatabaseException reason) {
-    if (isWaiting && cancellation == null) {
+    SessionTransaction transaction = state.getTransaction();
+    // The responses that await the client may be those of a transaction that has committed.
+    boolean hasNoWork =
+        transaction.isCommitted() || (writability != null && !transaction.hasStatement());
+    if (isWaiting && cancellation == null && !hasNoWork) {
       cancellation = reason;
-      state.cancelCommit();
-      state.stopWork();
+      if (transaction.isCommitting()) {
+        transaction.cancelCommit();
+      } else {
+        state.stopWork();
+      }
     }
   }
 
-  void terminateSession(DatabaseException reason) {
-    connection.sendResponses(List.of(new Response.Diagnostic(Severity.FATAL, reason.getReport())));
+  /**
+   * Ends the session with {@code reason}, or with 40003 if the client could otherwise conclude that
+   * a transaction that commits was not applied.
+   */
+  public void terminateSession(DatabaseException reason) {
+    if (isClosed) {
+      return;
+    }
+    SessionTransaction transaction = state.getTransaction();
+    DatabaseException error =
+        state.hasUnacknowledgedCommit || transaction.mayHaveCommittedWrites()
+            ? reason.withUnknownOutcome()
+            : reason;
+    connection.sendResponses(List.of(new Response.Diagnostic(Severity.FATAL, error.getReport())));
     close();
+    transaction.cancelCommit();
     connection.close();
   }
 
   /** Ends the session once it has answered the end of its current transaction, if it has one. */
   void terminateWhenIdle(DatabaseException reason) {
     pendingTermination = reason;
-    if (isBetweenTransactions && keyedTransaction == null && !isWaiting && !isClosed) {
+    if (isBetweenTransactions && !isWaiting && !isClosed) {
       terminateSession(reason);
     }
   }
@@ -201,89 +206,12 @@ public final class Session {
       if (step == null) {
         state.startClientTimer();
         return;
-      } else if (isBetweenTransactions && step instanceof Request request) {
-        addToKeyedTransaction(request);
       } else if (!keyedPipeline.isEmpty() && !canRunAhead(step)) {
         state.steps.addFirst(step);
-        runAction(null, () -> runKeyedStatements(isSync(step)));
+        runAction(null, () -> runKeyedStatements(step));
       } else if (!isSkippingToSync || isSync(step)) {
         runAction(step, () -> runStep(step));
       }
-    }
-  }
-
-  private void addToKeyedTransaction(Request request) {
-    KeyedTransaction transaction = keyedTransaction;
-    if (transaction == null) {
-      activity.markActive();
-      transaction = new KeyedTransaction(state, activity);
-      keyedTransaction = transaction;
-      state.stopClientTimer();
-      state.startClientTimer();
-    }
-    boolean isRegular = transaction.addRequest(request);
-    if (isRegular && !isSync(request)) {
-      return;
-    }
-    if (isRegular) {
-      keyedTransaction = null;
-      isBetweenTransactions = false;
-      state.stopClientTimer();
-      runKeyedTransaction(transaction);
-    } else {
-      continueAsSteps();
-    }
-  }
-
-  private void continueAsSteps() {
-    if (keyedTransaction != null) {
-      keyedTransaction.returnRequests();
-      state.stopClientTimer();
-    }
-    keyedTransaction = null;
-    isBetweenTransactions = false;
-  }
-
-  private void runKeyedTransaction(KeyedTransaction transaction) {
-    CompletableFuture<KeyedOutcome> outcome = transaction.runStatements(state.createCancellation());
-    if (outcome.isDone()) {
-      finishKeyedTransaction(transaction, outcome.resultNow());
-      return;
-    }
-    isWaiting = true;
-    statementTimer.startTimer(state.getSettings().getStatementTimeout());
-    outcome.thenAccept(
-        result ->
-            runGuarded(
-                () -> {
-                  isWaiting = false;
-                  if (!isClosed) {
-                    finishKeyedTransaction(transaction, result);
-                    runSteps();
-                  }
-                }));
-  }
-
-  private void finishKeyedTransaction(KeyedTransaction transaction, KeyedOutcome outcome) {
-    DatabaseException reason = cancellation;
-    cancellation = null;
-    DatabaseException error = outcome.error();
-    boolean isStale = error != null && error.getSqlState() == SqlState.STALE_PLAN;
-    if (reason != null && (outcome.isDeclined() || (error != null && isAbort(error)))) {
-      error = reason;
-    } else if (isStale || outcome.isDeclined()) {
-      transaction.returnRequests();
-      return;
-    }
-    transaction.addResponses(outcome);
-    if (error != null) {
-      reportError(error, true);
-    } else if (transaction.hasWrites()) {
-      activity.recordCommit();
-    }
-    finishSync();
-    if (isBetweenTransactions && state.requests.isEmpty()) {
-      connection.allowRefusal(state.services.overloadRefusal());
     }
   }
 
@@ -300,16 +228,19 @@ public final class Session {
         };
   }
 
-  private CompletableFuture<Void> runKeyedStatements(boolean isAtSync) {
+  private CompletableFuture<Void> runKeyedStatements(Step nextStep) {
     SessionTransaction transaction = state.getTransaction();
-    return isAtSync && transaction.getState() == State.IMPLICIT && !transaction.isOpen()
+    boolean isCommitNext =
+        nextStep instanceof Request.Execute execute
+            ? runner.isCommit(execute)
+            : isSync(nextStep) && transaction.getState() == State.IMPLICIT;
+    return isCommitNext && !transaction.isOpen()
         ? keyedPipeline.runAndCommitStatements()
         : keyedPipeline.runStatements();
   }
 
   private boolean holdsLocksOrBuffers() {
     return isWaiting
-        || keyedTransaction != null
         || !keyedPipeline.isEmpty()
         || state.replayLog.isLarge()
         || connection.holdsResponses()
@@ -317,7 +248,6 @@ public final class Session {
   }
 
   private void awaitWritability() {
-    continueAsSteps();
     CompletableFuture<Void> future = new CompletableFuture<>();
     writability = future;
     state.startClientTimer();
@@ -325,7 +255,8 @@ public final class Session {
   }
 
   private CompletableFuture<Void> runStep(Step step) {
-    activity.markActive();
+    state.activity.markActive();
+    isBetweenTransactions = false;
     // A Query is repeated through the steps into which it is divided.
     if (!(step instanceof Request.Query || step instanceof Step.Continuation)) {
       state.replayLog.recordStep(step);
@@ -410,12 +341,7 @@ public final class Session {
       state.stopWork();
       return;
     }
-    boolean hasEnded = !transaction.equals(state.getTransaction());
-    // Of the steps that end a transaction, only a commit waits.
-    if (hasEnded && failure == null && transaction.hasWritten()) {
-      activity.recordCommit();
-    }
-    if (reason != null && (failure == null ? !hasEnded : isAbort(failure))) {
+    if (reason != null && (failure == null ? !transaction.isCommitted() : isAbort(failure))) {
       keyedPipeline.discardStatements();
       finishAction(step, reason);
     } else {
@@ -448,24 +374,27 @@ public final class Session {
       state.services.catalogCache().invalidateCatalog();
     }
     NodeEnvironment environment = state.services.environment();
-    long currentNanos = environment.clock().getNanos();
     if (!(isStale || error.getSqlState() == SqlState.SERIALIZATION_FAILURE)
-        || !state.replayLog.canRetry(currentNanos)) {
+        || state.getTransaction().mayHaveCommittedWrites()
+        || !state.replayLog.admitRetry(state.getTransaction().hasUsedWorker())) {
       return false;
     }
     state.services.metrics().countEvent(Event.TRANSACTION_RETRIES);
     state.restartTransaction();
-    Duration delay = state.replayLog.rewindAttempt(state.steps, currentNanos, environment.random());
+    Duration delay = state.replayLog.rewindAttempt(state.steps, environment.random());
     CompletableFuture<Void> backoff = new CompletableFuture<>();
     environment.eventLoop().schedule(delay, () -> backoff.complete(null));
     runAction(null, () -> backoff);
     return true;
   }
 
-  private void reportError(DatabaseException error, boolean isAtSync) {
-    if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
-      LOGGER.error("Statement failed with an internal error", error);
+  private void reportError(DatabaseException cause, boolean isAtSync) {
+    if (cause.getSqlState() == SqlState.INTERNAL_ERROR) {
+      LOGGER.error("Statement failed with an internal error", cause);
     }
+    DatabaseException error =
+        state.getTransaction().mayHaveCommittedWrites() ? cause.withUnknownOutcome() : cause;
+    state.hasUnacknowledgedCommit |= error.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN;
     state.services.metrics().countEvent(Event.ERRORS);
     if (isAtSync) {
       state.responses.removeLastCompletion();
@@ -484,11 +413,11 @@ public final class Session {
   }
 
   private void finishSync() {
-    activity.markIdle(state.getTransaction().getState() != State.IMPLICIT);
+    state.activity.markIdle(state.getTransaction().getState() != State.IMPLICIT);
     isSkippingToSync = false;
     isBetweenTransactions =
         state.getTransaction().getState() == State.IMPLICIT && state.steps.isEmpty();
-    state.forgetCancellation();
+    state.hasUnacknowledgedCommit = false;
     statementTimer.stopTimer();
     Settings settings = state.getSettings();
     if (!settings.equals(reportedSettings)) {
@@ -504,8 +433,11 @@ public final class Session {
           case FAILED -> Response.Ready.IN_FAILED_TRANSACTION;
         });
     state.sendResponses();
+    boolean wasOneExchange = keyedPipeline.takeOneExchangeFlag();
     if (pendingTermination != null && isBetweenTransactions) {
       terminateSession(pendingTermination);
+    } else if (wasOneExchange && isBetweenTransactions && state.requests.isEmpty()) {
+      connection.allowRefusal(state.services.overloadRefusal());
     }
   }
 

@@ -41,10 +41,6 @@ public final class SessionMetrics {
     return counts.get(event.ordinal());
   }
 
-  void countEvents(Event event, int count) {
-    counts.addAndGet(event.ordinal(), count);
-  }
-
   void countEvent(Event event) {
     counts.incrementAndGet(event.ordinal());
   }

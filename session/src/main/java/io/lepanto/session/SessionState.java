@@ -8,10 +8,8 @@ import io.lepanto.common.type.DateTimes;
 import io.lepanto.operator.function.StatementContext;
 import io.lepanto.session.response.CancelKey;
 import io.lepanto.session.setting.Settings;
-import io.lepanto.transaction.Cancellation;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +34,10 @@ final class SessionState {
   final Portals portals = new Portals();
   final ResponseQueue responses;
   final ReplayLog replayLog;
+  final SessionActivity activity;
+
+  /** Whether a transaction that ended after the last ReadyForQuery may have committed writes. */
+  boolean hasUnacknowledgedCommit;
 
   /** See {@link Session#setOverloaded}. */
   boolean refusesNextTransaction;
@@ -46,7 +48,6 @@ final class SessionState {
   private long clientWaitStartNanos;
   private SessionTransaction transaction;
   private @Nullable CopyInput copyInput;
-  private @Nullable Cancellation commitCancellation;
   private @Nullable CompletableFuture<?> cancellableTask;
 
   SessionState(
@@ -60,7 +61,8 @@ final class SessionState {
     this.startupSettings = startupSettings;
     requests = new RequestQueue(connection);
     responses = new ResponseQueue(connection, statements);
-    replayLog = new ReplayLog(responses);
+    replayLog = new ReplayLog(responses, services.environment().clock());
+    activity = new SessionActivity(services.environment().clock(), services.metrics());
     clientTimer = new SessionTimer(services.environment(), onClientTimeout);
     transaction = new SessionTransaction(services.transactions(), startupSettings);
     preemptionTimer = new SessionTimer(services.environment(), () -> transaction.allowPreemption());
@@ -122,41 +124,14 @@ final class SessionState {
 
   /** Returns what the expressions of the portal's statement can observe, except for settings. */
   StatementContext createContext(Portal portal) {
-    long timestamp = getCurrentTimestamp();
-    return createContext(portal.parameters(), transaction.fixStartTimestamp(timestamp), timestamp);
-  }
-
-  StatementContext createContext(
-      List<@Nullable Object> parameters, long transactionTimestamp, long statementTimestamp) {
+    long timestamp = DateTimes.convertUnixMicros(services.environment().clock().getEpochMicros());
     return new StatementContext(
-        parameters,
-        transactionTimestamp,
-        statementTimestamp,
+        portal.parameters(),
+        transaction.fixStartTimestamp(timestamp),
+        timestamp,
         getSettings().getTimeZoneName(),
         services.environment().nodeCount(),
         Map.of());
-  }
-
-  long getCurrentTimestamp() {
-    return DateTimes.convertUnixMicros(services.environment().clock().getEpochMicros());
-  }
-
-  /** Returns the means by which {@link #cancelCommit} reaches a transaction of one exchange. */
-  Cancellation createCancellation() {
-    commitCancellation = new Cancellation();
-    return commitCancellation;
-  }
-
-  /** Aborts the transaction of one exchange, unless it is already committing. */
-  void cancelCommit() {
-    if (commitCancellation != null) {
-      commitCancellation.requestCancellation();
-    }
-  }
-
-  /** Keeps an idle session from retaining its last transaction's parameters. */
-  void forgetCancellation() {
-    commitCancellation = null;
   }
 
   CopyInput openCopyInput() {
@@ -195,10 +170,6 @@ final class SessionState {
   /** Commits. After a failure, the caller ends or retries the transaction. */
   CompletableFuture<Void> commitTransaction() {
     portals.closePortals();
-    if (!transaction.isOpen()) {
-      endTransaction(true);
-      return Session.DONE;
-    }
     CompletableFuture<Void> commit = transaction.commit();
     if (transaction.hasCatalogChanges()) {
       commit = commit.thenCompose(_ -> services.catalogCache().invalidateCluster());
@@ -217,6 +188,10 @@ final class SessionState {
   }
 
   private void endTransaction(boolean isCommitted) {
+    if (isCommitted && transaction.hasWritten()) {
+      hasUnacknowledgedCommit = true;
+      activity.recordCommit();
+    }
     copyInput = null;
     cancellableTask = null;
     replayLog.reset();

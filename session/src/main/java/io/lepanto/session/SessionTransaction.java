@@ -9,6 +9,7 @@ import io.lepanto.session.setting.Settings;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition.CatalogChange;
 import io.lepanto.sql.security.SecurityEntry;
+import io.lepanto.transaction.Cancellation;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionManager;
 import java.time.Duration;
@@ -34,9 +35,21 @@ public final class SessionTransaction {
     FAILED
   }
 
+  /** {@code NONE} is also the phase after a commit has failed. */
+  private enum CommitPhase {
+    NONE,
+    SENT,
+    COMMITTED
+  }
+
   private final TransactionManager manager;
   private final Settings initialSettings;
   private State state = State.IMPLICIT;
+  private CommitPhase commitPhase = CommitPhase.NONE;
+  private @Nullable Cancellation commitCancellation;
+
+  /** The priority of all attempts that commit in one exchange, or 0 before the first. */
+  private long priority;
 
   /** The settings that outlast a commit; {@code currentSettings} adds those of SET LOCAL. */
   private Settings sessionSettings;
@@ -45,6 +58,7 @@ public final class SessionTransaction {
   private boolean isReadOnly;
   private boolean hasStatement;
   private boolean hasWritten;
+  private boolean hasUsedWorker;
   private long startTimestamp;
   private long clientWaitNanos;
   private @Nullable Transaction abortedAttempt;
@@ -69,6 +83,7 @@ public final class SessionTransaction {
   SessionTransaction createRetry() {
     SessionTransaction retry = createSuccessor(false);
     retry.abortedAttempt = transaction == null ? abortedAttempt : transaction;
+    retry.priority = priority;
     return retry;
   }
 
@@ -87,6 +102,7 @@ public final class SessionTransaction {
 
   void markFailed() {
     state = State.FAILED;
+    commitPhase = CommitPhase.NONE;
     currentSettings = initialSettings;
   }
 
@@ -139,7 +155,51 @@ public final class SessionTransaction {
   }
 
   CompletableFuture<Void> commit() {
-    return transaction == null ? Session.DONE : transaction.commit();
+    if (transaction == null) {
+      finishCommit(true);
+      return Session.DONE;
+    }
+    commitPhase = CommitPhase.SENT;
+    return transaction.commit().whenComplete((_, failure) -> finishCommit(failure == null));
+  }
+
+  /** Registers a commit in one exchange, and returns what {@link #cancelCommit} signals. */
+  Cancellation beginOneExchangeCommit() {
+    commitPhase = CommitPhase.SENT;
+    commitCancellation = new Cancellation();
+    return commitCancellation;
+  }
+
+  long getOrGeneratePriority() {
+    if (priority == 0) {
+      priority = manager.generatePriority();
+    }
+    return priority;
+  }
+
+  /** Aborts a commit in one exchange, unless it is already in the log. */
+  void cancelCommit() {
+    if (commitCancellation != null) {
+      commitCancellation.requestCancellation();
+    }
+  }
+
+  /** Records the answer to the commit. The error of a failed one tells whether it aborted. */
+  void finishCommit(boolean isCommitted) {
+    commitPhase = isCommitted ? CommitPhase.COMMITTED : CommitPhase.NONE;
+    commitCancellation = null;
+  }
+
+  boolean isCommitting() {
+    return commitPhase == CommitPhase.SENT;
+  }
+
+  boolean isCommitted() {
+    return commitPhase == CommitPhase.COMMITTED;
+  }
+
+  boolean mayHaveCommittedWrites() {
+    return hasWritten && commitPhase != CommitPhase.NONE;
   }
 
   /** Aborts the distributed transaction, and fails its calls in progress with 57014. */
@@ -165,6 +225,18 @@ public final class SessionTransaction {
           "cannot execute %s in a read-only transaction".formatted(commandName));
     }
     hasStatement = true;
+  }
+
+  boolean hasStatement() {
+    return hasStatement;
+  }
+
+  void markWorkerUsed() {
+    hasUsedWorker = true;
+  }
+
+  boolean hasUsedWorker() {
+    return hasUsedWorker;
   }
 
   void markWritten() {

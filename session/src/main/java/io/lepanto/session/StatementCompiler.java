@@ -111,21 +111,14 @@ final class StatementCompiler {
 
   /** Returns the statements of {@code text}, or one without syntax if it has none. */
   CompletableFuture<List<ParsedStatement>> parseText(String text, int[] parameterTypeOids) {
-    List<ParsedStatement> cached = findParsedText(text, parameterTypeOids);
+    CacheKey key = new CacheKey(text, IntBuffer.wrap(parameterTypeOids));
+    List<ParsedStatement> cached = isCacheable(text) ? cache.getIfPresent(key) : null;
     if (cached != null) {
       return CompletableFuture.completedFuture(cached);
     }
-    CacheKey key = new CacheKey(text, IntBuffer.wrap(parameterTypeOids));
     return text.length() <= MAX_INLINE_TEXT_LENGTH
         ? CompletableFuture.completedFuture(parseStatements(key))
         : Worker.startTask(environment.eventLoop(), () -> parseStatements(key));
-  }
-
-  /** Returns what {@link #parseText} would, or null if that is not cached. */
-  @Nullable List<ParsedStatement> findParsedText(String text, int[] parameterTypeOids) {
-    return isCacheable(text)
-        ? cache.getIfPresent(new CacheKey(text, IntBuffer.wrap(parameterTypeOids)))
-        : null;
   }
 
   /** Returns the cached plan if the cached catalog agrees with it and permits it. Does not wait. */

@@ -16,23 +16,27 @@ public interface TransactionManager {
   /** Opens a transaction with the priority of {@code aborted}, so that retries cannot starve. */
   Transaction beginRetry(Transaction aborted);
 
+  /** Returns the priority in lock conflicts of a transaction that begins now. */
+  long generatePriority();
+
   /**
-   * Runs {@code calls}, at most one for each fragment, as one transaction. It commits unless a
-   * result is failed, and is retried here after conflicts and failovers.
+   * Runs {@code calls}, at most one for each fragment, as one attempt of a transaction. It commits
+   * unless a result is failed. A conflict or a failover that aborts it gives 40001.
    *
    * <p>The last call runs after the others have prepared, decides the outcome and holds its locks
    * for the shortest time, so it should be the one most likely to be contended.
    *
-   * @param cancellation ends the attempts; one that it aborts fails with 40001
+   * @param priority the same for all attempts of a transaction, so that retries cannot starve
+   * @param cancellation an attempt that it aborts fails with 40001
    * @return a result for each call, in order, even if some are failed. A failed result rests on
    *     durable, current rows.
    */
   CompletableFuture<List<ProcedureResult>> executeAndCommit(
-      List<ProcedureCall> calls, Cancellation cancellation);
+      List<ProcedureCall> calls, long priority, Cancellation cancellation);
 
-  /** Runs {@code calls} as one transaction that nobody cancels. */
+  /** Runs {@code calls} as the only attempt of a transaction that nobody cancels. */
   default CompletableFuture<List<ProcedureResult>> executeAndCommit(List<ProcedureCall> calls) {
-    return executeAndCommit(calls, new Cancellation());
+    return executeAndCommit(calls, generatePriority(), new Cancellation());
   }
 
   /** Runs a read-only call as a transaction of its own: linearizable, and without locks. */

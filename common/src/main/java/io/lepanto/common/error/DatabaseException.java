@@ -62,6 +62,16 @@ public final class DatabaseException extends RuntimeException {
     return withField(ErrorField.POSITION, Integer.toString(position));
   }
 
+  /** Returns the 40003 error of a transaction that met this error after its commit was sent. */
+  public DatabaseException withUnknownOutcome() {
+    return getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN
+        ? this
+        : new DatabaseException(
+            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+            "the transaction may or may not have committed: " + getMessage(),
+            this);
+  }
+
   public DatabaseException withCause(Throwable cause) {
     return new DatabaseException(report, cause);
   }

@@ -234,15 +234,16 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
   }
 
   private void closeSession(@Nullable DatabaseException error) {
-    if (session != null) {
-      session.close();
-      session = null;
+    Session endedSession = session;
+    session = null;
+    if (endedSession != null && error != null) {
+      endedSession.terminateSession(error);
+      return;
     }
-    if (error == null) {
-      events.scheduleClose(channel);
-    } else {
-      MessageWriter.sendFatalError(channel, error);
+    if (endedSession != null) {
+      endedSession.close();
     }
+    events.scheduleClose(channel);
   }
 
   private void passRequests(List<Request> requests, boolean isLate) {

@@ -16,7 +16,6 @@ import io.lepanto.transaction.protocol.Messages.Step;
 import io.lepanto.transaction.protocol.NodeContext;
 import io.lepanto.transaction.protocol.PrimaryRouter;
 import io.lepanto.transaction.protocol.ReadSet;
-import io.lepanto.transaction.protocol.TransactionErrors;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -151,7 +150,9 @@ final class CommitCoordinator {
   }
 
   private void onDecisionFailure(DatabaseException error) {
-    if (!TransactionErrors.isOutcomeUnknown(error)) {
+    // Any other error, such as one in sending the answer, may have followed the decision.
+    if (error.getSqlState() == SqlState.SERIALIZATION_FAILURE
+        || error.getSqlState() == SqlState.CANNOT_CONNECT_NOW) {
       abort(error);
       return;
     }

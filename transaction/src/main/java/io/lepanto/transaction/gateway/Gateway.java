@@ -1,7 +1,5 @@
 package io.lepanto.transaction.gateway;
 
-import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.error.SqlState;
 import io.lepanto.transaction.Cancellation;
 import io.lepanto.transaction.ProcedureCall;
 import io.lepanto.transaction.ProcedureResult;
@@ -15,18 +13,12 @@ import io.lepanto.transaction.protocol.Messages.ReadAnswer;
 import io.lepanto.transaction.protocol.NodeContext;
 import io.lepanto.transaction.protocol.ReadSet;
 import io.lepanto.transaction.protocol.Scheduler;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The coordinating half of a node's transaction layer. */
 public final class Gateway implements TransactionManager {
-  /** The time after which {@link #executeAndCommit} starts no further attempt. */
-  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(5);
-
-  private static final Duration RETRY_DELAY = Duration.ofMillis(1);
-
   private final NodeContext node;
   private final Scheduler scheduler;
   private final GatewayState state;
@@ -65,8 +57,13 @@ public final class Gateway implements TransactionManager {
   }
 
   @Override
+  public long generatePriority() {
+    return node.clock().generateTimestamp();
+  }
+
+  @Override
   public CompletableFuture<List<ProcedureResult>> executeAndCommit(
-      List<ProcedureCall> calls, Cancellation cancellation) {
+      List<ProcedureCall> calls, long priority, Cancellation cancellation) {
     if (calls.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
@@ -74,9 +71,7 @@ public final class Gateway implements TransactionManager {
     for (ProcedureCall call : calls) {
       parts.add(new Part(call.fragmentId(), true, call.request(), ReadSet.EMPTY));
     }
-    RetriedCommit commit = new RetriedCommit(parts, cancellation);
-    scheduler.dispatch(commit::startAttempt);
-    return commit.result;
+    return scheduler.callOnLoop(() -> startCommit(parts, priority, cancellation));
   }
 
   @Override
@@ -96,44 +91,21 @@ public final class Gateway implements TransactionManager {
         () -> node.router().sendIdempotent(Messages.READ, request).thenApply(ReadAnswer::result));
   }
 
-  /** The attempts of one {@link #executeAndCommit}, which share their priority. */
-  private final class RetriedCommit {
-    final CompletableFuture<List<ProcedureResult>> result = new CompletableFuture<>();
-    private final List<Part> parts;
-    private final Cancellation cancellation;
-    private final long priority = node.clock().generateTimestamp();
-    private final long startNanos = scheduler.getNanos();
-
-    RetriedCommit(List<Part> parts, Cancellation cancellation) {
-      this.parts = parts;
-      this.cancellation = cancellation;
+  private CompletableFuture<List<ProcedureResult>> startCommit(
+      List<Part> parts, long priority, Cancellation cancellation) {
+    if (cancellation.isRequested()) {
+      throw GatewayErrors.createCancellationError();
     }
-
-    void startAttempt() {
-      if (cancellation.isRequested()) {
-        result.completeExceptionally(GatewayErrors.createCancellationError());
-        return;
-      }
-      CommitCoordinator coordinator =
-          new CommitCoordinator(
-              node,
-              state,
-              state.createTransactionId(),
-              priority,
-              Messages.NO_TIMESTAMP,
-              false,
-              parts);
-      cancellation.setAction(coordinator::requestAbort);
-      scheduler.addCallbacks(coordinator.commit(), result::complete, this::handleFailure);
-    }
-
-    private void handleFailure(DatabaseException error) {
-      if (error.getSqlState() == SqlState.SERIALIZATION_FAILURE
-          && !scheduler.hasElapsed(startNanos, RETRY_TIMEOUT)) {
-        scheduler.schedule(RETRY_DELAY, this::startAttempt);
-      } else {
-        result.completeExceptionally(error);
-      }
-    }
+    CommitCoordinator coordinator =
+        new CommitCoordinator(
+            node,
+            state,
+            state.createTransactionId(),
+            priority,
+            Messages.NO_TIMESTAMP,
+            false,
+            parts);
+    cancellation.setAction(coordinator::requestAbort);
+    return coordinator.commit();
   }
 }

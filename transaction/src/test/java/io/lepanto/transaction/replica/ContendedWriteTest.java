@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.transaction.Cancellation;
 import io.lepanto.transaction.ProcedureCall;
 import io.lepanto.transaction.Transaction;
+import io.lepanto.transaction.TransactionManager;
 import io.lepanto.transaction.replica.Ledger.RowId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -96,7 +98,10 @@ class ContendedWriteTest {
   }
 
   private CompletableFuture<?> commitStatement(int writer) {
-    return cluster.getGateway(getGatewayId(writer)).executeAndCommit(createCalls(0, writer));
+    TransactionManager gateway = cluster.getGateway(getGatewayId(writer));
+    long priority = gateway.generatePriority();
+    return retryUntilCommitted(
+        () -> gateway.executeAndCommit(createCalls(0, writer), priority, new Cancellation()));
   }
 
   private CompletableFuture<?> commitBatch(int writer) {

@@ -158,7 +158,7 @@ final class RandomWorkload {
       }
       calls.add(Ledger.createCall(fragmentId, operations));
     }
-    cluster.awaitResult(cluster.getGateway(0).executeAndCommit(calls));
+    cluster.awaitResult(cluster.commitWithRetries(cluster.getGateway(0), calls));
     entry.setStatus(History.Status.COMMITTED);
   }
 

@@ -60,7 +60,7 @@ final class ScenarioCluster {
 
   CompletableFuture<List<ProcedureResult>> startCommit(int nodeId, ProcedureCall... calls) {
     runFor(Duration.ofMillis(1));
-    return getGateway(nodeId).executeAndCommit(List.of(calls));
+    return cluster.commitWithRetries(getGateway(nodeId), List.of(calls));
   }
 
   void startNode(int nodeId) {

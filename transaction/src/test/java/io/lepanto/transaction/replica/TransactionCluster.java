@@ -22,6 +22,9 @@ import io.lepanto.storage.StagedChunk;
 import io.lepanto.storage.StorageConfiguration;
 import io.lepanto.storage.engine.StorageEngine;
 import io.lepanto.storage.segment.StagedSegmentBuilder;
+import io.lepanto.transaction.Cancellation;
+import io.lepanto.transaction.ProcedureCall;
+import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.TransactionHandle;
 import io.lepanto.transaction.TransactionManager;
 import io.lepanto.transaction.TransactionService;
@@ -40,6 +43,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -109,6 +113,30 @@ final class TransactionCluster implements FaultInjector.Cluster {
 
   TransactionManager getGateway(int nodeId) {
     return getProcess(nodeId).service().getTransactionManager();
+  }
+
+  /**
+   * Repeats {@code calls} after a serialization failure, as a session does, until 5 s have passed.
+   */
+  CompletableFuture<List<ProcedureResult>> commitWithRetries(
+      TransactionManager gateway, List<ProcedureCall> calls) {
+    long deadlineNanos = simulation.getNanos() + Duration.ofSeconds(5).toNanos();
+    long priority = gateway.generatePriority();
+    return retryUntil(
+        deadlineNanos, () -> gateway.executeAndCommit(calls, priority, new Cancellation()));
+  }
+
+  private <T> CompletableFuture<T> retryUntil(
+      long deadlineNanos, Supplier<CompletableFuture<T>> attempt) {
+    return attempt
+        .get()
+        .exceptionallyCompose(
+            failure ->
+                DatabaseException.fromThrowable(failure).getSqlState()
+                            == SqlState.SERIALIZATION_FAILURE
+                        && simulation.getNanos() < deadlineNanos
+                    ? retryUntil(deadlineNanos, attempt)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Passes every current and future process to {@code listener}. */
