@@ -4,13 +4,14 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.lepanto.common.io.FileModes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /**
@@ -23,6 +24,8 @@ final class DataDirectoryLock implements AutoCloseable {
   private static final String FILE_NAME = "identity";
   private static final String CHECKSUM_PREFIX = " crc32c=";
   private static final int MAX_FILE_BYTES = 256;
+  private static final Pattern OWN_NAMES =
+      Pattern.compile("(identity|acceptors|fragment-|log|spill|warm-up).*");
 
   private final FileChannel channel;
 
@@ -30,11 +33,14 @@ final class DataDirectoryLock implements AutoCloseable {
     this.channel = channel;
   }
 
-  /** Creates the directory if needed. {@code clusterId} distinguishes clusters of equal size. */
+  /**
+   * Creates the directory if needed, and makes it private. {@code clusterId} distinguishes clusters
+   * of equal size.
+   */
   static DataDirectoryLock acquireLock(Path directory, int nodeId, int nodeCount, String clusterId)
       throws IOException {
-    Files.createDirectories(directory);
-    FileChannel channel = FileChannel.open(directory.resolve(FILE_NAME), CREATE, READ, WRITE);
+    FileModes.restrictDirectory(FileModes.createDirectory(directory), OWN_NAMES);
+    FileChannel channel = FileModes.openChannel(directory.resolve(FILE_NAME), CREATE, READ, WRITE);
     try {
       if (!tryLock(channel)) {
         throw new ConfigurationException(

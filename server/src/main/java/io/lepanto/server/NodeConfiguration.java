@@ -1,5 +1,10 @@
 package io.lepanto.server;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.lepanto.common.io.FileModes;
 import io.lepanto.rpc.security.TlsContexts;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -7,6 +12,8 @@ import java.io.Reader;
 import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -122,7 +129,10 @@ public record NodeConfiguration(
   }
 
   public void writeFile(Path file) throws IOException {
-    try (Writer writer = Files.newBufferedWriter(file)) {
+    try (Writer writer =
+        Channels.newWriter(
+            FileModes.openChannel(file, CREATE, TRUNCATE_EXISTING, WRITE),
+            StandardCharsets.UTF_8)) {
       writeSetting(writer, "node_id", nodeId);
       writeSetting(writer, "rpc_addresses", formatAddresses(rpcAddresses));
       writeSetting(writer, "listen_address", listenAddress);

@@ -2,6 +2,7 @@ package io.lepanto.server;
 
 import io.lepanto.common.io.Disk;
 import io.lepanto.common.io.EventLoop;
+import io.lepanto.common.io.FileModes;
 import io.lepanto.common.io.LocalDisk;
 import io.lepanto.common.io.RateLimiter;
 import io.lepanto.common.io.ReservedPorts;
@@ -56,7 +57,9 @@ final class ScratchCluster implements AutoCloseable {
   void startNodes(int memoryMegabytes) throws IOException {
     disk.deletePath(DIRECTORY_NAME);
     disk.createDirectories(DIRECTORY_NAME);
-    Path secretFile = Files.writeString(directory.resolve("secret"), password);
+    Path secretFile =
+        Files.writeString(
+            Files.createFile(directory.resolve("secret"), FileModes.PRIVATE_FILE), password);
     String host = NodeConfiguration.LOOPBACK_ADDRESS;
     // The client, HTTP and RPC ports of all nodes, in that order.
     List<Integer> ports = reservedPorts.reservePorts(PORTS_PER_NODE * NODE_COUNT);

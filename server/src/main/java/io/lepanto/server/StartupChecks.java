@@ -1,5 +1,6 @@
 package io.lepanto.server;
 
+import io.lepanto.common.io.FileModes;
 import io.lepanto.rpc.security.TlsContexts;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -37,10 +38,10 @@ public final class StartupChecks {
             conflict -> {
               throw new ConfigurationException(conflict);
             });
-    warnIfPublic(configuration.secretFile());
-    warnIfPublic(configuration.passwordFile());
+    restrictIfPublic(configuration.secretFile());
+    restrictIfPublic(configuration.passwordFile());
     if (configuration.tlsDirectory() != null) {
-      warnIfPublic(configuration.tlsDirectory().resolve(TlsContexts.KEY_FILE));
+      restrictIfPublic(configuration.tlsDirectory().resolve(TlsContexts.KEY_FILE));
     }
   }
 
@@ -73,13 +74,14 @@ public final class StartupChecks {
     }
   }
 
-  private static void warnIfPublic(Path file) {
+  private static void restrictIfPublic(Path file) {
     try {
       if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
-        LOGGER.warn("Every user can read {}; give it the mode 0600", file);
+        FileModes.restrictPath(file);
+        LOGGER.warn("Every user could read {}; now only its owner can", file);
       }
     } catch (IOException e) {
-      LOGGER.warn("Cannot read the mode of {}: {}", file, e.toString());
+      LOGGER.warn("Cannot give {} the mode 0600: {}", file, e.toString());
     }
   }
 }

@@ -1,15 +1,20 @@
 package io.lepanto.cli.cluster;
 
+import io.lepanto.common.io.FileModes;
 import io.lepanto.workload.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The files that the nodes of a local cluster have in common: settings, secret and password. */
 public record ClusterDirectory(Path path) {
+  private static final Pattern OWN_NAMES =
+      Pattern.compile("node-\\d+|secret|password|cluster\\.json|ca\\.(key|crt)");
+
   public boolean holdsLocalCluster() {
     return Files.exists(getSettingsFile());
   }
@@ -29,6 +34,7 @@ public record ClusterDirectory(Path path) {
       new CertificateAuthority(path).createAuthority();
     }
     Json.writeFile(getSettingsFile(), settings);
+    FileModes.restrictDirectory(path, OWN_NAMES);
   }
 
   public Path getPasswordFile() {

@@ -1,5 +1,6 @@
 package io.lepanto.cli.cluster;
 
+import io.lepanto.common.io.FileModes;
 import io.lepanto.rpc.security.Certificates;
 import io.lepanto.rpc.security.TlsContexts;
 import io.lepanto.server.ConfigurationException;
@@ -9,7 +10,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -64,7 +64,7 @@ public record Deployment(Path directory) {
     PrivateFiles.generateSecretFile(directory.resolve(PASSWORD_FILE));
     getAuthority().createAuthority();
     for (NodeConfiguration node : nodes) {
-      Path nodeDirectory = Files.createDirectory(getNodeDirectory(node.nodeId()));
+      Path nodeDirectory = FileModes.createDirectory(getNodeDirectory(node.nodeId()));
       node.writeFile(getConfigurationFile(node.nodeId()));
       for (Path file : List.of(SECRET_FILE, PASSWORD_FILE)) {
         PrivateFiles.writeFile(
@@ -150,7 +150,7 @@ public record Deployment(Path directory) {
             "directory %s is not empty; cluster init never replaces secrets".formatted(directory));
       }
     }
-    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+    FileModes.restrictPath(directory);
   }
 
   private static NodeConfiguration createConfiguration(

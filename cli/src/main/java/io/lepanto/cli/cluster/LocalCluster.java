@@ -1,6 +1,7 @@
 package io.lepanto.cli.cluster;
 
 import io.lepanto.client.ClusterEndpoints;
+import io.lepanto.common.io.FileModes;
 import io.lepanto.server.NodeConfiguration;
 import io.lepanto.server.NodeStatus;
 import java.io.IOException;
@@ -52,7 +53,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Starts the nodes that are not running, new or on existing data, and waits until all serve. */
   public static LocalCluster startCluster(Path path, ClusterSettings settings)
       throws IOException, InterruptedException {
-    Files.createDirectories(path);
+    FileModes.createDirectory(path);
     LocalCluster cluster = new LocalCluster(path, settings, false);
     cluster.applySettings();
     cluster.startNodes();
@@ -264,13 +265,15 @@ public final class LocalCluster implements AutoCloseable {
       throw new ClusterException("node %d cannot start: the cluster is closed".formatted(nodeId));
     }
     NodeProcess node = getNode(nodeId);
-    Files.createDirectories(getDataDirectory(nodeId));
+    FileModes.restrictDirectory(
+        FileModes.createDirectory(directory.getNodeDirectory(nodeId)), NodeProcess.FILE_NAMES);
+    FileModes.createDirectory(getDataDirectory(nodeId));
     if (!Files.exists(node.getConfigurationFile())) {
       Path tlsDirectory = getConfiguration(nodeId).tlsDirectory();
       if (tlsDirectory != null) {
         new CertificateAuthority(directory.path())
             .issueCertificate(
-                Files.createDirectories(tlsDirectory),
+                FileModes.createDirectory(tlsDirectory),
                 List.of(NodeConfiguration.LOOPBACK_ADDRESS, "localhost"));
       }
       getConfiguration(nodeId).writeFile(node.getConfigurationFile());

@@ -1,5 +1,6 @@
 package io.lepanto.cli.cluster;
 
+import io.lepanto.common.io.FileModes;
 import io.lepanto.server.NodeConfiguration;
 import io.lepanto.server.NodeMain;
 import io.lepanto.server.StartupChecks;
@@ -10,9 +11,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * The operating system process of one local node, found through its pid file. A pid that now
@@ -20,6 +23,7 @@ import java.util.Optional;
  */
 final class NodeProcess {
   static final String CONFIGURATION_FILE = "node.properties";
+  static final Pattern FILE_NAMES = Pattern.compile("node\\.properties|log|pid|data|tls");
 
   private static final Path SETSID_PROGRAM = Path.of("/usr/bin/setsid");
   private static final int LOG_TAIL_LINES = 15;
@@ -58,6 +62,8 @@ final class NodeProcess {
             getConfigurationFile(),
             configuration.limits().memoryMegabytes(),
             processorCount));
+    FileModes.openChannel(getLogFile(), StandardOpenOption.CREATE, StandardOpenOption.APPEND)
+        .close();
     Process process =
         new ProcessBuilder(command)
             .directory(directory.toFile())
@@ -66,7 +72,7 @@ final class NodeProcess {
             .redirectErrorStream(true)
             .start();
     launchedProcess = Optional.of(process.toHandle());
-    Files.writeString(getPidFile(), process.pid() + "\n");
+    PrivateFiles.writeFile(getPidFile(), process.pid() + "\n");
   }
 
   /** Returns the process if it is running or paused. */

@@ -1,10 +1,10 @@
 package io.lepanto.cli.cluster;
 
+import io.lepanto.common.io.FileModes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 
@@ -19,10 +19,7 @@ final class PrivateFiles {
   static void writeFile(Path file, String content) throws IOException {
     Path temporaryFile =
         Files.createTempFile(
-            file.toAbsolutePath().getParent(),
-            ".",
-            ".tmp",
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+            file.toAbsolutePath().getParent(), ".", ".tmp", FileModes.PRIVATE_FILE);
     Files.writeString(temporaryFile, content);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lepanto.server.ResourceLimits;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,7 +46,13 @@ class LocalClusterTest {
       cluster.pauseNode(0);
       cluster.stopNodes();
       assertThat(cluster.findProcess(0)).isEmpty();
+      assertThat(listPaths()).allMatch(LocalClusterTest::isPrivate);
+      for (Path path : listPaths()) {
+        Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwxr-xr-x"));
+      }
       assertThat(LocalCluster.startCluster(directory, settings).readPassword()).isEqualTo(password);
+      cluster.killNodes(0, 1);
+      assertThat(listPaths()).allMatch(LocalClusterTest::isPrivate);
       ClusterSettings resized = new ClusterSettings(3, settings.basePort(), LIMITS);
       assertThatThrownBy(() -> LocalCluster.startCluster(directory, resized))
           .hasMessageContaining("2 nodes, not 3");
@@ -84,6 +94,30 @@ class LocalClusterTest {
       assertThat(other.isAlive()).isTrue();
     } finally {
       other.destroy();
+    }
+  }
+
+  @Test
+  void keepsModeOfDirectoryWithOtherFiles() throws Exception {
+    Path otherFile = Files.createFile(directory.resolve("notes"));
+    for (Path path : List.of(directory, otherFile)) {
+      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwxr-xr-x"));
+    }
+    new ClusterDirectory(directory).writeSettings(settings);
+    assertThat(listPaths()).filteredOn(path -> !isPrivate(path)).containsOnly(directory, otherFile);
+  }
+
+  private List<Path> listPaths() throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.toList();
+    }
+  }
+
+  private static boolean isPrivate(Path path) {
+    try {
+      return PosixFilePermissions.toString(Files.getPosixFilePermissions(path)).endsWith("------");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

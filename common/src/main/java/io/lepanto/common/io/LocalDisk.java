@@ -140,7 +140,7 @@ public final class LocalDisk implements Disk {
     }
     createDirectoryDurably(parent);
     try {
-      Files.createDirectories(directory);
+      FileModes.createDirectory(directory);
     } catch (IOException failure) {
       throw createIoError("create", directory, failure);
     }

@@ -39,7 +39,9 @@ final class LocalFile implements DiskFile {
     this.path = path;
     this.rateLimiter = rateLimiter;
     try {
-      channel = AsynchronousFileChannel.open(path, Set.of(options), CALLING_THREAD);
+      channel =
+          AsynchronousFileChannel.open(
+              path, Set.of(options), CALLING_THREAD, FileModes.PRIVATE_FILE);
     } catch (IOException failure) {
       throw LocalDisk.createIoError("open", path, failure);
     }
