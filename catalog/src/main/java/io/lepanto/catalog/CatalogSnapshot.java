@@ -79,6 +79,15 @@ public final class CatalogSnapshot implements SystemContext.CatalogState {
         : new CatalogSnapshot(relationsByName, policy.applyChanges(changes));
   }
 
+  /** Returns this state with only the privileges that also existed in {@code imported}. */
+  public CatalogSnapshot restrictToSnapshot(@Nullable CatalogSnapshot imported) {
+    return imported == null
+        ? this
+        : new CatalogSnapshot(
+            relationsByName,
+            policy.restrictToSnapshot(imported.policy, imported.relationsByName.keySet()));
+  }
+
   @Override
   public AccessPolicy getPolicy() {
     return policy;

@@ -106,7 +106,11 @@ public final class CatalogWriter {
       }
     }
     boolean createsRelation =
-        definition.changes().stream().anyMatch(change -> change.before() == null);
+        definition.changes().stream()
+            .anyMatch(
+                change ->
+                    change.before() == null
+                        && !change.name().equals(RestoreGuard.PROGRESS_TABLE_NAME));
     if (createsRelation && current.listUserRelations().size() >= MAX_RELATION_COUNT) {
       throw new DatabaseException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

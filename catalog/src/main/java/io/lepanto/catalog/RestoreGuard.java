@@ -4,7 +4,9 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
+import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.security.Principal;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -36,10 +38,29 @@ public final class RestoreGuard {
     }
   }
 
-  /** Returns the view of {@code catalog} through which a restore loads rows. */
+  /** Fails with 55000 if a backup of {@code catalog} would contain the progress table. */
+  public static void checkBackup(CatalogSnapshot catalog) {
+    if (catalog.findRelation(Catalog.USER_SCHEMA, PROGRESS_TABLE_NAME) != null) {
+      throw new DatabaseException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "a restore has not finished: the relation \"%s\" exists".formatted(PROGRESS_TABLE_NAME));
+    }
+  }
+
+  /**
+   * Returns the view of {@code catalog} through which a restore loads rows. It has no CHECK
+   * constraints: the rows met them when they were written, and one that depends on the time or on a
+   * setting could refuse them now.
+   */
   public static CatalogSnapshot removeGuard(CatalogSnapshot catalog) {
     Map<String, Relation> relationsByName = new LinkedHashMap<>();
-    catalog.listUserRelations().forEach(relation -> relationsByName.put(relation.name(), relation));
+    catalog
+        .listUserRelations()
+        .forEach(
+            relation ->
+                relationsByName.put(
+                    relation.name(),
+                    relation instanceof TableDescriptor table ? table.withoutChecks() : relation));
     relationsByName.remove(PROGRESS_TABLE_NAME);
     return new CatalogSnapshot(relationsByName, catalog.getPolicy());
   }

@@ -148,6 +148,9 @@ final class InMemoryCluster implements TransactionManager {
     public void allowPreemption() {}
 
     @Override
+    public void takePrecedence(int level) {}
+
+    @Override
     public CompletableFuture<Snapshot> getSnapshot() {
       throw new UnsupportedOperationException();
     }

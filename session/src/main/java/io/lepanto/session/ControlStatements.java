@@ -12,6 +12,7 @@ import io.lepanto.session.setting.Settings;
 import io.lepanto.sql.ast.SessionStatement;
 import io.lepanto.sql.ast.TransactionStatement;
 import io.lepanto.sql.plan.Expression;
+import io.lepanto.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -56,13 +57,8 @@ final class ControlStatements {
         }
         yield CompletableFuture.completedFuture("SET");
       }
-      case TransactionStatement.SetSnapshot(String snapshotId) -> {
-        if (!transaction.getRole().isAdministrator()) {
-          // Version checks at an old snapshot cannot reveal a revocation that the cache has missed.
-          state.services.catalogCache().invalidateCatalog();
-        }
-        yield transaction.openTransaction().importSnapshot(snapshotId).thenApply(_ -> "SET");
-      }
+      case TransactionStatement.SetSnapshot(String snapshotId) ->
+          importSnapshot(snapshotId).thenApply(_ -> "SET");
     };
   }
 
@@ -116,6 +112,20 @@ final class ControlStatements {
     }
     emitRows(Stream.of(newValues), portal);
     return "SELECT";
+  }
+
+  private CompletableFuture<Void> importSnapshot(String snapshotId) {
+    SessionTransaction session = state.getTransaction();
+    Transaction transaction = session.openTransaction();
+    if (session.getRole().isAdministrator()) {
+      return transaction.importSnapshot(snapshotId);
+    }
+    // Version checks at an old snapshot cannot reveal a revocation that the cache has missed.
+    state.services.catalogCache().invalidateCatalog();
+    return transaction
+        .importSnapshot(snapshotId)
+        .thenCompose(_ -> state.services.catalogCache().readSnapshotCatalog(transaction))
+        .thenAccept(session::setImportedCatalog);
   }
 
   private CompletableFuture<String> setAccessMode(@Nullable Boolean isReadOnly, String tag) {

@@ -63,6 +63,7 @@ public final class SessionTransaction {
   private long clientWaitNanos;
   private @Nullable Transaction abortedAttempt;
   private @Nullable Transaction transaction;
+  private volatile @Nullable CatalogSnapshot importedCatalog;
   private volatile List<CatalogChange> catalogChanges = List.of();
   private volatile List<SecurityEntry.Change> securityChanges = List.of();
 
@@ -300,12 +301,20 @@ public final class SessionTransaction {
     catalogChanges = Stream.concat(catalogChanges.stream(), definition.changes().stream()).toList();
   }
 
+  /** Limits its privileges to those in {@code catalog}, the state at its imported snapshot. */
+  void setImportedCatalog(CatalogSnapshot catalog) {
+    importedCatalog = catalog;
+  }
+
   boolean hasCatalogChanges() {
     return !catalogChanges.isEmpty() || !securityChanges.isEmpty();
   }
 
   /** Returns {@code committedCatalog} together with this transaction's own DDL. */
   CatalogSnapshot viewCatalog(CatalogSnapshot committedCatalog) {
-    return committedCatalog.applyChanges(catalogChanges).applySecurityChanges(securityChanges);
+    return committedCatalog
+        .applyChanges(catalogChanges)
+        .applySecurityChanges(securityChanges)
+        .restrictToSnapshot(importedCatalog);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lepanto.catalog.CatalogSnapshot;
 import io.lepanto.catalog.CatalogWriter;
 import io.lepanto.catalog.RestoreGuard;
+import io.lepanto.catalog.security.AccessPrecedence;
 import io.lepanto.catalog.security.ScramVerifier;
 import io.lepanto.catalog.system.ObjectDescriptions;
 import io.lepanto.catalog.system.SystemContext;
@@ -31,6 +32,7 @@ import io.lepanto.session.response.Response;
 import io.lepanto.session.response.RowChunkBuilder;
 import io.lepanto.session.setting.Settings;
 import io.lepanto.sql.analyzer.AccessAnalyzer;
+import io.lepanto.sql.analyzer.Analyzer;
 import io.lepanto.sql.analyzer.result.AnalyzedCopy;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
 import io.lepanto.sql.analyzer.result.AnalyzedStatement;
@@ -201,9 +203,11 @@ final class WorkerStatement {
 
   String runAccessChange(AccessStatement statement) {
     CatalogSnapshot catalog = readCatalog();
-    return applyDefinition(
-        createAccessAnalyzer(catalog).analyzeStatement(statement, ScramVerifier::encodePassword),
-        catalog);
+    AnalyzedDefinition change =
+        createAccessAnalyzer(catalog).analyzeStatement(statement, ScramVerifier::encodePassword);
+    transaction.takePrecedence(
+        AccessPrecedence.getLevel(statement, catalog.getPolicy().resolvePrincipal(getRoleId())));
+    return applyDefinition(change, catalog);
   }
 
   String runDefinition(DefinitionStatement statement) {
@@ -363,6 +367,11 @@ final class WorkerStatement {
     @Override
     public Transaction getTransaction() {
       return transaction;
+    }
+
+    @Override
+    public Analyzer getAnalyzer() {
+      return compiler.getAnalyzer();
     }
 
     @Override

@@ -66,6 +66,15 @@ public interface Transaction {
    */
   void allowPreemption();
 
+  /**
+   * From its next request on, the transaction wins lock conflicts with all that have a lower {@code
+   * level}, and with those that took the same level earlier. Every transaction starts at level 0,
+   * and a retry keeps its position.
+   *
+   * @param level at most 7
+   */
+  void takePrecedence(int level);
+
   /** Commits. Whatever the result, the transaction has ended. */
   CompletableFuture<Void> commit();
 

@@ -163,7 +163,8 @@ public final class ClusterMonitor {
     } else if (!caller.canCancelQueriesOf(found.getFirst().userName())) {
       throw new DatabaseException(
           SqlState.INSUFFICIENT_PRIVILEGE,
-          "must be a member of the role whose session is signaled: pid=" + processId);
+          "must be a superuser, or a member of the ordinary role whose session is signaled: pid="
+              + processId);
     }
     return Futures.awaitResult(
             rpc.sendRequest(nodeId, SIGNAL, new Signal(processId, terminates), TIMEOUT))

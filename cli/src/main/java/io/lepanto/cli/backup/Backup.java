@@ -3,6 +3,7 @@ package io.lepanto.cli.backup;
 import io.lepanto.client.ClusterEndpoints;
 import io.lepanto.client.SnapshotReader;
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.io.FileModes;
 import io.lepanto.common.table.Partitioning;
 import io.lepanto.session.backup.BackupProcedure;
 import io.lepanto.session.backup.DataFileReader;
@@ -11,7 +12,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.PosixFilePermission;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -123,13 +125,17 @@ public final class Backup {
   }
 
   private void createDirectory() throws IOException {
-    Files.createDirectories(
-        directory,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    FileModes.createDirectory(directory);
     try (Stream<Path> entries = Files.list(directory)) {
       if (entries.findAny().isPresent()) {
         throw new BackupException("backup directory %s is not empty".formatted(directory));
       }
+    }
+    // A directory that others may write is shared with nodes that run as another user.
+    Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(directory);
+    if (!permissions.contains(PosixFilePermission.GROUP_WRITE)
+        && !permissions.contains(PosixFilePermission.OTHERS_WRITE)) {
+      FileModes.restrictPath(directory);
     }
   }
 

@@ -5,6 +5,7 @@ import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
+import io.lepanto.common.io.FileModes;
 import io.lepanto.session.backup.DataFileSummary;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -13,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
@@ -81,13 +81,8 @@ record Manifest(
   void writeManifest(Path directory) throws IOException {
     byte[] content = (GSON.toJson(this) + "\n").getBytes(StandardCharsets.UTF_8);
     Path temporaryFile = directory.resolve(CHECKSUM_FILE_NAME + ".tmp");
-    // It holds the password verifiers of all roles.
-    Path file =
-        Files.createFile(
-            directory.resolve(FILE_NAME),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    syncPath(Files.write(file, content));
-    syncPath(Files.write(temporaryFile, formatChecksumLine(content)));
+    writeFile(directory.resolve(FILE_NAME), content);
+    writeFile(temporaryFile, formatChecksumLine(content));
     syncPath(directory);
     Files.move(
         temporaryFile, directory.resolve(CHECKSUM_FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
@@ -117,6 +112,10 @@ record Manifest(
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK has SHA-256", e);
     }
+  }
+
+  private static void writeFile(Path file, byte[] content) throws IOException {
+    syncPath(Files.write(Files.createFile(file, FileModes.PRIVATE_FILE), content));
   }
 
   private static void syncPath(Path path) throws IOException {

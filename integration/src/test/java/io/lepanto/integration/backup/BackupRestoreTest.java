@@ -13,6 +13,7 @@ import io.lepanto.integration.SharedServers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -56,7 +57,27 @@ class BackupRestoreTest {
       CREATE TABLE regions (id integer PRIMARY KEY, name text NOT NULL) DISTRIBUTED REPLICATED;
       INSERT INTO regions VALUES (1, 'north'), (2, 'south');
       CREATE TABLE empty (a integer, b bigint, PRIMARY KEY (a, b)) DISTRIBUTED BY (b);
+      CREATE TABLE lepanto_nodes (id integer PRIMARY KEY CHECK (id > 0), code bpchar UNIQUE);
+      INSERT INTO public.lepanto_nodes VALUES (1, 'longer than one');
+      CREATE VIEW pg_roles AS SELECT rolname FROM pg_catalog.pg_roles;
+      CREATE TABLE "if" ("exclude" integer, "values" boolean, "owner" timestamp, "column" text);
+      ALTER TABLE "if" ALTER "values" SET DEFAULT true AND NOT false -- comment
+        , ALTER "owner" SET DEFAULT now() AT TIME ZONE 'UTC';
+      CREATE TABLE derived AS
+        SELECT NULL AS a, 'x' AS b, ARRAY['ab'::bpchar] AS c, coalesce('a'::char(2), 'abc'::char(3)) AS d,
+          'infinity'::timestamp AS e, 'NaN'::float8 AS f, 1e300 AS g, ARRAY[]::text[] AS h;
+      CREATE TABLE replaced (first integer);
+      CREATE VIEW replaced_count AS SELECT count(*) FROM replaced;
+      ALTER TABLE replaced ADD second integer, DROP first;
+      CREATE TABLE fresh (created timestamptz CHECK (created >= now()));
+      INSERT INTO fresh VALUES (now());
+
       CREATE ROLE analysts;
+      CREATE ROLE "insert" IN ROLE analysts;
+      CREATE ROLE "option" IN ROLE "insert";
+      CREATE ROLE "current_user" IN ROLE "option";
+      ALTER TABLE public.lepanto_nodes OWNER TO "current_user";
+      ALTER VIEW public.pg_roles OWNER TO "option";
       CREATE ROLE clerk LOGIN PASSWORD 'secret';
       GRANT analysts TO clerk;
       GRANT SELECT ON regions TO analysts;
@@ -71,6 +92,11 @@ class BackupRestoreTest {
           "TABLE a_derived",
           "TABLE regions",
           "TABLE empty",
+          "TABLE public.lepanto_nodes",
+          "TABLE public.pg_roles",
+          "TABLE derived",
+          "TABLE replaced_count",
+          "TABLE fresh",
           """
           SELECT table_name, column_name, data_type, is_nullable, column_default, numeric_precision,
               character_maximum_length
@@ -166,6 +192,17 @@ class BackupRestoreTest {
       assertThatThrownBy(
               () -> executeSql(owner, "CALL lepanto_export_rows('t', 0, 1, 'rows.copy')"))
           .hasMessageContaining("absolute path");
+    }
+  }
+
+  @Test
+  void writesFilesThatOnlyTheirOwnerCanRead() throws Exception {
+    try (Stream<Path> paths = Files.walk(intactBackup)) {
+      for (Path path : paths.toList()) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+            .as("%s", path)
+            .endsWith("------");
+      }
     }
   }
 

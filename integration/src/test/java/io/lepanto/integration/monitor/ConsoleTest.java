@@ -20,7 +20,7 @@ import io.lepanto.replication.ReplicaStatus;
 import io.lepanto.replication.ReplicaStatus.Role;
 import io.lepanto.server.console.ConsoleHandler;
 import io.lepanto.server.security.LoginService;
-import io.lepanto.sql.security.Principal;
+import io.lepanto.sql.security.RoleDescriptor;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -117,17 +117,19 @@ class ConsoleTest {
       assertThat(sendRequest(port, "POST", "login", login).getResponseCode()).isEqualTo(403);
 
       executeSql(connection, "GRANT pg_monitor TO console_user");
-      String bearer;
-      try (InputStream token = sendRequest(port, "POST", "login", login).getInputStream()) {
-        bearer = "Bearer " + new String(token.readAllBytes(), StandardCharsets.UTF_8).strip();
+      for (String change :
+          List.of("ALTER ROLE console_user PASSWORD 'a:b'", "DROP ROLE console_user")) {
+        String bearer;
+        try (InputStream token = sendRequest(port, "POST", "login", login).getInputStream()) {
+          bearer = "Bearer " + new String(token.readAllBytes(), StandardCharsets.UTF_8).strip();
+        }
+        assertThat(sendRequest(port, "GET", "state", bearer).getResponseCode()).isEqualTo(200);
+        executeSql(connection, change);
+        Conditions.waitUntil(
+            () ->
+                assertThat(sendRequest(port, "GET", "state", bearer).getResponseCode())
+                    .isEqualTo(401));
       }
-      assertThat(sendRequest(port, "GET", "state", bearer).getResponseCode()).isEqualTo(200);
-
-      executeSql(connection, "DROP ROLE console_user");
-      Conditions.waitUntil(
-          () ->
-              assertThat(sendRequest(port, "GET", "state", bearer).getResponseCode())
-                  .isEqualTo(401));
     }
   }
 
@@ -181,12 +183,13 @@ class ConsoleTest {
             _ -> createLargeReport(new Random()),
             new LoginService() {
               @Override
-              public Optional<Principal> verifyPassword(String userName, String password) {
-                return Optional.of(Principal.ADMINISTRATOR).filter(_ -> password.equals(PASSWORD));
+              public Optional<RoleDescriptor> verifyPassword(String userName, String password) {
+                return Optional.of(RoleDescriptor.ADMINISTRATOR)
+                    .filter(_ -> password.equals(PASSWORD));
               }
 
               @Override
-              public boolean canMonitor(long roleId) {
+              public boolean canMonitor(RoleDescriptor loginRole) {
                 return true;
               }
             });

@@ -220,18 +220,76 @@ final class AccessControlTest {
   void checksCurrentPrivilegesAtAnExportedSnapshot() throws Exception {
     executeSql(
         administrator,
-        "CREATE TABLE past (id int); CREATE TABLE lasting (id int); GRANT SELECT ON past TO seller");
+        "CREATE TABLE past (id int); CREATE TABLE lasting (id int); GRANT SELECT ON past, lasting TO seller");
     try (Connection exporter = logIn("seller", PASSWORD);
         Connection importer = logIn("seller", PASSWORD)) {
       executeSql(exporter, "BEGIN READ ONLY");
       String snapshotId = queryValue(exporter, "SELECT pg_export_snapshot()");
       executeSql(exporter, "TABLE past");
-      executeSql(
-          administrator, "REVOKE SELECT ON past FROM seller; GRANT SELECT ON lasting TO seller");
+      executeSql(administrator, "REVOKE SELECT ON past FROM seller");
       executeSql(importer, "BEGIN READ ONLY; SET TRANSACTION SNAPSHOT '" + snapshotId + "'");
       assertThat(getSqlState(() -> executeSql(importer, "TABLE lasting"))).isEqualTo(SUCCESS);
       assertThat(getSqlState(() -> executeSql(importer, "TABLE past"))).isEqualTo(DENIED);
       assertThat(getSqlState(() -> executeSql(exporter, "TABLE past"))).isEqualTo(DENIED);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TABLE rotated", "SELECT * FROM rotated WHERE id = 1"})
+  void hidesValuesFromBeforeGrantAtImportedSnapshot(String query) throws Exception {
+    executeSql(
+        administrator,
+        "CREATE TABLE rotated (id int PRIMARY KEY, note text); INSERT INTO rotated TABLE secrets");
+    try (Connection exporter = logIn("reader", PASSWORD);
+        Connection importer = logIn("seller", PASSWORD)) {
+      executeSql(exporter, "BEGIN READ ONLY");
+      String snapshotId = queryValue(exporter, "SELECT pg_export_snapshot()");
+      executeSql(
+          administrator, "UPDATE rotated SET note = 'public'; GRANT SELECT ON rotated TO seller");
+      assertThat(queryValue(importer, query)).isEqualTo("1");
+      executeSql(importer, "BEGIN; SET TRANSACTION SNAPSHOT '" + snapshotId + "'");
+      assertThat(getSqlState(() -> executeSql(importer, query))).isEqualTo(DENIED);
+    } finally {
+      executeSql(administrator, "DROP TABLE rotated");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REVOKE INSERT ON held FROM PUBLIC",
+        "REVOKE sellers FROM holder",
+        "ALTER ROLE holder NOLOGIN",
+        "ALTER ROLE holder PASSWORD 'other'",
+        "BEGIN; INSERT INTO held SELECT generate_series(1, 30); DROP ROLE holder; COMMIT"
+      })
+  void abortsTransactionThatBlocksChangeOfItsAccess(String change) throws Exception {
+    executeSql(
+        administrator,
+        "CREATE USER holder PASSWORD 'first' IN ROLE sellers; CREATE TABLE held (id int); GRANT INSERT ON held TO PUBLIC");
+    try (Connection holder = logIn("holder", "first")) {
+      executeSql(holder, "SET lock_preemption_timeout = 0");
+      executeSql(holder, "BEGIN; INSERT INTO held VALUES (0); ALTER ROLE holder PASSWORD 'second'");
+      executeSql(administrator, change);
+      assertThat(getSqlState(() -> executeSql(holder, "COMMIT"))).isEqualTo("40001");
+    } finally {
+      executeSql(administrator, "DROP TABLE held; DROP ROLE IF EXISTS holder");
+    }
+  }
+
+  @Test
+  void refusesSignalFromMemberToSuperuser() throws Exception {
+    executeSql(
+        administrator,
+        "CREATE USER chief SUPERUSER PASSWORD '%1$s'; CREATE USER deputy PASSWORD '%1$s' IN ROLE chief"
+            .formatted(PASSWORD));
+    try (Connection chief = logIn("chief", PASSWORD)) {
+      String processId = queryValue(chief, "SELECT pg_backend_pid()");
+      assertThat(runAs("deputy", "SELECT pg_cancel_backend(" + processId + ")")).isEqualTo(DENIED);
+      assertThat(runAs("deputy", "SELECT pg_terminate_backend(" + processId + ")"))
+          .isEqualTo(DENIED);
+      assertThat(runAs("chief", "SELECT pg_terminate_backend(" + processId + ")"))
+          .isEqualTo(SUCCESS);
     }
   }
 

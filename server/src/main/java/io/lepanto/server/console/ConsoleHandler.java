@@ -9,7 +9,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.lepanto.catalog.monitor.ClusterReport;
 import io.lepanto.server.security.LoginService;
-import io.lepanto.sql.security.Principal;
+import io.lepanto.sql.security.RoleDescriptor;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -56,7 +56,7 @@ public final class ConsoleHandler implements HttpHandler {
   private final int nodeId;
   private final IntFunction<ClusterReport> reportCollector;
   private final LoginService logins;
-  private final Cache<String, Long> roleIdsByToken =
+  private final Cache<String, RoleDescriptor> rolesByToken =
       Caffeine.newBuilder().expireAfterWrite(TOKEN_LIFETIME).maximumSize(MAX_TOKEN_COUNT).build();
 
   /** Checking a password is slow by design, so logins may use only one core. */
@@ -87,31 +87,33 @@ public final class ConsoleHandler implements HttpHandler {
 
   private void sendToken(HttpExchange exchange) throws IOException {
     String[] credentials = decodeCredentials(getAuthorization(exchange, "Basic "));
-    Optional<Principal> principal;
+    Optional<RoleDescriptor> role;
     synchronized (loginLock) {
-      principal =
+      role =
           credentials.length == 2
               ? logins.verifyPassword(credentials[0], credentials[1])
               : Optional.empty();
     }
-    if (principal.isEmpty()) {
+    if (role.isEmpty()) {
       HttpResponses.sendText(
           exchange, HttpURLConnection.HTTP_UNAUTHORIZED, "Wrong role or password.");
-    } else if (!principal.get().canMonitor()) {
+    } else if (!logins.canMonitor(role.get())) {
       HttpResponses.sendText(
           exchange,
           HttpURLConnection.HTTP_FORBIDDEN,
           "The role must be a superuser or a member of pg_monitor.");
     } else {
       String token = UUID.randomUUID().toString();
-      roleIdsByToken.put(token, principal.get().id());
+      rolesByToken.put(token, role.get());
       HttpResponses.sendText(exchange, HttpURLConnection.HTTP_OK, token);
     }
   }
 
   private void sendState(HttpExchange exchange) throws IOException {
-    Long roleId = roleIdsByToken.getIfPresent(getAuthorization(exchange, "Bearer "));
-    if (roleId == null || !logins.canMonitor(roleId)) {
+    String token = getAuthorization(exchange, "Bearer ");
+    RoleDescriptor role = rolesByToken.getIfPresent(token);
+    if (role == null || !logins.canMonitor(role)) {
+      rolesByToken.invalidate(token);
       HttpResponses.sendText(exchange, HttpURLConnection.HTTP_UNAUTHORIZED, "Sign in first.");
       return;
     }

@@ -7,10 +7,10 @@ import io.lepanto.catalog.CatalogCache;
 import io.lepanto.catalog.security.ScramVerifier;
 import io.lepanto.catalog.security.SessionRole;
 import io.lepanto.sql.security.AccessPolicy;
-import io.lepanto.sql.security.Principal;
 import io.lepanto.sql.security.RoleDescriptor;
 import io.lepanto.transaction.protocol.Futures;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -44,41 +44,45 @@ public final class Authenticator implements LoginService {
 
   /** The result reflects every change of the role that was acknowledged before this call. */
   public CompletableFuture<Account> findAccount(String userName) {
-    if (userName.equals(SessionRole.ADMINISTRATOR.name())) {
-      return CompletableFuture.completedFuture(administrator);
-    }
-    return catalogCache
-        .confirmEntry(RoleDescriptor.formatKey(userName))
-        .thenApply(catalog -> createAccount(userName, catalog.getPolicy().findRole(userName)));
+    return findRole(userName).thenApply(role -> createAccount(userName, role.orElse(null)));
   }
 
   @Override
-  public Optional<Principal> verifyPassword(String userName, String password) {
-    Account account = Futures.awaitResult(findAccount(userName));
-    SessionRole role = account.role();
-    if (!account.verifier().matchesPassword(password) || role == null) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        role.isAdministrator()
-            ? Principal.ADMINISTRATOR
-            : Futures.awaitResult(catalogCache.getCatalog())
-                .getPolicy()
-                .resolvePrincipal(role.id()));
+  public Optional<RoleDescriptor> verifyPassword(String userName, String password) {
+    Optional<RoleDescriptor> role = Futures.awaitResult(findRole(userName));
+    Account account = createAccount(userName, role.orElse(null));
+    return account.verifier().matchesPassword(password) && account.role() != null
+        ? role
+        : Optional.empty();
   }
 
   @Override
-  public boolean canMonitor(long roleId) {
-    if (roleId == Principal.ADMINISTRATOR.id()) {
+  public boolean canMonitor(RoleDescriptor loginRole) {
+    if (loginRole.equals(RoleDescriptor.ADMINISTRATOR)) {
       return true;
     }
     AccessPolicy policy =
         catalogCache.getCatalog().handle((_, _) -> catalogCache.getLastPolicy()).join();
-    RoleDescriptor role = policy.findRole(roleId);
-    return role != null && role.canLogin() && policy.resolvePrincipal(roleId).canMonitor();
+    RoleDescriptor role = policy.findRole(loginRole.id());
+    return role != null
+        && role.canLogin()
+        && Objects.equals(role.verifier(), loginRole.verifier())
+        && policy.resolvePrincipal(role.id()).canMonitor();
+  }
+
+  private CompletableFuture<Optional<RoleDescriptor>> findRole(String userName) {
+    if (userName.equals(RoleDescriptor.ADMINISTRATOR.name())) {
+      return CompletableFuture.completedFuture(Optional.of(RoleDescriptor.ADMINISTRATOR));
+    }
+    return catalogCache
+        .confirmEntry(RoleDescriptor.formatKey(userName))
+        .thenApply(catalog -> Optional.ofNullable(catalog.getPolicy().findRole(userName)));
   }
 
   private Account createAccount(String userName, @Nullable RoleDescriptor role) {
+    if (RoleDescriptor.ADMINISTRATOR.equals(role)) {
+      return administrator;
+    }
     if (role != null && role.canLogin() && role.verifier() != null) {
       return new Account(
           ScramVerifier.parseVerifier(role.verifier()), SessionRole.describeRole(role));

@@ -1,12 +1,14 @@
 package io.lepanto.session.backup;
 
 import io.lepanto.catalog.CatalogSnapshot;
+import io.lepanto.catalog.RestoreGuard;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.io.Pacer;
 import io.lepanto.common.table.Partitioning;
 import io.lepanto.session.copy.CopySource;
+import io.lepanto.sql.analyzer.Analyzer;
 import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.Relation;
@@ -32,6 +34,8 @@ public final class BackupService {
   public interface Caller {
     Transaction getTransaction();
 
+    Analyzer getAnalyzer();
+
     /** Returns the catalog at the snapshot of the transaction. */
     CatalogSnapshot readSnapshotCatalog();
 
@@ -53,17 +57,20 @@ public final class BackupService {
   public List<List<String>> runProcedure(Statement.Call call, Caller caller) {
     return switch (BackupProcedure.resolveCall(call)) {
       case DESCRIBE_NODE -> List.of(createRow(environment.nodeId(), environment.nodeCount()));
-      case LIST_DEFINITIONS -> listDefinitions(caller.readSnapshotCatalog());
+      case LIST_DEFINITIONS -> listDefinitions(caller);
       case LIST_TABLES -> listTables(caller.readSnapshotCatalog());
       case EXPORT_ROWS -> List.of(exportRows(call.arguments(), caller));
       case IMPORT_ROWS -> List.of(importRows(call.arguments(), caller));
     };
   }
 
-  private static List<List<String>> listDefinitions(CatalogSnapshot catalog) {
+  private static List<List<String>> listDefinitions(Caller caller) {
+    CatalogSnapshot catalog = caller.readSnapshotCatalog();
+    RestoreGuard.checkBackup(catalog);
+    List<String> definitions = DefinitionPrinter.formatDefinitions(catalog);
+    DefinitionVerifier.verifyDefinitions(definitions, catalog, caller.getAnalyzer());
     return Stream.concat(
-            DefinitionPrinter.formatDefinitions(catalog).stream()
-                .map(statement -> createRow("pre-data", statement)),
+            definitions.stream().map(statement -> createRow("pre-data", statement)),
             new AccessPrinter(catalog.getPolicy())
                 .formatStatements(catalog.listUserRelations()).stream()
                     .map(statement -> createRow("post-data", statement)))

@@ -82,6 +82,12 @@ public final class DataFileReader implements CopySource, AutoCloseable {
     return chunk;
   }
 
+  /** A row that a table has held is never too long. */
+  @Override
+  public int getMaxRowBytes() {
+    return Integer.MAX_VALUE;
+  }
+
   @Override
   public void close() {
     try {

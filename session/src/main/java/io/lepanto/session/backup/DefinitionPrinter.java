@@ -111,8 +111,14 @@ final class DefinitionPrinter {
     definedColumnCounts.put(name, columns.size());
   }
 
-  /** Makes {@code relation} exist with its first {@code columnCount} columns. */
-  private void defineColumns(Relation relation, int columnCount) {
+  /**
+   * Makes {@code relation} exist with its first {@code minColumnCount} columns, and a visible one.
+   */
+  private void defineColumns(Relation relation, int minColumnCount) {
+    int columnCount =
+        Math.max(
+            minColumnCount,
+            1 + (int) relation.columns().stream().takeWhile(ColumnDescriptor::isHidden).count());
     int definedCount = definedColumnCounts.getOrDefault(relation.name(), 0);
     if (definedCount >= columnCount) {
       return;
@@ -122,7 +128,7 @@ final class DefinitionPrinter {
       List<ColumnDescriptor> columns = relation.columns().subList(0, columnCount);
       String values =
           columns.stream()
-              .map(column -> "CAST(NULL AS %s)".formatted(column.type()))
+              .map(column -> "CAST(NULL AS %s)".formatted(formatType(column.type())))
               .collect(Collectors.joining(", "));
       addView(relation.name(), columns, "SELECT " + values);
     } else if (definedCount == 0) {
@@ -160,6 +166,15 @@ final class DefinitionPrinter {
       if (table.hasPrimaryKey() && !keyedTableNames.contains(table.name())) {
         alterTable(table, "ADD " + formatPrimaryKey(table));
       }
+      for (ColumnDescriptor column : table.columns()) {
+        // SET DEFAULT accepts expressions that a column definition does not.
+        if (column.defaultSql() != null && !column.isHidden()) {
+          alterTable(
+              table,
+              "ALTER COLUMN %s SET DEFAULT %s"
+                  .formatted(quoteIdentifier(column.name()), column.defaultSql()));
+        }
+      }
       for (UniqueIndex index : uniqueIndexes) {
         addConstraint(
             table, index.table().primaryKeyName(), "UNIQUE " + formatKey(table, index.columns()));
@@ -175,7 +190,7 @@ final class DefinitionPrinter {
   }
 
   private void alterTable(TableDescriptor table, String action) {
-    statements.add("ALTER TABLE %s %s".formatted(quoteIdentifier(table.name()), action));
+    statements.add("ALTER TABLE public.%s %s".formatted(quoteIdentifier(table.name()), action));
   }
 
   /** Without a clause, a table is distributed at random until it receives a primary key. */
@@ -198,14 +213,15 @@ final class DefinitionPrinter {
 
   private static String formatColumn(ColumnDescriptor column) {
     return switch (column) {
-      case ColumnDescriptor(String name, DataType type, boolean isNullable, String defaultSql, _) ->
-          "%s %s%s%s"
-              .formatted(
-                  quoteIdentifier(name),
-                  type,
-                  isNullable ? "" : " NOT NULL",
-                  defaultSql == null ? "" : " DEFAULT " + defaultSql);
+      case ColumnDescriptor(String name, DataType type, boolean isNullable, _, _) ->
+          "%s %s%s"
+              .formatted(quoteIdentifier(name), formatType(type), isNullable ? "" : " NOT NULL");
     };
+  }
+
+  /** Without a length, {@code character} would mean {@code character(1)}. */
+  private static String formatType(DataType type) {
+    return type.toString().replaceFirst("^character(?=\\[|$)", "bpchar");
   }
 
   private static String formatPrimaryKey(TableDescriptor table) {

@@ -1,6 +1,7 @@
 package io.lepanto.session.backup;
 
 import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.io.FileModes;
 import io.lepanto.common.table.ScanConstraint;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.vector.RowBatch;
@@ -64,14 +65,15 @@ final class TableExporter {
   /** Returns the statement that loads a file of this class. */
   static Statement.Copy createCopy(String tableName) {
     String sql =
-        "COPY %s FROM STDIN (FORMAT binary)".formatted(Identifiers.quoteIdentifier(tableName));
+        "COPY public.%s FROM STDIN (FORMAT binary)"
+            .formatted(Identifiers.quoteIdentifier(tableName));
     return (Statement.Copy) Parser.parseStatements(sql).getFirst();
   }
 
   /** Creates {@code file}, makes it durable, and reads it back. */
   DataFileSummary exportRows(ReadView view, int sliceMask, Path file) {
     try (FileChannel channel =
-        FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+        FileModes.openChannel(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
       encoder.encodeHeader(buffer);
       ScanCursor cursor = view.createCursor();
       for (Morsel morsel :

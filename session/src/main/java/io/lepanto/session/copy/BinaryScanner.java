@@ -69,7 +69,7 @@ final class BinaryScanner extends RecordScanner {
   /** Finds a well-formed record that has arrived in full, or returns false and changes nothing. */
   private boolean findBufferedRecord() {
     byte[] bytes = input.bytes;
-    int limit = Math.min(input.limit, input.position + InputBuffer.MAX_ROW_BYTES);
+    int limit = input.position + Math.min(input.limit - input.position, input.maxRowBytes);
     int offset = input.position + Short.BYTES;
     if (offset > limit
         || (bytes[offset - 2] << Byte.SIZE | (bytes[offset - 1] & 0xFF)) != starts.length) {

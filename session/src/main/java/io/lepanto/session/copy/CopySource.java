@@ -10,4 +10,9 @@ public interface CopySource {
    * client aborts the COPY or the statement is cancelled.
    */
   byte @Nullable [] readChunk();
+
+  /** Returns the length above which a row fails with 54000. */
+  default int getMaxRowBytes() {
+    return 32 << 20;
+  }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * limit)} are unread, and the reader may modify them.
  */
 final class InputBuffer {
-  static final int MAX_ROW_BYTES = 32 << 20;
+  final int maxRowBytes;
 
   private final CopySource source;
   private boolean isAtEnd;
@@ -21,6 +21,7 @@ final class InputBuffer {
 
   InputBuffer(CopySource source) {
     this.source = source;
+    maxRowBytes = source.getMaxRowBytes();
   }
 
   /**
@@ -28,10 +29,10 @@ final class InputBuffer {
    * It may replace the array and move the unread bytes within it.
    */
   boolean requestBytes(int byteCount) {
-    if (byteCount > MAX_ROW_BYTES) {
+    if (byteCount > maxRowBytes) {
       throw new DatabaseException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "COPY row is longer than the limit of %d bytes".formatted(MAX_ROW_BYTES));
+          "COPY row is longer than the limit of %d bytes".formatted(maxRowBytes));
     }
     while (limit - position < byteCount) {
       byte[] chunk = readChunk();

@@ -130,6 +130,15 @@ final class PolicyEditor {
     changes.put(key, new SecurityEntry.Change(key, initialPolicy.findEntry(key), entry));
   }
 
+  /** Locks {@code role} and all its groups, so that concurrent grants cannot form a cycle. */
+  void lockAncestors(RoleDescriptor role) {
+    for (RoleDescriptor ancestor : getPolicy().resolvePrincipal(role.id()).rolesById().values()) {
+      if (!ancestor.isBuiltIn()) {
+        replaceEntry(ancestor.getKey(), ancestor);
+      }
+    }
+  }
+
   void invalidatePlans(Relation relation) {
     Relation copy =
         switch (relation) {
@@ -182,6 +191,6 @@ final class PolicyEditor {
   }
 
   private static Principal removeSuperuser(Principal role) {
-    return new Principal(role.id(), role.name(), false, role.roleNamesById());
+    return new Principal(role.id(), role.name(), false, role.rolesById());
   }
 }

@@ -109,13 +109,14 @@ final class RoleAnalyzer {
         } else if (editor
             .getPolicy()
             .resolvePrincipal(group.id())
-            .roleNamesById()
+            .rolesById()
             .containsKey(member.id())) {
           throw createError(
               SqlState.INVALID_GRANT_OPERATION,
               "role \"%s\" is a member of role \"%s\"".formatted(group.name(), member.name()));
         } else {
           groupIds.add(group.id());
+          editor.lockAncestors(group);
         }
       }
       putRole(member, new RoleOptions(null, null, null), List.copyOf(groupIds));

@@ -30,6 +30,11 @@ public record TableDescriptor(
         name, newVersion, schema, columns, primaryKeyName, checks, uniqueIndexes, isIndex);
   }
 
+  public TableDescriptor withoutChecks() {
+    return new TableDescriptor(
+        name, version, schema, columns, primaryKeyName, List.of(), uniqueIndexes, isIndex);
+  }
+
   /** Returns whether the key was declared, and is not completed by a hidden row id. */
   public boolean hasPrimaryKey() {
     return schema.keyColumns().stream().noneMatch(index -> columns.get(index).isHidden());

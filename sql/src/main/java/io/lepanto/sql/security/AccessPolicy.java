@@ -25,7 +25,18 @@ public final class AccessPolicy {
   private final SortedMap<Long, RoleDescriptor> rolesById = new TreeMap<>();
   private final Map<String, RoleDescriptor> rolesByName = new HashMap<>();
 
+  /** The policy at an imported snapshot, and the relations that existed then. */
+  private record SnapshotPolicy(AccessPolicy policy, Set<String> relationNames) {}
+
+  private final @Nullable SnapshotPolicy atSnapshot;
+
   public AccessPolicy(Map<String, SecurityEntry> entriesByKey) {
+    this(entriesByKey, null);
+  }
+
+  private AccessPolicy(
+      Map<String, SecurityEntry> entriesByKey, @Nullable SnapshotPolicy atSnapshot) {
+    this.atSnapshot = atSnapshot;
     this.entriesByKey = Map.copyOf(entriesByKey);
     for (SecurityEntry entry : entriesByKey.values()) {
       if (entry instanceof RoleDescriptor role) {
@@ -42,7 +53,16 @@ public final class AccessPolicy {
     }
     Map<String, SecurityEntry> entries = new HashMap<>(entriesByKey);
     changes.forEach(change -> entries.compute(change.key(), (_, _) -> change.after()));
-    return new AccessPolicy(entries);
+    return new AccessPolicy(entries, atSnapshot);
+  }
+
+  /**
+   * Returns the policy of a transaction that has imported a snapshot. Its requirements on {@code
+   * relationNames} must also be met under {@code earlierPolicy}, so that a grant does not reveal
+   * values that were overwritten before it.
+   */
+  public AccessPolicy restrictToSnapshot(AccessPolicy earlierPolicy, Set<String> relationNames) {
+    return new AccessPolicy(entriesByKey, new SnapshotPolicy(earlierPolicy, relationNames));
   }
 
   /** Returns the stored row, which built-in roles and untouched relations do not have. */
@@ -81,15 +101,15 @@ public final class AccessPolicy {
     if (role == null) {
       return new Principal(roleId, "", false, Map.of());
     }
-    Map<Long, String> roleNamesById = new HashMap<>();
+    Map<Long, RoleDescriptor> rolesById = new HashMap<>();
     Deque<RoleDescriptor> pendingRoles = new ArrayDeque<>(List.of(role));
     while (!pendingRoles.isEmpty()) {
       RoleDescriptor next = pendingRoles.remove();
-      if (roleNamesById.put(next.id(), next.name()) == null) {
+      if (rolesById.put(next.id(), next) == null) {
         pendingRoles.addAll(listGroups(next));
       }
     }
-    return new Principal(roleId, role.name(), role.isSuperuser(), Map.copyOf(roleNamesById));
+    return new Principal(roleId, role.name(), role.isSuperuser(), Map.copyOf(rolesById));
   }
 
   /** Returns the columns on which {@code principal} has a privilege, as in {@link Grant}. */
@@ -133,6 +153,17 @@ public final class AccessPolicy {
     String viewName = requirement.viewName();
     Principal principal =
         viewName == null ? sessionPrincipal : resolvePrincipal(getAccessList(viewName).ownerId());
+    return isGranted(principal, requirement)
+        && (principal.isSuperuser() || wasGrantedAtSnapshot(principal.id(), requirement));
+  }
+
+  private boolean wasGrantedAtSnapshot(long roleId, Requirement requirement) {
+    return atSnapshot == null
+        || !atSnapshot.relationNames().contains(requirement.relation().name())
+        || atSnapshot.policy().isGranted(atSnapshot.policy().resolvePrincipal(roleId), requirement);
+  }
+
+  private boolean isGranted(Principal principal, Requirement requirement) {
     Relation relation = requirement.relation();
     Set<Integer> granted = listGrantedColumns(principal, relation.name(), requirement.privilege());
     return granted.contains(Grant.ALL_COLUMNS)

@@ -82,7 +82,7 @@ public record AccessPrinter(AccessPolicy policy) {
     String name = quoteIdentifier(relation.name());
     RoleDescriptor owner = policy.findRole(policy.getAccessList(relation.name()).ownerId());
     if (owner != null && !owner.equals(RoleDescriptor.ADMINISTRATOR)) {
-      statements.add("ALTER TABLE %s OWNER TO %s".formatted(name, formatRole(owner.id())));
+      statements.add("ALTER TABLE public.%s OWNER TO %s".formatted(name, formatRole(owner.id())));
     }
     for (Grant grant : listGrants(relation.name())) {
       ColumnDescriptor column =

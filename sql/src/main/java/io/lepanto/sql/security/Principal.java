@@ -7,10 +7,10 @@ import java.util.Map;
 /**
  * A role with everything that it inherits, as of one {@link AccessPolicy}.
  *
- * @param roleNamesById the role itself, and each role of which it is a direct or indirect member
+ * @param rolesById the role itself, and each role of which it is a direct or indirect member
  */
 public record Principal(
-    long id, String name, boolean isSuperuser, Map<Long, String> roleNamesById) {
+    long id, String name, boolean isSuperuser, Map<Long, RoleDescriptor> rolesById) {
   public static final Principal ADMINISTRATOR =
       AccessPolicy.EMPTY.resolvePrincipal(RoleDescriptor.ADMINISTRATOR.id());
 
@@ -20,16 +20,20 @@ public record Principal(
   }
 
   public boolean canSeeQueriesOf(String roleName) {
-    return canMonitor() || canCancelQueriesOf(roleName);
+    return canMonitor()
+        || rolesById.values().stream().anyMatch(role -> role.name().equals(roleName));
   }
 
+  /** Members do not inherit SUPERUSER, so only a superuser may signal a superuser's session. */
   public boolean canCancelQueriesOf(String roleName) {
-    return isSuperuser || roleNamesById.containsValue(roleName);
+    return isSuperuser
+        || rolesById.values().stream()
+            .anyMatch(role -> role.name().equals(roleName) && !role.isSuperuser());
   }
 
   /** Returns whether it has the privileges of a role. */
   public boolean hasRole(long roleId) {
-    return isSuperuser || roleId == RoleDescriptor.PUBLIC_ID || roleNamesById.containsKey(roleId);
+    return isSuperuser || roleId == RoleDescriptor.PUBLIC_ID || rolesById.containsKey(roleId);
   }
 
   /** Fails with 42501 unless it is a superuser. {@code action} completes "must be superuser to". */

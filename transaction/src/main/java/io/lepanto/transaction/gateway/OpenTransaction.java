@@ -44,12 +44,15 @@ import org.jspecify.annotations.Nullable;
 final class OpenTransaction implements Transaction {
   private static final Duration LONG_ATTEMPT_DURATION = Duration.ofSeconds(1);
 
+  /** The priorities of one level of precedence, which is more than any timestamp. */
+  private static final long PRIORITIES_PER_LEVEL = 1L << 59;
+
   private final NodeContext node;
   private final Scheduler scheduler;
   private final GatewayState state;
   private final SnapshotService snapshots;
   private final TransactionId id;
-  private final long priority;
+
   private final long startNanos;
   private final boolean isLongRetry;
 
@@ -61,6 +64,7 @@ final class OpenTransaction implements Transaction {
   private final List<CompletableFuture<?>> pendingOperations = new ArrayList<>();
   private @Nullable CompletableFuture<Snapshot> snapshotFuture;
   private @Nullable Snapshot snapshot;
+  private volatile long priority;
   private boolean isExported;
   private boolean hasLastStatement;
 
@@ -202,6 +206,14 @@ final class OpenTransaction implements Transaction {
             state.allowPreemption(id);
           }
         });
+  }
+
+  @Override
+  public void takePrecedence(int level) {
+    long levelStart = -level * PRIORITIES_PER_LEVEL;
+    if (priority > levelStart) {
+      priority = levelStart - node.clock().generateTimestamp();
+    }
   }
 
   @Override

@@ -59,6 +59,7 @@ final class CommitService {
         request.isFirst()
             ? participants.addParticipant(request.transactionId(), request.priority())
             : participants.getOpenParticipant(request.transactionId());
+    participant.priority = request.priority();
     participant.snapshotTimestamp = request.snapshotTimestamp();
     Execution execution = new Execution(request, participant);
     execution.start();

@@ -43,7 +43,7 @@ final class Participant {
   record AppendedRecord(long index, CompletableFuture<Long> applied) {}
 
   final TransactionId id;
-  final long priority;
+  long priority;
 
   /** The strongest lock on each span. */
   final Map<KeySpan, Lock> locks = new LinkedHashMap<>();
