@@ -5,7 +5,7 @@ package io.lepanto.replication;
  *
  * @param epoch grows with each change of members; 0 until the first is known
  * @param isBackupComplete whether the backup holds the whole fragment and not only recent log
- * @param canHavePrimary false if the fragment cannot serve until a node that is down returns
+ * @param canHavePrimary false if the fragment cannot serve until a silent node responds
  */
 public record FragmentPlacement(
     long epoch,

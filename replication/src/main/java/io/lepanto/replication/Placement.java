@@ -14,11 +14,22 @@ import java.util.List;
  * @param fragments indexed by fragment id
  * @param liveNodeIds sorted. A node leaves at once when its connection closes, and after about half
  *     a second of silence, which is long after its fragments have failed over.
+ * @param unresponsiveNodeIds the nodes that have been silent for over half a second, and are live
+ *     only because the timeout is raised. Running queries wait for them, but requests do not.
  */
-public record Placement(List<FragmentPlacement> fragments, List<Integer> liveNodeIds) {
+public record Placement(
+    List<FragmentPlacement> fragments,
+    List<Integer> liveNodeIds,
+    List<Integer> unresponsiveNodeIds) {
   public Placement {
     fragments = List.copyOf(fragments);
     liveNodeIds = List.copyOf(liveNodeIds);
+    unresponsiveNodeIds = List.copyOf(unresponsiveNodeIds);
+  }
+
+  /** Creates a view in which every live node is responsive. */
+  public Placement(List<FragmentPlacement> fragments, List<Integer> liveNodeIds) {
+    this(fragments, liveNodeIds, List.of());
   }
 
   public int getNodeCount() {
@@ -27,6 +38,10 @@ public record Placement(List<FragmentPlacement> fragments, List<Integer> liveNod
 
   public boolean isNodeLive(int nodeId) {
     return Collections.binarySearch(liveNodeIds, nodeId) >= 0;
+  }
+
+  public boolean isNodeResponsive(int nodeId) {
+    return isNodeLive(nodeId) && !unresponsiveNodeIds.contains(nodeId);
   }
 
   /** Returns the latest known primary. During a failover it is a node that has just failed. */
@@ -53,10 +68,15 @@ public record Placement(List<FragmentPlacement> fragments, List<Integer> liveNod
     return readerNodeIds;
   }
 
-  /** Returns whether the node is among the {@link #getReaderNodeIds readers} of any fragment. */
+  /** Returns whether the node is live, and the primary or complete backup of any fragment. */
   public boolean isReader(int nodeId) {
-    return FragmentGroup.listGroupsOfNode(nodeId, getNodeCount()).stream()
-        .anyMatch(group -> getReaderNodeIds(group.fragmentId()).contains(nodeId));
+    return isNodeLive(nodeId)
+        && FragmentGroup.listGroupsOfNode(nodeId, getNodeCount()).stream()
+            .map(group -> fragments.get(group.fragmentId()))
+            .anyMatch(
+                fragment ->
+                    fragment.primaryNodeId() == nodeId
+                        || (fragment.isBackupComplete() && fragment.backupNodeId() == nodeId));
   }
 
   /** Returns the 57P03 error that names the fragment and its home nodes. */
@@ -74,6 +94,6 @@ public record Placement(List<FragmentPlacement> fragments, List<Integer> liveNod
   }
 
   private String describeNode(int nodeId) {
-    return isNodeLive(nodeId) ? "up" : "down";
+    return isNodeResponsive(nodeId) ? "up" : "down";
   }
 }

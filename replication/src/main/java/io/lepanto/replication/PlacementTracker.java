@@ -2,6 +2,7 @@ package io.lepanto.replication;
 
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.io.TrafficClass;
+import io.lepanto.replication.membership.Liveness;
 import io.lepanto.replication.membership.NodeIdentity;
 import io.lepanto.replication.register.FragmentConfiguration;
 import io.lepanto.replication.register.FragmentGroup;
@@ -11,7 +12,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,7 @@ final class PlacementTracker implements PlacementMap {
   private final Rpc rpc;
   private final List<FragmentConfiguration> configurations = new ArrayList<>();
   private final NavigableMap<Integer, NodeIdentity> liveRuns = new TreeMap<>();
+  private final Set<Integer> unresponsiveNodeIds = new TreeSet<>();
   private final List<Consumer<Placement>> listeners = new CopyOnWriteArrayList<>();
   private Consumer<FragmentConfiguration> configurationListener = _ -> {};
   private volatile Placement placement;
@@ -92,12 +96,16 @@ final class PlacementTracker implements PlacementMap {
     }
   }
 
-  void setLiveRun(int nodeId, @Nullable NodeIdentity run) {
-    if (run != null) {
-      liveRuns.put(nodeId, run);
-      repeatConfigurations(nodeId);
-    } else {
+  void setLiveness(int nodeId, Liveness liveness, @Nullable NodeIdentity run) {
+    if (run == null) {
       liveRuns.remove(nodeId);
+    } else if (liveRuns.put(nodeId, run) == null) {
+      repeatConfigurations(nodeId);
+    }
+    if (liveness == Liveness.UNRESPONSIVE) {
+      unresponsiveNodeIds.add(nodeId);
+    } else {
+      unresponsiveNodeIds.remove(nodeId);
     }
     schedulePublication();
   }
@@ -156,16 +164,17 @@ final class PlacementTracker implements PlacementMap {
                         configuration.isBackupComplete(),
                         canHavePrimary(configuration)))
             .toList();
-    return new Placement(fragments, List.copyOf(liveRuns.keySet()));
+    return new Placement(
+        fragments, List.copyOf(liveRuns.keySet()), List.copyOf(unresponsiveNodeIds));
   }
 
   /**
    * Without one member, the other must have the state and must not have restarted, and a majority
-   * of the register must be live.
+   * of the register must be responsive.
    */
   private boolean canHavePrimary(FragmentConfiguration configuration) {
-    NodeIdentity primaryRun = liveRuns.get(configuration.primary().nodeId());
-    NodeIdentity backupRun = liveRuns.get(configuration.backup().nodeId());
+    NodeIdentity primaryRun = findResponsiveRun(configuration.primary().nodeId());
+    NodeIdentity backupRun = findResponsiveRun(configuration.backup().nodeId());
     if (primaryRun != null && backupRun != null) {
       return true;
     }
@@ -173,6 +182,10 @@ final class PlacementTracker implements PlacementMap {
         configuration.primary().equals(primaryRun)
             || (configuration.isBackupComplete() && configuration.backup().equals(backupRun));
     FragmentGroup group = new FragmentGroup(configuration.fragmentId(), environment.nodeCount());
-    return hasSurvivor && group.hasMajority(liveRuns::containsKey);
+    return hasSurvivor && group.hasMajority(nodeId -> findResponsiveRun(nodeId) != null);
+  }
+
+  private @Nullable NodeIdentity findResponsiveRun(int nodeId) {
+    return unresponsiveNodeIds.contains(nodeId) ? null : liveRuns.get(nodeId);
   }
 }

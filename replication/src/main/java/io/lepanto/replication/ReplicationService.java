@@ -3,6 +3,7 @@ package io.lepanto.replication;
 import io.lepanto.common.io.BlockingTasks;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.replication.membership.FailureDetector;
+import io.lepanto.replication.membership.Liveness;
 import io.lepanto.replication.membership.NodeIdentity;
 import io.lepanto.replication.register.AcceptorStore;
 import io.lepanto.replication.register.ConfigurationRegister;
@@ -268,8 +269,8 @@ public final class ReplicationService {
     }
 
     @Override
-    public void onLivenessChange(int peerNodeId, @Nullable NodeIdentity liveRun) {
-      tracker.setLiveRun(peerNodeId, liveRun);
+    public void onLivenessChange(int peerNodeId, Liveness liveness, @Nullable NodeIdentity run) {
+      tracker.setLiveness(peerNodeId, liveness, run);
     }
   }
 }

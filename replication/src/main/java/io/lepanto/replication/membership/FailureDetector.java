@@ -1,6 +1,6 @@
 package io.lepanto.replication.membership;
 
-import static io.lepanto.replication.membership.Heartbeat.STAYING;
+import static io.lepanto.replication.membership.Heartbeat.NO_DEPARTURE;
 
 import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.io.NodeEnvironment;
@@ -20,30 +20,26 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Judges other nodes by their heartbeats, on the event loop. Its verdicts decide only when to act;
- * no guarantee depends on them.
+ * Classifies other nodes by their heartbeats, on the event loop. That decides only when to act; no
+ * guarantee of safety depends on it. {@link SuspicionThresholds} has the limits.
  *
  * <ul>
  *   <li>A node is <em>healthy</em> unless its connection closed, or its heartbeat or its log write
- *       is later than the {@link SuspicionTimeout}. An unhealthy node loses its roles.
+ *       is later than the failover threshold. An unhealthy node loses its roles.
  *   <li>It is <em>stable</em> after a period of healthy two-way contact, and then regains them. The
  *       period grows with each recent suspicion, so that a node that keeps stalling stays out.
- *   <li>It is <em>live</em> unless its connection closed or it has been silent several times as
- *       long. Queries use live nodes, because rerunning one costs more than a failover.
+ *   <li>Its {@link Liveness} decides whether requests and running queries wait for it.
  * </ul>
  *
  * <p>A node whose event loop is merely behind is not failed; see {@link HeartbeatWatchdog}.
  *
- * <p>A node that has only long transactions asks for a longer timeout, because a failover would
- * abort them and save no client any time.
- *
  * <p>The {@link HeartbeatSchedule} says when heartbeats are sent. Distant nodes learn of a silence
- * from the silent node's neighbours. Their own verdict tolerates a missing heartbeat, because one
- * late packet among all pairs of nodes must not abort every query. A tick visits only a few of
- * them, which also paces the first contacts.
+ * from the silent node's neighbours. They themselves tolerate a missing heartbeat, because one late
+ * packet among all pairs of nodes must not abort every query. A tick visits only a few of them,
+ * which also paces the first contacts.
  */
 public final class FailureDetector {
-  /** The period of verdicts and of {@link Host#onTick}, unless the node is quiet. */
+  /** The period of classification and of {@link Host#onTick}, unless the node is quiet. */
   public static final Duration TICK_INTERVAL = Duration.ofMillis(10);
 
   static final long TICK_NANOS = TICK_INTERVAL.toNanos();
@@ -53,17 +49,7 @@ public final class FailureDetector {
   /** A quiet node ticks only when a heartbeat is due or overdue, and at least this often. */
   private static final long MAX_QUIET_TICK_NANOS = 3 * TICK_NANOS;
 
-  private static final long MAX_EVENT_LOOP_DELAY_NANOS = Duration.ofMillis(500).toNanos();
-  private static final long MIN_DISK_ALLOWANCE_NANOS = Duration.ofMillis(30).toNanos();
   private static final int DISTANT_VISITS_PER_TICK = 4;
-  private static final int LIVENESS_TIMEOUT_FACTOR = 7;
-  private static final int RAISED_LIVENESS_TIMEOUT_FACTOR = 3;
-
-  /** Leaves time to refuse the fragment of two silent nodes within a second. */
-  private static final long LONG_WORK_TIMEOUT_NANOS = Duration.ofMillis(750).toNanos();
-
-  /** The further delay that a log write or an event loop may have during long transactions. */
-  private static final long LONG_WORK_ALLOWANCE_NANOS = Duration.ofMillis(1_500).toNanos();
 
   private static final int STABILITY_DOUBLINGS_PER_SUSPICION = 2;
   private static final int MAX_STABILITY_DOUBLINGS = 5;
@@ -92,11 +78,11 @@ public final class FailureDetector {
     /** Runs periodically, and at once when a connection closes. */
     void onTick();
 
-    /** Reports the run of a node that has become live, or null if it no longer is. */
-    void onLivenessChange(int peerNodeId, @Nullable NodeIdentity liveRun);
+    /** Reports a node's new liveness, with its current {@code run} unless it is down. */
+    void onLivenessChange(int peerNodeId, Liveness liveness, @Nullable NodeIdentity run);
   }
 
-  record SilenceReport(int silentNodeId) {}
+  record SilenceReport(int silentNodeId, Liveness liveness) {}
 
   private static final MessageType<SilenceReport> SILENCE_REPORT =
       new MessageType<>("membership.silence", SilenceReport.class, TrafficClass.CONTROL);
@@ -106,13 +92,17 @@ public final class FailureDetector {
   private final NodeIdentity self;
   private final Host host;
   private final SuspicionTimeout timeout;
+  private final SuspicionThresholds thresholds;
   private final long stabilityNanos;
   private final HeartbeatSchedule schedule;
   private final HeartbeatWatchdog watchdog;
   private final List<Peer> peers;
   private final List<Peer> nearbyPeers;
 
-  /** The distant peers that have been live and are not, which every tick visits. */
+  /**
+   * The distant peers that have been responsive and are not, or are reported silent, which every
+   * tick visits.
+   */
   private final Set<Peer> lostPeers = new LinkedHashSet<>();
 
   /** In the order of their next visits, which starts after this node's position in the ring. */
@@ -126,9 +116,6 @@ public final class FailureDetector {
   private boolean isIdle;
   private OptionalLong departureStartNanos = OptionalLong.empty();
 
-  /** The longest recent stall of this node's own disk, which loses a tenth at each tick. */
-  private long ownDiskStallNanos;
-
   public FailureDetector(
       NodeEnvironment environment,
       Rpc rpc,
@@ -141,6 +128,7 @@ public final class FailureDetector {
     this.self = self;
     this.host = host;
     timeout = new SuspicionTimeout(minimumTimeout);
+    thresholds = new SuspicionThresholds(timeout);
     stabilityNanos = stabilityPeriod.toNanos();
     schedule = new HeartbeatSchedule(environment, timeout);
     int nodeCount = environment.nodeCount();
@@ -189,13 +177,13 @@ public final class FailureDetector {
   /** Returns whether the node is about to stop, and should now give up its roles. */
   public boolean isLeaving(int nodeId) {
     Heartbeat heartbeat = peers.get(nodeId).heartbeat;
-    long reportedNanos = heartbeat == null ? STAYING : heartbeat.departureNanos();
+    long reportedNanos = heartbeat == null ? NO_DEPARTURE : heartbeat.departureNanos();
     return (nodeId == self.nodeId() ? getDepartureNanos() : reportedNanos)
         >= DEPARTURE_NOTICE_NANOS;
   }
 
   public boolean isLive(int nodeId) {
-    return nodeId == self.nodeId() || peers.get(nodeId).isLive;
+    return nodeId == self.nodeId() || peers.get(nodeId).isLive();
   }
 
   public boolean isHealthy(int nodeId) {
@@ -213,8 +201,8 @@ public final class FailureDetector {
   public @Nullable NodeIdentity findReachableIdentity(int nodeId) {
     Heartbeat heartbeat = peers.get(nodeId).heartbeat;
     return heartbeat != null
-            && heartbeat.hearsReceiver()
-            && heartbeat.departureNanos() == STAYING
+            && heartbeat.isReceiverHealthy()
+            && heartbeat.departureNanos() == NO_DEPARTURE
             && isHealthy(nodeId)
         ? heartbeat.sender()
         : null;
@@ -233,7 +221,9 @@ public final class FailureDetector {
   }
 
   private long getDepartureNanos() {
-    return departureStartNanos.isEmpty() ? STAYING : getNanos() - departureStartNanos.getAsLong();
+    return departureStartNanos.isEmpty()
+        ? NO_DEPARTURE
+        : getNanos() - departureStartNanos.getAsLong();
   }
 
   private @Nullable NodeIdentity findIdentity(int nodeId) {
@@ -254,12 +244,7 @@ public final class FailureDetector {
     Duration delay = Duration.ofNanos(Math.max(0, tickNanos - getNanos()));
     tickTimer = environment.eventLoop().schedule(delay, this::runTick);
     watchdog.expectTick(
-        tickNanos,
-        MAX_EVENT_LOOP_DELAY_NANOS
-            - TICK_NANOS
-            + (needsLongTimeout || isIdleAndStarved()
-                ? LONG_WORK_ALLOWANCE_NANOS
-                : timeout.getNanos() - timeout.getMinimumNanos()));
+        tickNanos, thresholds.getEventLoopGraceNanos(needsLongTimeout) - TICK_NANOS);
   }
 
   private void runTick() {
@@ -273,7 +258,7 @@ public final class FailureDetector {
     scheduleTick(nowNanos + TICK_NANOS);
     for (int index = 0; index < tickCount; index++) {
       environment.admission().adjustLimits();
-      ownDiskStallNanos = Math.max(host.getDiskStallNanos(), ownDiskStallNanos * 9 / 10);
+      thresholds.recordTick(isIdle, host.getDiskStallNanos());
     }
     // While this node was stalled it could hear nobody, which is no evidence against them.
     if (latenessNanos > TICK_NANOS) {
@@ -282,7 +267,8 @@ public final class FailureDetector {
     if (departureStartNanos.isPresent()) {
       schedule.raiseAlert(nowNanos);
     }
-    schedule.setHostQuiet(host.isQuiet() && host.getDiskStallNanos() < MIN_DISK_ALLOWANCE_NANOS);
+    schedule.setHostQuiet(
+        host.isQuiet() && host.getDiskStallNanos() < SuspicionThresholds.MIN_DISK_GRACE_NANOS);
     for (Peer peer : nearbyPeers) {
       peer.isPartner = peer.distance == 1 || host.isPartner(peer.nodeId);
       visitPeer(peer, nowNanos);
@@ -324,9 +310,9 @@ public final class FailureDetector {
     }
   }
 
-  /** Judges {@code peer}, and sends it a heartbeat if one is due. */
+  /** Classifies {@code peer}, and sends it a heartbeat if one is due. */
   private void visitPeer(Peer peer, long nowNanos) {
-    updateVerdicts(peer, nowNanos);
+    classifyPeer(peer, nowNanos);
     schedule.checkOverdueHeartbeat(peer, nowNanos);
     if (schedule.isHeartbeatDue(peer, nowNanos)) {
       sendHeartbeat(peer);
@@ -359,6 +345,7 @@ public final class FailureDetector {
             schedule.recordSend(peer, nowNanos),
             host.getDiskStallNanos(),
             peer.getLatenessNanos(lastTickNanos) <= timeout.getNanos(),
+            peer.isReportedSilent,
             needsLongTimeout,
             isIdle,
             schedule.requestsPromptHeartbeats(peer, nowNanos),
@@ -387,16 +374,17 @@ public final class FailureDetector {
       // Measured at the last tick, so that a delay of this event loop does not count.
       timeout.recordPeerStall(getNanos(), peer.getLatenessNanos(lastTickNanos));
     }
-    boolean wasLive = peer.isLive;
+    boolean wasLive = peer.isLive();
     schedule.recordReceipt(peer, heartbeat, getNanos());
     peer.isReportedSilent = false;
-    updateVerdicts(peer, peer.heardNanos);
+    classifyPeer(peer, peer.heardNanos);
     if (heartbeat.isAlert() && !peer.isDistant()) {
       schedule.recordNearbyAlert(peer.heardNanos);
       expediteTick();
     }
     if (!wasLive
-        || !heartbeat.hearsReceiver()
+        || !heartbeat.isReceiverHealthy()
+        || heartbeat.requestsReply()
         || (heartbeat.requestsPromptHeartbeats() && !peer.isSentHeartbeatPrompt)) {
       sendHeartbeat(peer);
       expediteTick();
@@ -404,16 +392,20 @@ public final class FailureDetector {
   }
 
   /**
-   * Trusts a neighbour's report until the node answers a heartbeat that does not hear it. For a
-   * nearby node it only rules out that this node's own stalls explain the silence.
+   * A neighbour's report holds until the silent node replies. Only a distant node is counted as
+   * down because of it, since nearby nodes exchange enough heartbeats to decide that themselves.
    */
   private void handleSilenceReport(SilenceReport report) {
     Peer peer = peers.get(report.silentNodeId());
-    if (peer.isDistant()) {
+    peer.isReportedSilent = true;
+    if (peer.isDistant() && report.liveness() == Liveness.DOWN) {
       handleLossOfContact(peer);
-      sendHeartbeat(peer);
     } else {
-      peer.isReportedSilent = true;
+      // As of the last tick, so that a stall of this node does not count against the peer.
+      classifyPeer(peer, lastTickNanos);
+    }
+    sendHeartbeat(peer);
+    if (!peer.isDistant()) {
       // The reporter may be too distant for its alert to have reached this node.
       schedule.recordNearbyAlert(getNanos());
       expediteTick();
@@ -430,54 +422,66 @@ public final class FailureDetector {
   private void handleLossOfContact(Peer peer) {
     peer.heartbeat = null;
     peer.isSuspectedOfStall = false;
-    updateVerdicts(peer, getNanos());
+    classifyPeer(peer, getNanos());
   }
 
   /** Takes the time as a parameter, because this process may stall between two readings. */
-  private void updateVerdicts(Peer peer, long nowNanos) {
+  private void classifyPeer(Peer peer, long nowNanos) {
     Heartbeat heartbeat = peer.heartbeat;
-    long latenessNanos = peer.getLatenessNanos(nowNanos);
-    boolean isFailoverDeferred =
+    updateLiveness(peer, nowNanos);
+    boolean isHealthy =
         heartbeat != null
-            && (heartbeat.needsLongTimeout() || (heartbeat.isIdle() && isIdleAndStarved()));
-    long timeoutNanos =
-        Math.max(timeout.getNanos(), isFailoverDeferred ? LONG_WORK_TIMEOUT_NANOS : 0);
-    // Nodes that share a device stall together, and then no failover can help.
-    long diskAllowanceNanos =
-        Math.max(
-            isFailoverDeferred ? LONG_WORK_ALLOWANCE_NANOS : MIN_DISK_ALLOWANCE_NANOS,
-            2 * ownDiskStallNanos);
-    long diskDelayNanos = heartbeat == null ? 0 : heartbeat.diskStallNanos() - diskAllowanceNanos;
-    boolean isHealthy = Math.max(latenessNanos, diskDelayNanos) <= timeoutNanos;
-    if (!isHealthy || !peer.isHealthy || heartbeat == null || !heartbeat.hearsReceiver()) {
+            && !thresholds.requiresFailover(heartbeat, peer.getLatenessNanos(nowNanos))
+            && !isInUnresponsivePair(peer);
+    if (!isHealthy || !peer.isHealthy || heartbeat == null || !heartbeat.isReceiverHealthy()) {
       peer.contactStartNanos = getNanos();
     }
     if (isHealthy != peer.isHealthy) {
       changeHealth(peer, isHealthy);
     }
-    long livenessTimeoutNanos =
-        Math.max(
-            LIVENESS_TIMEOUT_FACTOR * timeout.getMinimumNanos(),
-            peer.isReportedSilent ? 0 : RAISED_LIVENESS_TIMEOUT_FACTOR * timeout.getNanos());
-    boolean isLive = latenessNanos <= Math.max(livenessTimeoutNanos, timeoutNanos);
-    if (isLive != peer.isLive) {
-      peer.isLive = isLive;
-      peer.hasBeenLive = true;
-      if (isLive) {
-        lostPeers.remove(peer);
-      } else if (peer.isDistant()) {
-        lostPeers.add(peer);
-      }
-      if (!isLive && heartbeat != null && peer.distance == 1) {
-        reportSilence(peer);
-      }
-      host.onLivenessChange(peer.nodeId, isLive ? findIdentity(peer.nodeId) : null);
-    }
   }
 
-  /** A raised timeout shows that stalls are common, and no client gains from a failover. */
-  private boolean isIdleAndStarved() {
-    return isIdle && timeout.getNanos() > timeout.getMinimumNanos();
+  private void updateLiveness(Peer peer, long nowNanos) {
+    Heartbeat heartbeat = peer.heartbeat;
+    Liveness liveness =
+        heartbeat == null
+            ? Liveness.DOWN
+            : thresholds.computeLiveness(heartbeat, peer.getLatenessNanos(nowNanos));
+    // A recent heartbeat refutes a report, such as one from a node that was itself cut off.
+    if (liveness == Liveness.RESPONSIVE
+        && peer.isReportedSilent
+        && nowNanos - peer.heardNanos > thresholds.getRefusalNanos() / 2) {
+      liveness = Liveness.UNRESPONSIVE;
+    }
+    if (liveness == Liveness.RESPONSIVE && !peer.isReportedSilent) {
+      lostPeers.remove(peer);
+    } else if (peer.isDistant() && peer.hasBeenLive) {
+      lostPeers.add(peer);
+    }
+    if (liveness == peer.liveness) {
+      return;
+    }
+    boolean isWorse = liveness.compareTo(peer.liveness) > 0;
+    peer.liveness = liveness;
+    peer.hasBeenLive = true;
+    if (isWorse && heartbeat != null && peer.distance == 1) {
+      reportSilence(peer);
+    }
+    host.onLivenessChange(peer.nodeId, liveness, peer.isLive() ? findIdentity(peer.nodeId) : null);
+  }
+
+  /**
+   * The outer fragments of two adjacent unresponsive nodes fail over even below a raised timeout.
+   * Every snapshot waits for those fragments, and so would the refusal of a scan.
+   */
+  private boolean isInUnresponsivePair(Peer peer) {
+    return !isResponsive(peer.nodeId)
+        && !(isResponsive(peer.nodeId - 1) && isResponsive(peer.nodeId + 1));
+  }
+
+  private boolean isResponsive(int ringPosition) {
+    Peer peer = peers.get(Math.floorMod(ringPosition, peers.size()));
+    return peer.nodeId == self.nodeId() || peer.liveness == Liveness.RESPONSIVE;
   }
 
   private void changeHealth(Peer peer, boolean isHealthy) {
@@ -507,9 +511,10 @@ public final class FailureDetector {
   }
 
   private void reportSilence(Peer silentPeer) {
+    SilenceReport report = new SilenceReport(silentPeer.nodeId, silentPeer.liveness);
     for (Peer peer : peers) {
-      if (peer.isLive) {
-        rpc.sendMessage(peer.nodeId, SILENCE_REPORT, new SilenceReport(silentPeer.nodeId));
+      if (peer.isLive() && peer.nodeId != silentPeer.nodeId) {
+        rpc.sendMessage(peer.nodeId, SILENCE_REPORT, report);
       }
     }
   }

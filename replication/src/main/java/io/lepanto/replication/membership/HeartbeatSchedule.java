@@ -19,7 +19,7 @@ import java.time.Duration;
  * <ul>
  *   <li>Of a peer whose heartbeat is overdue, well before the timeout.
  *   <li>Of the nearby nodes beyond its neighbours while it, or a nearby node, is <em>alert</em>: a
- *       partner has just failed, and the choice of its replacement needs current verdicts.
+ *       partner has just failed, and the choice of its replacement needs recent heartbeats.
  * </ul>
  */
 final class HeartbeatSchedule {
@@ -120,7 +120,7 @@ final class HeartbeatSchedule {
     Heartbeat sent = peer.sentHeartbeat;
     return sent == null
         || getNanosUntilSend(peer, nowNanos) < TICK_NANOS / 2
-        || (peer.isLive && hasUnsentRequest(peer, sent, nowNanos));
+        || (peer.isLive() && hasUnsentRequest(peer, sent, nowNanos));
   }
 
   /** Returns whether a heartbeat should join a commit message that is on its way to the peer. */
@@ -178,7 +178,7 @@ final class HeartbeatSchedule {
     return (peer.isPartner && !isHostQuiet)
         || !peer.isHealthy
         || heartbeat == null
-        || !heartbeat.hearsReceiver()
+        || !heartbeat.isReceiverHealthy()
         || heartbeat.requestsPromptHeartbeats()
         || requestsPromptHeartbeats(peer, nowNanos);
   }
@@ -194,7 +194,7 @@ final class HeartbeatSchedule {
 
   private long getNanosUntilSend(Peer peer, long nowNanos) {
     long intervalNanos = Math.min(peer.sendIntervalNanos, getIntervalNanos(peer, nowNanos));
-    if (!peer.isLive) {
+    if (!peer.isLive()) {
       // The peer answers at once, so a distant one is back long before its next heartbeat.
       long delayNanos =
           Math.max(

@@ -3,7 +3,7 @@ package io.lepanto.replication.membership;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The heartbeats exchanged with another node, and the verdicts on it. Confined to the event loop,
+ * The heartbeats exchanged with another node, and its classification. Confined to the event loop,
  * except that the watchdog reads the volatile fields.
  */
 final class Peer {
@@ -34,7 +34,7 @@ final class Peer {
   /** When this node stops asking for prompt heartbeats after an overdue one. */
   long promptRequestEndNanos;
 
-  boolean isLive;
+  Liveness liveness = Liveness.DOWN;
   boolean hasBeenLive;
   boolean isReportedSilent;
   boolean isHealthy;
@@ -51,6 +51,10 @@ final class Peer {
     int offset = Math.abs(nodeId - ownNodeId);
     distance = Math.min(offset, nodeCount - offset);
     promptRequestEndNanos = nowNanos;
+  }
+
+  boolean isLive() {
+    return liveness != Liveness.DOWN;
   }
 
   boolean isDistant() {

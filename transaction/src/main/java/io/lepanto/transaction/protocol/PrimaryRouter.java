@@ -144,7 +144,8 @@ public final class PrimaryRouter {
 
     private void send() {
       Placement current = placement;
-      if (current == null || !current.isNodeLive(current.getPrimaryNodeId(request.fragmentId()))) {
+      if (current == null
+          || !isReachable(current, current.getPrimaryNodeId(request.fragmentId()))) {
         retryLater();
         return;
       }
@@ -168,6 +169,13 @@ public final class PrimaryRouter {
           });
     }
 
+    /** An unresponsive node is awaited only while a failover could replace it. */
+    private boolean isReachable(Placement current, int nodeId) {
+      return current.fragments().get(request.fragmentId()).canHavePrimary()
+          ? current.isNodeLive(nodeId)
+          : current.isNodeResponsive(nodeId);
+    }
+
     /** Ends the wait for {@code sent}, or returns false if it has been abandoned. */
     @SuppressWarnings("ReferenceEquality") // Each transmission has its own future.
     private boolean takeResponse(CompletableFuture<R> sent) {
@@ -186,7 +194,7 @@ public final class PrimaryRouter {
           fragment.primaryNodeId() != destinationNodeId
               && fragment.backupNodeId() != destinationNodeId;
       boolean isMisrouted =
-          !current.isNodeLive(destinationNodeId)
+          !isReachable(current, destinationNodeId)
               || (isDeposed && scheduler.hasElapsed(sentNanos, REFUSAL_TIMEOUT));
       if (isMisrouted && sent != null && takeResponse(sent)) {
         sent.cancel(false);

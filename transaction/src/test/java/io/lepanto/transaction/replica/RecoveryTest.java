@@ -11,9 +11,12 @@ import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionManager;
 import io.lepanto.transaction.replica.Ledger.RowId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted failures of gateways and primaries. All durations are simulated. */
 class RecoveryTest {
@@ -133,6 +136,36 @@ class RecoveryTest {
     cluster.runFor(Duration.ofSeconds(1));
 
     cluster.awaitError("57P03", cluster.startCommit(0, createAppend(DECIDING, 1)));
+  }
+
+  @ParameterizedTest(name = "isPaused={0}")
+  @ValueSource(booleans = {true, false})
+  void refusesSilentFragmentWithinASecondAtMaximumTimeout(boolean isPaused) {
+    cluster = new ScenarioCluster(1, 12);
+    cluster.raiseSuspicionTimeouts();
+    for (int nodeId : List.of(3, 4)) {
+      if (isPaused) {
+        cluster.getNode(nodeId).pause();
+      } else {
+        cluster.getNetwork().isolateNode(nodeId);
+      }
+    }
+    // A neighbour, a nearby node and a distant one.
+    List<Integer> gatewayIds = List.of(2, 7, 9);
+    List<CompletableFuture<?>> requests = new ArrayList<>();
+    for (int gatewayId : gatewayIds) {
+      requests.add(cluster.getGateway(gatewayId).readLatest(createRead(DECIDING)));
+      requests.add(cluster.beginTransaction(gatewayId).readSnapshot(List.of(createRead(DECIDING))));
+    }
+    cluster.runFor(Duration.ofMillis(900));
+    gatewayIds.forEach(id -> requests.add(cluster.startCommit(id, createAppend(DECIDING, 1))));
+    cluster.runFor(Duration.ofMillis(10));
+
+    assertThat(requests).allMatch(CompletableFuture::isDone);
+    for (CompletableFuture<?> request : requests) {
+      assertThat(cluster.awaitError("57P03", request))
+          .hasMessage("fragment 3 is unavailable: node 3 is down, node 4 is down");
+    }
   }
 
   @Test

@@ -79,6 +79,16 @@ final class ScenarioCluster {
     cluster.waitUntilRecovered();
   }
 
+  /** Stalls all nodes together until their suspicion timeouts are at the maximum. */
+  void raiseSuspicionTimeouts() {
+    for (int stallIndex = 0; stallIndex < 3; stallIndex++) {
+      cluster.getSimulation().getNodes().forEach(SimulatedNode::pause);
+      runFor(Duration.ofMillis(600));
+      cluster.getSimulation().getNodes().forEach(SimulatedNode::resume);
+      runFor(Duration.ofMillis(300));
+    }
+  }
+
   void runFor(Duration duration) {
     cluster.getSimulation().runFor(duration);
   }
