@@ -32,6 +32,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- The JVMs that share a module's test classes: one for every eight cores, and at least one. -->
     <test.forkCount>0.125C</test.forkCount>
+    <test.jvmOptions>--enable-native-access=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED</test.jvmOptions>
   </properties>
 
   <dependencyManagement>
@@ -273,7 +274,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+          <argLine>${test.jvmOptions}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <forkCount>${test.forkCount}</forkCount>
           <!-- The default order is that of the file system, which differs between checkouts. -->

@@ -35,7 +35,7 @@
               <goal>test</goal>
             </goals>
             <configuration>
-              <argLine>--add-modules=jdk.incubator.vector</argLine>
+              <argLine>${test.jvmOptions} --add-modules=jdk.incubator.vector</argLine>
               <includes>
                 <include>**/simd/*Test.java</include>
               </includes>

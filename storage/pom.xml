@@ -47,7 +47,7 @@
               <goal>test</goal>
             </goals>
             <configuration>
-              <argLine>--add-modules=jdk.incubator.vector</argLine>
+              <argLine>${test.jvmOptions} --add-modules=jdk.incubator.vector</argLine>
               <includes>
                 <include>**/ColumnCodecTest.java</include>
               </includes>

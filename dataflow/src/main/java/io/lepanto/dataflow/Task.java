@@ -82,7 +82,7 @@ final class Task {
     }
     // A failure is reported at once, because a driver may be blocked on the client's input.
     state.getContext().addAbortListener(this::handleAbort);
-    Thread.ofVirtual().name("query-" + Long.toHexString(descriptor.queryId())).start(this::run);
+    state.getContext().getThreads().execute(this::run);
   }
 
   /** Aborts the query everywhere, with {@code cause} as its error. */

@@ -2,7 +2,8 @@ package io.lepanto.dataflow;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.common.io.Pacer;
+import io.lepanto.common.io.AdmissionController;
+import io.lepanto.common.io.StatementThreads;
 import io.lepanto.operator.OperatorContext;
 import io.lepanto.operator.memory.MemoryAccount;
 import io.lepanto.operator.memory.SpillSpace;
@@ -19,7 +20,7 @@ import java.util.function.IntConsumer;
 final class TaskContext implements OperatorContext, AutoCloseable {
   private record BackgroundDriver(CompletableFuture<Void> completion, Runnable stopAction) {}
 
-  private final Pacer pacer;
+  private final StatementThreads threads;
   private final QueryQueue.Entry queueEntry;
   private final int driverCount;
   private final MemoryAccount memoryAccount;
@@ -30,13 +31,14 @@ final class TaskContext implements OperatorContext, AutoCloseable {
   private final CompletableFuture<DatabaseException> failure = new CompletableFuture<>();
 
   TaskContext(
-      Pacer pacer,
+      String threadName,
+      AdmissionController admission,
       QueryQueue.Entry queueEntry,
       int driverCount,
       MemoryAccount memoryAccount,
       SpillDirectories spillDirectories,
       OperatorProfiler profiler) {
-    this.pacer = pacer;
+    threads = new StatementThreads(threadName, admission, this::checkpoint);
     this.queueEntry = queueEntry;
     this.driverCount = driverCount;
     this.memoryAccount = memoryAccount;
@@ -53,6 +55,10 @@ final class TaskContext implements OperatorContext, AutoCloseable {
     return cause instanceof StackOverflowError
         ? new DatabaseException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
         : DatabaseException.fromThrowable(cause);
+  }
+
+  StatementThreads getThreads() {
+    return threads;
   }
 
   OperatorProfiler getProfiler() {
@@ -137,13 +143,13 @@ final class TaskContext implements OperatorContext, AutoCloseable {
     if (!queueEntry.tryStartBatch()) {
       profiler.runWait(() -> queueEntry.awaitTurn(this::throwIfAborted));
     }
-    pacer.pauseIfDue();
+    StatementThreads.pauseIfDue();
   }
 
   private CompletableFuture<Void> startDriver(Runnable body) {
     NodeStatistics operator = profiler.getCurrentOperator();
     return CompletableFuture.runAsync(
-        () -> profiler.runAsDriver(operator, () -> runDriver(body)), Thread::startVirtualThread);
+        () -> profiler.runAsDriver(operator, () -> runDriver(body)), threads);
   }
 
   private void runDriver(Runnable body) {

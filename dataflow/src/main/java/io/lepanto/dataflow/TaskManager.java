@@ -4,7 +4,6 @@ import io.lepanto.common.codec.Codec;
 import io.lepanto.common.codec.RecordCodec;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.io.NodeEnvironment;
-import io.lepanto.common.io.Pacer;
 import io.lepanto.dataflow.TaskMessages.ProgressRequest;
 import io.lepanto.dataflow.TaskMessages.TaskDescriptor;
 import io.lepanto.dataflow.TaskMessages.TaskFailure;
@@ -203,7 +202,8 @@ final class TaskManager {
     long requestedBytes = descriptor.request().options().memoryLimitBytes();
     long limitBytes = memoryPool.getLimitBytes();
     return new TaskContext(
-        new Pacer(environment.clock(), environment.admission()),
+        "query-" + Long.toHexString(queryId),
+        environment.admission(),
         // A write that waited would only meet more conflicts.
         TableUsage.analyzePlan(descriptor.request().plan()).writesRows()
             ? queue.createExemptEntry(queryId)

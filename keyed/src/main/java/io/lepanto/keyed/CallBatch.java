@@ -2,6 +2,8 @@ package io.lepanto.keyed;
 
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.ErrorField;
+import io.lepanto.common.error.SqlState;
 import io.lepanto.transaction.ProcedureCall;
 import io.lepanto.transaction.ProcedureResult;
 import java.util.ArrayList;
@@ -39,7 +41,6 @@ final class CallBatch {
       IntSupplier defaultFragment,
       BinaryWriter scratch) {
     this.statements = statements;
-    this.mode = mode;
     this.scratch = scratch;
     int defaultFragmentId = findDefaultFragment(defaultFragment);
     for (int index = 0; index < statements.size(); index++) {
@@ -53,6 +54,8 @@ final class CallBatch {
     if (calls.size() > 1) {
       calls.sort(CALL_ORDER);
     }
+    this.mode =
+        mode == Messages.Mode.LOCKED && calls.size() > 1 ? Messages.Mode.LOCKED_IN_PARALLEL : mode;
   }
 
   int getFirstFragmentId() {
@@ -139,6 +142,11 @@ final class CallBatch {
     }
   }
 
+  /** Returns whether some fragment has completed a statement at or after {@code statementIndex}. */
+  private boolean hasResultFrom(int statementIndex) {
+    return calls.stream().anyMatch(call -> call.getLastCompletedIndex() >= statementIndex);
+  }
+
   /** Returns the results up to the first statement that did not complete on every fragment. */
   private KeyedOutcome combineResults() {
     List<ResultBuilder> builders = new ArrayList<>(statements.size());
@@ -159,6 +167,15 @@ final class CallBatch {
     boolean isDeclined = completedCount < statements.size() && firstError == null;
     if (isDeclined && mode == Messages.Mode.AUTOCOMMIT) {
       return KeyedOutcome.DECLINED;
+    }
+    if (isDeclined && mode == Messages.Mode.LOCKED_IN_PARALLEL && hasResultFrom(completedCount)) {
+      statements.get(completedCount).getStatement().markDeclinable();
+      isDeclined = false;
+      firstError =
+          new DatabaseException(
+                  SqlState.SERIALIZATION_FAILURE,
+                  "could not serialize access due to a statement that exceeded the work budget of a fragment after it had run on another")
+              .withField(ErrorField.HINT, "A retry runs the statement as a dataflow.");
     }
     List<KeyedResult> results = new ArrayList<>(completedCount);
     while (results.size() < completedCount) {

@@ -79,6 +79,11 @@ final class FragmentCall {
     return parts.get(resultCount).statementIndex();
   }
 
+  /** Returns the batch's index of the last statement that has a result, or -1. */
+  int getLastCompletedIndex() {
+    return resultCount == 0 ? -1 : parts.get(resultCount - 1).statementIndex();
+  }
+
   /** Adds the results to {@code results}, by statement index, and returns the error, if any. */
   @Nullable DatabaseException readResults(List<ResultBuilder> results) {
     for (int index = 0; index < resultCount; index++) {

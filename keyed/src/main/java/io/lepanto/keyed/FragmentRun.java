@@ -2,6 +2,7 @@ package io.lepanto.keyed;
 
 import io.lepanto.catalog.CatalogTable;
 import io.lepanto.catalog.RelationVersion;
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.table.RowKeys;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.table.ValueRange;
@@ -16,28 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a procedure: its access to the fragment, and its current statement's state. */
 final class FragmentRun {
-  /** Ends a statement that reads too many rows or bytes for a procedure. */
-  static final class RowLimitException extends RuntimeException {
-    RowLimitException() {
-      super(null, null, false, false);
-    }
-  }
-
-  /**
-   * The bytes that one run may read, which bounds its response unless it reads single keys under
-   * locks.
-   */
-  private static final int MAX_READ_BYTES = 8 << 20;
+  /** Rows that are read count as work, which also bounds the size of the response. */
+  private static final int READ_BYTES_PER_WORK_UNIT = 8;
 
   private final ProcedureContext fragment;
-  private final Messages.Mode mode;
   private StatementContext context = StatementContext.DEFAULT;
   private int remainingRowCount;
-  private long remainingBytes = MAX_READ_BYTES;
 
-  FragmentRun(ProcedureContext fragment, Messages.Mode mode) {
+  FragmentRun(ProcedureContext fragment) {
     this.fragment = fragment;
-    this.mode = mode;
   }
 
   ProcedureContext getFragment() {
@@ -70,11 +58,7 @@ final class FragmentRun {
     if (range == null) {
       List<@Nullable Object> row =
           fragment.getRow(schema.tableId(), RowKeys.encodeKey(schema, prefix), lookup.lockMode());
-      if (row == null) {
-        return List.of();
-      }
-      // Under locks, later statements may already be writing elsewhere, so this one must go on.
-      return mode == Messages.Mode.LOCKED ? List.of(row) : chargeBytes(List.of(row));
+      return row == null ? List.of() : chargeBytes(List.of(row));
     }
     ByteString low =
         encodeBound(schema, prefix, range.low(), range.low() != null && !range.includesLow());
@@ -88,17 +72,14 @@ final class FragmentRun {
             schema.tableId(), new KeyRange(low, high), lookup.lockMode(), remainingRowCount + 1);
     remainingRowCount -= rows.size();
     if (remainingRowCount < 0) {
-      throw new RowLimitException();
+      throw new WorkMeter.BudgetExceededException();
     }
     return chargeBytes(rows);
   }
 
   private List<List<@Nullable Object>> chargeBytes(List<List<@Nullable Object>> rows) {
     for (List<@Nullable Object> row : rows) {
-      remainingBytes -= Rows.countBytes(row);
-    }
-    if (remainingBytes < 0) {
-      throw new RowLimitException();
+      WorkMeter.addWork(Rows.countBytes(row) / READ_BYTES_PER_WORK_UNIT);
     }
     return rows;
   }

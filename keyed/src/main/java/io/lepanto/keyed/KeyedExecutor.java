@@ -136,7 +136,7 @@ public final class KeyedExecutor {
           throw failure;
         }
       }
-      boolean mayStopAfterWrites = traits.readsRanges() && !isReadOnly;
+      boolean mayStopAfterWrites = invocation.statement().isDeclinable() && !isReadOnly;
       if (statement == null
           || totalCost + statement.cost() > RoutedStatement.MAX_COST
           || (mayStopAfterWrites && statement.shares().length > 1)) {

@@ -72,7 +72,7 @@ final class KeyedPlanner {
         Stream.concat(plan.initPlans().stream(), Stream.of(plan.root())).toList()) {
       isRoot = pipelines.size() == plan.initPlans().size();
       steps = new ArrayList<>();
-      if (!addNode(node) || isSlow(node)) {
+      if (!addNode(node)) {
         return null;
       }
       useColumns(node.getOutputs());
@@ -109,16 +109,6 @@ final class KeyedPlanner {
     }
     ExpressionTrees.getOperands(expression)
         .forEach(operand -> collectLeaves(operand, parameters, functions));
-  }
-
-  private static boolean isSlow(Expression expression) {
-    return (expression instanceof Expression.Call call && FunctionRegistry.isSlow(call.function()))
-        || ExpressionTrees.getOperands(expression).stream().anyMatch(KeyedPlanner::isSlow);
-  }
-
-  private static boolean isSlow(PlanNode node) {
-    return PlanTrees.getExpressions(node).stream().anyMatch(KeyedPlanner::isSlow)
-        || node.getInputs().stream().anyMatch(KeyedPlanner::isSlow);
   }
 
   private boolean addNode(PlanNode node) {

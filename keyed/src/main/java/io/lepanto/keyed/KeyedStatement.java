@@ -21,21 +21,17 @@ public final class KeyedStatement {
   private final int[] sentColumnIndexes;
   private final Traits traits;
   private volatile boolean hasBeenSent;
+  private volatile boolean isDeclinable;
 
   /**
    * What routing needs to know about a statement.
    *
    * @param needsAllFragments whether it writes or locks every copy of a replicated table
    * @param isSplittable whether the result is the union of the results of the gateway's rows
-   * @param readsRanges whether a fragment may decline it for reading too many rows
    * @param changesRows whether it updates or deletes, and so is likely to meet other writers
    */
   record Traits(
-      boolean isReadOnly,
-      boolean needsAllFragments,
-      boolean isSplittable,
-      boolean readsRanges,
-      boolean changesRows) {}
+      boolean isReadOnly, boolean needsAllFragments, boolean isSplittable, boolean changesRows) {}
 
   private KeyedStatement(GatewayInput input, Program program) {
     this.input = input;
@@ -47,12 +43,12 @@ public final class KeyedStatement {
     List<Program.Lookup> lookups = program.listSteps(Program.Lookup.class);
     boolean takesExclusiveLocks =
         lookups.stream().anyMatch(step -> step.lockMode() == LockMode.EXCLUSIVE);
+    isDeclinable = lookups.stream().anyMatch(step -> !step.access().isPoint(step.schema()));
     traits =
         new Traits(
             writes.isEmpty() && !takesExclusiveLocks,
             program.writesReplicatedTable() || (!input.hasDistributionKey() && takesExclusiveLocks),
             program.root().steps().stream().noneMatch(Program.AllRowsStep.class::isInstance),
-            lookups.stream().anyMatch(step -> !step.access().isPoint(step.schema())),
             writes.stream().anyMatch(step -> !step.write().oldKey().isEmpty()));
   }
 
@@ -72,6 +68,17 @@ public final class KeyedStatement {
   /** Returns whether the statement neither writes nor locks rows. */
   public boolean isReadOnly() {
     return traits.isReadOnly();
+  }
+
+  /**
+   * Returns whether a fragment is likely to decline it: it reads ranges, or was declined before.
+   */
+  boolean isDeclinable() {
+    return isDeclinable;
+  }
+
+  void markDeclinable() {
+    isDeclinable = true;
   }
 
   Traits getTraits() {

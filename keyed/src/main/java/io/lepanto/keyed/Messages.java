@@ -21,6 +21,10 @@ final class Messages {
     AUTOCOMMIT,
     /** Under locks in an open transaction, which only an error aborts. */
     LOCKED,
+    /**
+     * The same while other fragments may be writing, so that declining can cost the transaction.
+     */
+    LOCKED_IN_PARALLEL,
     /** On the snapshot of an open transaction. The transaction layer records the keys. */
     SNAPSHOT
   }
@@ -30,7 +34,7 @@ final class Messages {
     COMPLETE,
     /** The statement after the last result failed. */
     FAILED,
-    /** The statement after the last result would read too many rows, and has written nothing. */
+    /** The statement after the last result is too much work, and has written nothing. */
     DECLINED,
     /** The node lacks a program, and has run nothing. */
     UNKNOWN_PROGRAM

@@ -1,5 +1,6 @@
 package io.lepanto.keyed;
 
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.operator.function.StatementContext;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +28,14 @@ record RoutedStatement(Invocation invocation, Share[] shares, long cost) {
 
   /** Returns null if the parameters need dataflow. Errors of the gateway's expressions pass. */
   static @Nullable RoutedStatement route(Invocation invocation) {
+    try (var _ = WorkMeter.openBudget(WorkMeter.EVENT_LOOP_BUDGET_UNITS)) {
+      return computeRoute(invocation);
+    } catch (WorkMeter.BudgetExceededException _) {
+      return null;
+    }
+  }
+
+  private static @Nullable RoutedStatement computeRoute(Invocation invocation) {
     GatewayInput input = invocation.statement().getInput();
     KeyedStatement.Traits traits = invocation.statement().getTraits();
     StatementContext context = invocation.context();

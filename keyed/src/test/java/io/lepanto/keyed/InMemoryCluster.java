@@ -185,7 +185,10 @@ final class InMemoryCluster implements TransactionManager {
     private final int fragmentId;
     private final TreeMap<RowAddress, List<Object>> rows;
 
+    private final TreeMap<RowAddress, List<Object>> initialRows;
+
     Fragment(int fragmentId, TreeMap<RowAddress, List<Object>> rows) {
+      initialRows = new TreeMap<>(rows);
       this.fragmentId = fragmentId;
       this.rows = rows;
     }
@@ -227,6 +230,12 @@ final class InMemoryCluster implements TransactionManager {
     @Override
     public boolean deleteRow(long tableId, ByteString key) {
       return rows.remove(new RowAddress(fragmentId, tableId, key)) != null;
+    }
+
+    @Override
+    public void discardWrites() {
+      rows.clear();
+      rows.putAll(initialRows);
     }
 
     @Override

@@ -101,7 +101,6 @@ class KeyedExecutorTest {
   @ValueSource(
       strings = {
         "SELECT 1",
-        "SELECT factorial(total) FROM orders WHERE id = 1",
         "SELECT * FROM orders WHERE id > 1",
         "SELECT * FROM items WHERE line = 1",
         "UPDATE orders SET id = id + 1 WHERE id = 1",
@@ -244,10 +243,49 @@ class KeyedExecutorTest {
   void declinesAReadOfTooManyBytes() {
     createTable("CREATE TABLE notes (id bigint, line integer, body text, PRIMARY KEY (id, line))");
     for (int line = 1; line <= 9; line++) {
-      run("INSERT INTO notes VALUES (5, %d, repeat('x', 1000000))".formatted(line));
+      run("INSERT INTO notes VALUES (5, %d, '%s')".formatted(line, "x".repeat(1_000_000)));
     }
     assertThat(run("SELECT count(body) FROM notes WHERE id = 5 AND line < 9")).isEqualTo("1 [[8]]");
     assertThat(run("SELECT body FROM notes WHERE id = 5")).isEqualTo("declined");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT factorial(total * 3000) FROM orders WHERE id = 1",
+        "SELECT exp(total * 500.0) FROM orders WHERE id = 1",
+        "SELECT strpos(repeat('a', total * 9000), repeat('a', 9000) || 'b') FROM orders WHERE id = 1",
+        "SELECT repeat('a', total * 900) LIKE '%' || repeat('_', 900) || 'b' FROM orders WHERE id = 1",
+        "INSERT INTO events VALUES (length(repeat(random()::text, 1000000)))"
+      })
+  void declinesWorkBeyondTheEventLoopBudget(String sql) {
+    assertThat(run(sql)).isEqualTo("declined");
+  }
+
+  @Test
+  void undoesOnlyTheWritesOfADeclinedStatement() {
+    Transaction transaction = cluster.beginTransaction();
+    List<Invocation> batch =
+        createBatch(
+            "UPDATE orders SET total = total + 1 WHERE id = 1",
+            "UPDATE orders SET total = total * 2 WHERE id = 1 RETURNING factorial(total * 1000)");
+    assertThat(describe(executor.execute(transaction, batch))).isEqualTo("1 [], declined");
+    transaction.commit();
+    assertThat(run("SELECT total FROM orders WHERE id = 1")).isEqualTo("1 [[11]]");
+  }
+
+  @Test
+  void abortsAPartlyDeclinedWriteAndDeclinesItsRetry() {
+    long otherId = findOtherKey(1);
+    run("INSERT INTO orders VALUES (%d, 1, 0)".formatted(otherId));
+    List<Invocation> batch =
+        createBatch(
+            "UPDATE orders SET shop = length(repeat('a', total * 1000000)) WHERE id IN (1, %d)"
+                .formatted(otherId));
+    assertThat(describe(executor.execute(cluster.beginTransaction(), batch))).isEqualTo("40001");
+    cluster.calls.clear();
+    assertThat(describe(executor.execute(cluster.beginTransaction(), batch))).isEqualTo("declined");
+    assertThat(cluster.calls).isEmpty();
   }
 
   @Test

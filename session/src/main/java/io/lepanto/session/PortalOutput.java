@@ -2,7 +2,7 @@ package io.lepanto.session;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.common.io.EventLoop;
+import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.session.response.Response;
 import io.lepanto.session.response.RowChunk;
 import java.util.ArrayDeque;
@@ -76,7 +76,7 @@ final class PortalOutput {
   }
 
   /** Runs {@code task} on a worker. It receives a blocking sink, and returns the command tag. */
-  void startWorker(EventLoop eventLoop, Function<Consumer<Response>, String> task) {
+  void startWorker(NodeEnvironment environment, Function<Consumer<Response>, String> task) {
     Semaphore permits = new Semaphore(WINDOW_SIZE);
     Consumer<Response> sink =
         response -> {
@@ -85,9 +85,9 @@ final class PortalOutput {
           } catch (InterruptedException _) {
             throw Worker.createCancellation();
           }
-          eventLoop.execute(() -> receiveResponse(response));
+          environment.eventLoop().execute(() -> receiveResponse(response));
         };
-    CompletableFuture<String> result = Worker.startTask(eventLoop, () -> task.apply(sink));
+    CompletableFuture<String> result = Worker.startTask(environment, () -> task.apply(sink));
     window = permits;
     worker = new CompletableFuture<>();
     worker.whenComplete((_, _) -> result.cancel(false));

@@ -150,7 +150,8 @@ final class PortalRunner {
               portal
                   .output()
                   .startWorker(
-                      state.getEventLoop(), sink -> task.apply(new WorkerStatement(inputs, sink)));
+                      state.services.environment(),
+                      sink -> task.apply(new WorkerStatement(inputs, sink)));
               state.portals.addWorker(portal);
             });
   }

@@ -118,7 +118,7 @@ final class StatementCompiler {
     }
     return text.length() <= MAX_INLINE_TEXT_LENGTH
         ? CompletableFuture.completedFuture(parseStatements(key))
-        : Worker.startTask(environment.eventLoop(), () -> parseStatements(key));
+        : Worker.startTask(environment, () -> parseStatements(key));
   }
 
   /** Returns the cached plan if the cached catalog agrees with it and permits it. Does not wait. */
@@ -158,9 +158,7 @@ final class StatementCompiler {
             return getPermittedQuery(statement, readCatalog(transaction), transaction.getRole());
           }
         };
-    return statement.getText().length() <= MAX_INLINE_TEXT_LENGTH
-        ? Worker.startPlanning(environment.eventLoop(), task)
-        : Worker.startTask(environment.eventLoop(), task);
+    return Worker.startTask(environment, task);
   }
 
   /** Returns the catalog with all DDL that has been acknowledged so far. Blocks. */

@@ -13,7 +13,6 @@ import io.lepanto.catalog.system.SystemTables;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorReport;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.common.io.Pacer;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.dataflow.QueryOrigin;
 import io.lepanto.dataflow.QueryRequest;
@@ -172,8 +171,7 @@ final class WorkerStatement {
             requireNonNull(copy.table()).name(),
             format,
             sourceFactory.apply(format),
-            COPY_THREAD_COUNT,
-            new Pacer(services.environment().clock(), services.environment().admission()));
+            COPY_THREAD_COUNT);
     AnalyzedStatement insert = analyzed.statement();
     return runWrite(insert, insert.relations(), Map.of(AnalyzedCopy.INPUT_NAME, reader));
   }

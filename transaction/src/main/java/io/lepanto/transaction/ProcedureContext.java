@@ -32,6 +32,9 @@ public interface ProcedureContext {
   /** Locks {@code key} and deletes its row, or returns false if it has none. */
   boolean deleteRow(long tableId, ByteString key);
 
+  /** Undoes the writes of this run. Its locks remain. */
+  void discardWrites();
+
   /** Creates an empty table. */
   void createTable(TableSchema schema);
 

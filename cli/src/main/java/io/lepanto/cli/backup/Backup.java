@@ -71,8 +71,7 @@ public final class Backup {
   /** Reads every file of a backup in this process, and names each one that is damaged. */
   public static void verifyBackup(Path directory, PrintWriter output) throws IOException {
     Manifest manifest = Manifest.readManifest(directory);
-    checkFiles(
-        manifest, directory, (file, summary) -> DataFileReader.verifyFile(file, summary, () -> {}));
+    checkFiles(manifest, directory, (file, summary) -> DataFileReader.verifyFile(file, summary));
     output.printf(
         "The backup of %s is intact: %s%n", manifest.snapshotTime(), manifest.formatSize());
   }

@@ -1,5 +1,6 @@
 package io.lepanto.cli.cluster;
 
+import io.lepanto.common.io.StatementThreads;
 import io.lepanto.server.NodeMain;
 import java.io.File;
 import java.nio.file.Path;
@@ -49,6 +50,7 @@ public final class NodeCommandLine {
     // Scans decode two to three times as fast with the Vector API, and work without it.
     command.add("--add-modules=jdk.incubator.vector");
     command.add("--enable-native-access=ALL-UNNAMED");
+    command.add(StatementThreads.JVM_OPTION);
     command.add("--sun-misc-unsafe-memory-access=allow");
     Pattern.compile("\\s+")
         .splitAsStream(System.getenv().getOrDefault(OPTIONS_VARIABLE, ""))

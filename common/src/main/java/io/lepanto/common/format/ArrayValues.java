@@ -2,6 +2,7 @@ package io.lepanto.common.format;
 
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.table.RowKeys;
 import io.lepanto.common.type.ByteString;
 import java.math.BigDecimal;
@@ -24,6 +25,7 @@ public final class ArrayValues {
   private static final int BYTES_TAG = 2;
   private static final int DECIMAL_TAG = 3;
   private static final int NULL_TAG = 4;
+  private static final int ELEMENT_WORK_UNITS = 8;
 
   private ArrayValues() {}
 
@@ -31,6 +33,7 @@ public final class ArrayValues {
   public static ByteString encode(List<? extends @Nullable Object> elements) {
     BinaryWriter output = new BinaryWriter();
     for (Object element : elements) {
+      WorkMeter.addWork(ELEMENT_WORK_UNITS);
       if (element == null) {
         output.writeByte(NULL_TAG);
         continue;
@@ -53,6 +56,7 @@ public final class ArrayValues {
     List<@Nullable Object> elements = new ArrayList<>();
     BinaryReader input = new BinaryReader(array.getBytes());
     while (input.getRemainingBytes() > 0) {
+      WorkMeter.addWork(ELEMENT_WORK_UNITS);
       switch (input.readByte()) {
         case LONG_TAG -> elements.add(Long.reverseBytes(input.readLong()) ^ Long.MIN_VALUE);
         case BYTES_TAG -> elements.add(readBytes(input));

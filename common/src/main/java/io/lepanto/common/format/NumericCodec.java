@@ -42,6 +42,7 @@ final class NumericCodec extends TypeCodec {
       throw Numerics.createOverflowError();
     }
     try {
+      Numerics.addArithmeticWork(text.length());
       return Numerics.applyModifiers(Numerics.checkLimits(new BigDecimal(text)), type);
     } catch (NumberFormatException _) {
       throw Numerics.createOverflowError();
@@ -100,6 +101,7 @@ final class NumericCodec extends TypeCodec {
     } else if ((sign & ~NEGATIVE_SIGN) != 0 || scale > Numerics.MAX_SCALE) {
       throw createBinaryError(length);
     }
+    Numerics.addArithmeticWork(2L * length);
     BinaryWriter digits = new BinaryWriter();
     Formats.writeAscii(sign == 0 ? "0" : "-0", digits);
     for (; input.hasRemaining(); weight--) {

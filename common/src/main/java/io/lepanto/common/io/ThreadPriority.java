@@ -29,10 +29,13 @@ public enum ThreadPriority {
   /** Threads on which commits and heartbeats wait. */
   FOREGROUND(0, Duration.ofNanos(100_000)),
 
+  /** Threads of statements that have cost little so far. */
+  SHORT_WORK(0, Duration.ofNanos(500_000)),
+
   /** The optimizing compiler, which gets about a seventh of a contended core. */
   COMPILER(8, Duration.ofMillis(3)),
 
-  /** Threads of queries. They get about a tenth of a contended core. This cannot be undone. */
+  /** Threads of long work. They get about a tenth of a contended core. This cannot be undone. */
   BACKGROUND(10, Duration.ofMillis(3));
 
   private record SystemCallNumbers(long getAttributes, long setAttributes) {}

@@ -21,6 +21,18 @@ public final class WorkMeter {
     }
   }
 
+  /**
+   * Ends work that is too long for the event loop, and must be repeated on a statement's thread.
+   */
+  public static final class BudgetExceededException extends RuntimeException {
+    public BudgetExceededException() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** What one task of the event loop may do for a statement: a few milliseconds. */
+  public static final long EVENT_LOOP_BUDGET_UNITS = 1 << 20;
+
   private static final ThreadLocal<WorkMeter> CURRENT =
       ThreadLocal.withInitial(() -> new WorkMeter(Long.MAX_VALUE, () -> {}));
 
@@ -39,6 +51,15 @@ public final class WorkMeter {
     Scope scope = new Scope(CURRENT.get());
     CURRENT.set(new WorkMeter(intervalUnits, checkpoint));
     return scope;
+  }
+
+  /** Makes this thread throw {@link BudgetExceededException} after {@code budgetUnits} of work. */
+  public static Scope openBudget(long budgetUnits) {
+    return openScope(
+        budgetUnits,
+        () -> {
+          throw new BudgetExceededException();
+        });
   }
 
   /**

@@ -3,6 +3,7 @@ package io.lepanto.common.type;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.WorkMeter;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.stream.LongStream;
@@ -23,6 +24,8 @@ public final class Numerics {
 
   /** PostgreSQL stores numerics in base 10,000, which shows in result scales and on the wire. */
   public static final int DIGITS_PER_GROUP = 4;
+
+  private static final int SQUARED_DIGITS_PER_WORK_UNIT = 256;
 
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> power * 10).limit(MAX_LONG_DIGITS + 1).toArray();
@@ -55,6 +58,13 @@ public final class Numerics {
   public static DatabaseException createOverflowError() {
     return new DatabaseException(
         SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format");
+  }
+
+  /** Reports to the {@link WorkMeter} a multiplication, division or conversion of a numeric. */
+  public static void addArithmeticWork(long digitCount) {
+    if (digitCount > MAX_LONG_DIGITS) {
+      WorkMeter.addWork(digitCount + digitCount * digitCount / SQUARED_DIGITS_PER_WORK_UNIT);
+    }
   }
 
   /** Returns {@code value} with a scale of at least 0, or fails if it has too many digits. */

@@ -3,6 +3,7 @@ package io.lepanto.common.vector;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.type.Hashing;
+import io.lepanto.common.type.Numerics;
 import io.lepanto.common.type.Representation;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -55,9 +56,15 @@ public final class DecimalVector extends ColumnVector {
 
   /** Returns the value at {@code index}, which is not NULL. */
   public BigDecimal getDecimal(int index) {
-    return wideValues == null
-        ? BigDecimal.valueOf(unscaledValues[index], getScale())
-        : wideValues[index];
+    if (wideValues == null) {
+      return BigDecimal.valueOf(unscaledValues[index], getScale());
+    }
+    BigDecimal value = wideValues[index];
+    if (!isNull(index)) {
+      // Whatever the caller does with it can take quadratic time. A digit has over three bits.
+      Numerics.addArithmeticWork(value.unscaledValue().bitLength() / 3);
+    }
+    return value;
   }
 
   /** Sets a value and leaves its NULL flag unchanged. */

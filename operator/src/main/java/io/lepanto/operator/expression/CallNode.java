@@ -1,6 +1,7 @@
 package io.lepanto.operator.expression;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
@@ -41,6 +42,7 @@ final class CallNode extends Node {
       arguments[index] = operands[index].evaluate(frame, rows, count);
       mayHaveNulls |= arguments[index].mayHaveNulls();
     }
+    WorkMeter.addWork((long) count * operands.length);
     result.reset(count);
     if (!mayHaveNulls || nullHandling == Kernel.NullHandling.VISIBLE) {
       kernel.apply(arguments, result, frame.context());

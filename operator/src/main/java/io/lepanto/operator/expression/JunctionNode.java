@@ -1,5 +1,6 @@
 package io.lepanto.operator.expression;
 
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
 import java.util.Arrays;
@@ -59,6 +60,7 @@ final class JunctionNode extends Node {
     }
     int selectedCount = operands[0].selectRows(frame, rows, count, output);
     for (int index = 1; index < operands.length && selectedCount > 0; index++) {
+      WorkMeter.addWork(selectedCount);
       selectedCount = operands[index].selectRows(frame, output, selectedCount, output);
     }
     return selectedCount;
@@ -75,6 +77,7 @@ final class JunctionNode extends Node {
     int[] candidates = rows;
     int candidateCount = count;
     for (int index = 0; index < operands.length && candidateCount > 0; index++) {
+      WorkMeter.addWork(candidateCount);
       int matchedCount = operands[index].selectRows(frame, candidates, candidateCount, matchedRows);
       for (int position = 0; position < matchedCount; position++) {
         marks[matchedRows[position]] = 1;

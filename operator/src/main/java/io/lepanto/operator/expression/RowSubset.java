@@ -1,5 +1,6 @@
 package io.lepanto.operator.expression;
 
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.simd.Selections;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
@@ -28,6 +29,7 @@ final class RowSubset {
 
   /** Evaluates {@code node} on this subset, which is not empty. */
   ColumnVector evaluate(Node node, Frame frame) {
+    WorkMeter.addWork(count);
     return node.evaluate(frame, rows, count);
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lepanto.common.format.ArrayValues;
 import io.lepanto.common.format.TypeCodec;
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.DateTimes;
@@ -102,6 +103,7 @@ final class Arguments {
   /** Applies {@code function} to the bytes of an argument without copying them. */
   <T> T applyToBytes(int index, RangeFunction<T> function) {
     BytesVector vector = (BytesVector) vectors[index];
+    WorkMeter.addWork(vector.getLengths()[row]);
     return function.apply(vector.getData(), vector.getStarts()[row], vector.getLengths()[row]);
   }
 

@@ -37,8 +37,10 @@ final class BinaryFunctions {
     functions.define(
         "position(bytea, bytea) int4",
         call ->
-            new String(call.getBytes(0), ISO_8859_1)
-                    .indexOf(new String(call.getBytes(1), ISO_8859_1))
+            StringFunctions.findText(
+                    new String(call.getBytes(0), ISO_8859_1),
+                    new String(call.getBytes(1), ISO_8859_1),
+                    0)
                 + 1);
     functions.define(
         "get_byte(bytea, int4) int4", call -> call.getBytes(0)[getByteIndex(call, 1)] & 0xff);

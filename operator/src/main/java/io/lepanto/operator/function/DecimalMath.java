@@ -2,15 +2,15 @@ package io.lepanto.operator.function;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.type.Numerics;
 import io.lepanto.common.type.TypeKind;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.LongStream;
 
 /**
  * Roots, powers and logarithms of numeric. A result is computed with guard digits and rounded to
@@ -18,9 +18,6 @@ import java.util.stream.LongStream;
  * has.
  */
 final class DecimalMath {
-  /** The functions that can compute thousands of digits from short arguments. */
-  static final Set<String> SLOW_FUNCTIONS =
-      Set.of("sqrt", "exp", "ln", "log", "log10", "^", "pow", "power", "factorial");
 
   private static final int GUARD_DIGITS = 24;
   private static final double LOG10_OF_E = 0.434294481903252;
@@ -63,7 +60,9 @@ final class DecimalMath {
   }
 
   private static MathContext choosePrecision(int magnitude, int scale) {
-    return new MathContext(Math.max(0, magnitude + scale) + GUARD_DIGITS);
+    int digitCount = Math.max(0, magnitude + scale) + GUARD_DIGITS;
+    Numerics.addArithmeticWork(digitCount);
+    return new MathContext(digitCount);
   }
 
   private static int getMagnitude(BigDecimal value) {
@@ -107,6 +106,7 @@ final class DecimalMath {
     for (int order = 2;
         term.signum() != 0 && getMagnitude(term) > -precision.getPrecision();
         order++) {
+      Numerics.addArithmeticWork(precision.getPrecision());
       sum = sum.add(term, precision);
       term = term.multiply(reduced, precision).divide(BigDecimal.valueOf(order), precision);
     }
@@ -202,9 +202,12 @@ final class DecimalMath {
     } else if (value > MAX_FACTORIAL_ARGUMENT) {
       throw Numerics.createOverflowError();
     }
-    return LongStream.rangeClosed(2, value)
-        .mapToObj(BigDecimal::valueOf)
-        .reduce(BigDecimal.ONE, BigDecimal::multiply);
+    BigInteger product = BigInteger.ONE;
+    for (long factor = 2; factor <= value; factor++) {
+      WorkMeter.addWork(product.bitLength() / Long.SIZE);
+      product = product.multiply(BigInteger.valueOf(factor));
+    }
+    return new BigDecimal(product);
   }
 
   /** Returns the bucket of argument 0 among {@code count} equal ones from argument 1 to 2. */

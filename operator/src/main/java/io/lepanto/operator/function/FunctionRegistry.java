@@ -1,7 +1,6 @@
 package io.lepanto.operator.function;
 
 import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.type.DataType;
 import io.lepanto.sql.function.FunctionSignature;
 import java.util.List;
 import java.util.Map;
@@ -31,12 +30,6 @@ public final class FunctionRegistry {
   public static boolean readsSettings(FunctionSignature signature) {
     return SystemFunctions.SETTING_READERS.contains(signature.name())
         || SignalFunctions.NAMES.contains(signature.name());
-  }
-
-  /** Returns whether one call with small arguments can take too long for an event loop. */
-  public static boolean isSlow(FunctionSignature signature) {
-    return signature.resultType().equals(DataType.NUMERIC)
-        && DecimalMath.SLOW_FUNCTIONS.contains(signature.name());
   }
 
   private static Map<FunctionSignature, ScalarFunction> defineFunctions() {

@@ -1,5 +1,6 @@
 package io.lepanto.operator.function;
 
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
@@ -11,6 +12,9 @@ import java.util.Objects;
  * The loop of LIKE and NOT LIKE. It compiles a pattern only when it differs from the previous one.
  */
 final class LikeKernel implements Kernel {
+  /** A shorter text is matched in about the time that reporting its work would take. */
+  private static final int MAX_UNMETERED_LENGTH = 128;
+
   private final boolean isNegated;
   private final boolean isPatternInvariant;
   private ByteString patternText = ByteString.EMPTY;
@@ -33,6 +37,9 @@ final class LikeKernel implements Kernel {
     for (int row = 0; row < result.getSize(); row++) {
       if (row == 0 || !isPatternInvariant) {
         compilePattern((ByteString) Objects.requireNonNull(arguments[1].getValue(row)));
+      }
+      if (lengths[row] > MAX_UNMETERED_LENGTH) {
+        WorkMeter.addWork(lengths[row] / Long.BYTES);
       }
       flags[row] = pattern.matches(data, starts[row], lengths[row]) == isNegated ? 0 : 1;
     }

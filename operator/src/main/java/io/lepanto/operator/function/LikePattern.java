@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.type.Utf8;
 import java.io.ByteArrayOutputStream;
 import java.lang.invoke.MethodHandles;
@@ -115,6 +116,7 @@ final class LikePattern {
         if (candidate < startLimit && isAt(literal, text, candidate)) {
           return candidate + literal.length;
         }
+        WorkMeter.addWork(literal.length);
       }
     }
     for (; index < startLimit; index++) {
@@ -154,6 +156,7 @@ final class LikePattern {
         retryTokenIndex = tokenIndex;
         retryIndex = index;
       } else if (retryTokenIndex >= 0) {
+        WorkMeter.addWork(tokenIndex - retryTokenIndex);
         tokenIndex = retryTokenIndex;
         retryIndex = findNextStart(tokens[tokenIndex], text, retryIndex, end);
         index = retryIndex;

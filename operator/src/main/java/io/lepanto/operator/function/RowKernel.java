@@ -3,6 +3,7 @@ package io.lepanto.operator.function;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.format.ArrayValues;
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.Interval;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class RowKernel implements Kernel {
   /** The longest string or array, in bytes, that a function may build. */
   static final int MAX_VALUE_BYTES = 64 << 20;
+
+  private static final int ROW_WORK_UNITS = 32;
 
   /** The body of a function. */
   @FunctionalInterface
@@ -41,13 +44,16 @@ final class RowKernel implements Kernel {
     return new RowKernel(call.arguments().stream().map(Expression::type).toList(), function);
   }
 
-  /** Fails with 54000 if a result of {@code length} bytes or characters would be too long. */
+  /**
+   * Reports the work of a result of {@code length} bytes, or fails with 54000 if it is too long.
+   */
   static int checkLength(long length) {
     if (length > MAX_VALUE_BYTES) {
       throw new DatabaseException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "requested length too large: length=%d, limit=%d".formatted(length, MAX_VALUE_BYTES));
     }
+    WorkMeter.addWork(length);
     return (int) length;
   }
 
@@ -55,6 +61,7 @@ final class RowKernel implements Kernel {
   public void apply(ColumnVector[] vectors, ColumnVector result, StatementContext context) {
     arguments.bindVectors(vectors, context);
     for (int row = 0; row < result.getSize(); row++) {
+      WorkMeter.addWork(ROW_WORK_UNITS);
       arguments.setRow(row);
       result.setValue(row, convertToScalar(function.apply(arguments)));
     }

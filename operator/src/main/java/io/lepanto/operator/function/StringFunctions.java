@@ -2,6 +2,7 @@ package io.lepanto.operator.function;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Utf8;
 import io.lepanto.common.vector.BytesVector;
@@ -13,6 +14,8 @@ import java.util.stream.IntStream;
 
 /** The functions of text. Positions and lengths count Unicode code points. */
 final class StringFunctions {
+  private static final int MAX_SEARCH_STEP_COMPARISONS = 1 << 20;
+
   private StringFunctions() {}
 
   static void define(Definitions functions) {
@@ -91,7 +94,7 @@ final class StringFunctions {
         "strpos position(text, text) int4",
         call -> {
           String text = call.getText(0);
-          int index = text.indexOf(call.getText(1));
+          int index = findText(text, call.getText(1), 0);
           return index < 0 ? 0 : text.codePointCount(0, index) + 1;
         });
     functions.define(
@@ -112,13 +115,28 @@ final class StringFunctions {
   static List<String> split(String text, String delimiter) {
     List<String> parts = new ArrayList<>();
     int start = 0;
-    int end = delimiter.isEmpty() ? -1 : text.indexOf(delimiter);
-    for (; end >= 0; end = text.indexOf(delimiter, start)) {
+    int end = delimiter.isEmpty() ? -1 : findText(text, delimiter, 0);
+    for (; end >= 0; end = findText(text, delimiter, start)) {
       parts.add(text.substring(start, end));
       start = end + delimiter.length();
     }
     parts.add(text.substring(start));
     return parts;
+  }
+
+  /** Like {@link String#indexOf}, in steps, because its time can be the product of the lengths. */
+  static int findText(String text, String pattern, int fromIndex) {
+    int stepLength = Math.max(1, MAX_SEARCH_STEP_COMPARISONS / (pattern.length() + 1));
+    for (int start = fromIndex; start <= text.length() - pattern.length(); start += stepLength) {
+      int end = Math.min(text.length(), start + stepLength + pattern.length());
+      int index = text.indexOf(pattern, start, end);
+      long positionCount = (index < 0 ? end - pattern.length() : index) - start + 1L;
+      WorkMeter.addWork(Math.ceilDiv(positionCount * pattern.length(), Long.BYTES));
+      if (index >= 0) {
+        return index;
+      }
+    }
+    return -1;
   }
 
   /** Joins {@code parts}, failing with 54000 before it allocates a string that is too long. */
@@ -231,9 +249,11 @@ final class StringFunctions {
     int start = 0;
     int end = text.length();
     while (trimsStart && start < end && removed.indexOf(text.codePointAt(start)) >= 0) {
+      WorkMeter.addWork(removed.length());
       start = text.offsetByCodePoints(start, 1);
     }
     while (trimsEnd && start < end && removed.indexOf(text.codePointBefore(end)) >= 0) {
+      WorkMeter.addWork(removed.length());
       end = text.offsetByCodePoints(end, -1);
     }
     return text.substring(start, end);
@@ -288,6 +308,7 @@ final class StringFunctions {
     int[] targets = call.getText(2).codePoints().toArray();
     StringBuilder result = new StringBuilder();
     for (int character : call.getText(0).codePoints().toArray()) {
+      WorkMeter.addWork(sources.length() / Long.BYTES);
       int offset = sources.indexOf(character);
       int index = offset < 0 ? -1 : sources.codePointCount(0, offset);
       if (index < targets.length) {

@@ -5,7 +5,6 @@ import io.lepanto.catalog.RestoreGuard;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
-import io.lepanto.common.io.Pacer;
 import io.lepanto.common.table.Partitioning;
 import io.lepanto.session.copy.CopySource;
 import io.lepanto.sql.analyzer.Analyzer;
@@ -101,8 +100,7 @@ public final class BackupService {
     }
     TransactionHandle handle = Futures.awaitResult(caller.getTransaction().getHandle());
     try (ReadView view = fragments.openReadView(handle, fragmentId)) {
-      DataFileSummary summary =
-          new TableExporter(table, createPacer()).exportRows(view, sliceMask, file);
+      DataFileSummary summary = new TableExporter(table).exportRows(view, sliceMask, file);
       return createRow(summary.rowCount(), summary.byteCount(), summary.checksum());
     }
   }
@@ -115,7 +113,7 @@ public final class BackupService {
             parseNumber("byte_count", arguments.get(3), Long.MAX_VALUE),
             arguments.get(4));
     // Otherwise damage could appear as a format error or a violated constraint.
-    DataFileReader.verifyFile(file, expected, createPacer());
+    DataFileReader.verifyFile(file, expected);
     try (DataFileReader reader = new DataFileReader(file, expected)) {
       long rowCount = caller.loadRows(TableExporter.createCopy(arguments.getFirst()), reader);
       if (rowCount != expected.rowCount()) {
@@ -123,18 +121,6 @@ public final class BackupService {
       }
       return createRow(rowCount);
     }
-  }
-
-  /** Returns an action that yields to short transactions, and fails after a cancellation. */
-  private Runnable createPacer() {
-    Pacer pacer = new Pacer(environment.clock(), environment.admission());
-    return () -> {
-      pacer.pauseIfDue();
-      if (Thread.currentThread().isInterrupted()) {
-        throw new DatabaseException(
-            SqlState.QUERY_CANCELED, "canceling statement due to user request");
-      }
-    };
   }
 
   private static Path parseFile(String text) {

@@ -2,6 +2,7 @@ package io.lepanto.session.backup;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.session.copy.CopySource;
 import java.io.IOException;
 import java.io.InputStream;
@@ -51,11 +52,11 @@ public final class DataFileReader implements CopySource, AutoCloseable {
     }
   }
 
-  /** Reads all of {@code file}, and calls {@code pacer} before each chunk. */
-  public static void verifyFile(Path file, DataFileSummary expected, Runnable pacer) {
+  /** Reads all of {@code file}, and fails unless it matches {@code expected}. */
+  public static void verifyFile(Path file, DataFileSummary expected) {
     try (DataFileReader reader = new DataFileReader(file, expected)) {
       do {
-        pacer.run();
+        WorkMeter.runCheckpoint();
       } while (reader.readChunk() != null);
     }
   }

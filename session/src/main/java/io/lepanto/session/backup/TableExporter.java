@@ -2,6 +2,7 @@ package io.lepanto.session.backup;
 
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.io.FileModes;
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.table.ScanConstraint;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.vector.RowBatch;
@@ -35,7 +36,6 @@ final class TableExporter {
   private static final int SYNC_INTERVAL_BYTES = 2 << 20;
 
   private final TableDescriptor table;
-  private final Runnable pacer;
   private final int[] columnIndexes;
   private final RowEncoder encoder;
   private final RowBatch batch;
@@ -46,9 +46,8 @@ final class TableExporter {
   private long byteCount;
   private long syncedByteCount;
 
-  TableExporter(TableDescriptor table, Runnable pacer) {
+  TableExporter(TableDescriptor table) {
     this.table = table;
-    this.pacer = pacer;
     columnIndexes =
         IntStream.range(0, table.columns().size())
             .filter(index -> !table.columns().get(index).isHidden())
@@ -91,7 +90,7 @@ final class TableExporter {
     }
     DataFileSummary summary =
         new DataFileSummary(rowCount, byteCount, DataFileReader.formatChecksum(checksum));
-    DataFileReader.verifyFile(file, summary, pacer);
+    DataFileReader.verifyFile(file, summary);
     return summary;
   }
 
@@ -120,7 +119,7 @@ final class TableExporter {
   }
 
   private void flushBuffer(FileChannel channel) throws IOException {
-    pacer.run();
+    WorkMeter.runCheckpoint();
     checksum.update(buffer.getBuffer(), 0, buffer.getSize());
     ByteBuffer bytes = ByteBuffer.wrap(buffer.getBuffer(), 0, buffer.getSize());
     while (bytes.hasRemaining()) {

@@ -1,7 +1,7 @@
 package io.lepanto.session.copy;
 
 import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.io.Pacer;
+import io.lepanto.common.io.StatementThreads;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.operator.BatchConsumer;
 import io.lepanto.operator.RowSource;
@@ -27,7 +27,6 @@ public final class CopyReader implements RowSource {
   private final String tableName;
   private final CopyFormat format;
   private final int maxDriverCount;
-  private final Pacer pacer;
 
   /** Guards the fields below it. It is held while waiting for the client. */
   private final ReentrantLock inputLock = new ReentrantLock();
@@ -41,12 +40,10 @@ public final class CopyReader implements RowSource {
 
   private record Failure(long blockIndex, Throwable cause) {}
 
-  public CopyReader(
-      String tableName, CopyFormat format, CopySource source, int maxDriverCount, Pacer pacer) {
+  public CopyReader(String tableName, CopyFormat format, CopySource source, int maxDriverCount) {
     this.tableName = tableName;
     this.format = format;
     this.maxDriverCount = maxDriverCount;
-    this.pacer = pacer;
     scanner = format.createScanner(source);
   }
 
@@ -70,9 +67,9 @@ public final class CopyReader implements RowSource {
       BlockParser parser = new BlockParser(tableName, format);
       RecordBlock block = new RecordBlock();
       while ((blockIndex = readBlock(block, consumers)) != Long.MAX_VALUE) {
-        pacer.pauseForLoad(block.offsets[block.recordCount]);
+        StatementThreads.pauseForLoad(block.offsets[block.recordCount]);
         emitBatch(parser.parseBlock(block), block, consumer);
-        pacer.pauseIfDue();
+        StatementThreads.pauseIfDue();
       }
       if (firstFailure.get() == null) {
         consumer.finish();
@@ -99,7 +96,7 @@ public final class CopyReader implements RowSource {
       }
       if (!isAtEnd && blockCount < maxDriverCount) {
         otherDrivers.add(
-            CompletableFuture.runAsync(() -> runDriver(consumers), Thread::startVirtualThread));
+            CompletableFuture.runAsync(() -> runDriver(consumers), StatementThreads::forkThread));
       }
       return blockIndex;
     } finally {

@@ -1,5 +1,6 @@
 package io.lepanto.session.response;
 
+import io.lepanto.common.io.StatementThreads;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.session.copy.RowEncoder;
 import io.lepanto.transaction.protocol.Futures;
@@ -41,7 +42,7 @@ public final class ParallelRowFormatter {
       builder.flushRows();
       RowBatch copy = batch.copy();
       pendingBatches.add(
-          CompletableFuture.supplyAsync(() -> encodeRows(copy), Thread::startVirtualThread));
+          CompletableFuture.supplyAsync(() -> encodeRows(copy), StatementThreads::forkThread));
       while (!pendingBatches.isEmpty()
           && (pendingBatches.size() > maxPendingCount || pendingBatches.element().isDone())) {
         emitOldestBatch();

@@ -1,6 +1,7 @@
 package io.lepanto.session.response;
 
 import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
@@ -71,6 +72,7 @@ public final class RowChunkBuilder {
   }
 
   private void emitChunk() {
+    WorkMeter.addWork(writer.getSize());
     int[] chunkOffsets = Arrays.copyOf(offsets, messageCount + 1);
     output.accept(new RowChunk(writer.toByteArray(), chunkOffsets, 0, messageCount));
     writer.truncate(0);

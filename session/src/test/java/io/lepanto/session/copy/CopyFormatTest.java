@@ -7,10 +7,6 @@ import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.common.io.AdmissionController;
-import io.lepanto.common.io.Clock;
-import io.lepanto.common.io.Pacer;
-import io.lepanto.common.io.SystemClock;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.vector.RowBatch;
@@ -177,9 +173,7 @@ final class CopyFormatTest {
           @Override
           public void finish() {}
         };
-    Clock clock = SystemClock.INSTANCE;
-    new CopyReader("t", format, source, 4, new Pacer(clock, new AdmissionController(clock)))
-        .produce(() -> collector);
+    new CopyReader("t", format, source, 4).produce(() -> collector);
     return List.copyOf(rowsByLine.values());
   }
 }

@@ -1,5 +1,6 @@
 package io.lepanto.sql.plan;
 
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.sql.plan.Expression.And;
 import io.lepanto.sql.plan.Expression.AnySubquery;
 import io.lepanto.sql.plan.Expression.ArrayAny;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Traverses and rebuilds {@link Expression}s without regard to their kind. */
 public final class ExpressionTrees {
+  /** Every pass of the planner visits trees, so metering the visits lets planning be cancelled. */
+  static final int VISIT_WORK_UNITS = 16;
+
   private ExpressionTrees() {}
 
   /** Returns the direct operands of {@code expression}, which exclude the plan of a subquery. */
@@ -39,6 +43,7 @@ public final class ExpressionTrees {
 
   /** Returns {@code expression} with {@code mapper} applied to each direct operand, in order. */
   public static Expression mapOperands(Expression expression, UnaryOperator<Expression> mapper) {
+    WorkMeter.addWork(VISIT_WORK_UNITS);
     return switch (expression) {
       case ColumnReference _, Constant _, Parameter _, ScalarSubquery _, ExistsSubquery _ ->
           expression;

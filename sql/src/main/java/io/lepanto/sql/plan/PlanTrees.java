@@ -2,6 +2,7 @@ package io.lepanto.sql.plan;
 
 import static io.lepanto.sql.plan.ExpressionTrees.mapList;
 
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.sql.plan.PlanNode.Aggregate;
 import io.lepanto.sql.plan.PlanNode.Check;
 import io.lepanto.sql.plan.PlanNode.CteScan;
@@ -33,6 +34,7 @@ public final class PlanTrees {
 
   /** Returns {@code node} with {@code mapper} applied to each direct input, in order. */
   public static PlanNode mapInputs(PlanNode node, UnaryOperator<PlanNode> mapper) {
+    WorkMeter.addWork(ExpressionTrees.VISIT_WORK_UNITS);
     return switch (node) {
       case Leaf _ -> node;
       case Unary unary -> replaceInput(unary, mapper.apply(unary.input()));

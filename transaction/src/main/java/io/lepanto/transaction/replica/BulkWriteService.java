@@ -2,8 +2,6 @@ package io.lepanto.transaction.replica;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.common.io.NodeEnvironment;
-import io.lepanto.common.io.Pacer;
 import io.lepanto.common.table.RowKeys;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.storage.DuplicateKey;
@@ -78,12 +76,6 @@ final class BulkWriteService {
   long computeBufferShare(long maxBytes) {
     return Math.clamp(
         2 * maxBytes / Math.max(1, writerCount), maxBytes / MAX_SHARE_DIVISOR, maxBytes);
-  }
-
-  /** May be called on any thread. */
-  Pacer createPacer() {
-    NodeEnvironment environment = term.node().environment();
-    return new Pacer(environment.clock(), environment.admission());
   }
 
   private void countWriters() {

@@ -47,7 +47,7 @@ final class LockingContext implements ProcedureContext {
   private final ParticipantTable participants;
   private final Participant participant;
   private final @Nullable WriteSet earlierWrites;
-  private final WriteSet runWrites = new WriteSet();
+  private WriteSet runWrites = new WriteSet();
 
   /** The table whose schema this run has locked last. Consecutive rows mostly share it. */
   private long lockedTableId = NO_TABLE;
@@ -122,6 +122,11 @@ final class LockingContext implements ProcedureContext {
     }
     runWrites.deleteRow(tableId, key);
     return true;
+  }
+
+  @Override
+  public void discardWrites() {
+    runWrites = new WriteSet();
   }
 
   @Override

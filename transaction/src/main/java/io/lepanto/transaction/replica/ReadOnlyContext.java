@@ -76,6 +76,9 @@ record ReadOnlyContext(
   }
 
   @Override
+  public void discardWrites() {}
+
+  @Override
   public void createTable(TableSchema schema) {
     throw createWriteError(schema.tableId());
   }

@@ -1,6 +1,6 @@
 package io.lepanto.transaction.replica;
 
-import io.lepanto.common.io.Pacer;
+import io.lepanto.common.io.StatementThreads;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.storage.StagedChunk;
@@ -116,8 +116,7 @@ final class StatementWriter implements BulkWriter {
   }
 
   private StagedSegmentBuilder createBuilder() {
-    Pacer pacer = service.createPacer();
-    return new StagedSegmentBuilder(schema, pacer::pauseIfDue);
+    return new StagedSegmentBuilder(schema, StatementThreads::pauseIfDue);
   }
 
   private void stageFullBuffer(@Nullable StagedSegmentBuilder fullBuilder) {

@@ -1,0 +1,159 @@
+package io.lepanto.common.io;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.lang.reflect.Constructor;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The virtual threads of one statement on one node, whose priority follows their measured cost.
+ * They start as <em>short work</em>, which has carriers of its own and is never throttled. Once
+ * they have used {@link #SHORT_WORK_BUDGET} of CPU time together they are <em>long work</em>, which
+ * runs on carriers of low priority and obeys the {@link AdmissionController}.
+ *
+ * <p>Neither kind uses the JDK's carriers, which so stay free for monitoring. Thread-safe. See
+ * journal/statement-scheduling.md.
+ */
+public final class StatementThreads implements Executor {
+  /** The JVM option that this class needs. */
+  public static final String JVM_OPTION = "--add-opens=java.base/java.lang=ALL-UNNAMED";
+
+  static final Duration SHORT_WORK_BUDGET = Duration.ofMillis(2);
+
+  private static final long TIME_SLICE_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long CHECKPOINT_INTERVAL_UNITS = 1 << 16;
+  private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final Constructor<?> BUILDER_CONSTRUCTOR = findBuilderConstructor();
+
+  /** A read from disk blocks its carrier, so even one core has two. */
+  private static final CarrierPool SHORT_WORK_CARRIERS =
+      new CarrierPool("short-work", PROCESSOR_COUNT + 1, ThreadPriority.SHORT_WORK);
+
+  private static final CarrierPool LONG_WORK_CARRIERS =
+      new CarrierPool("long-work", PROCESSOR_COUNT, ThreadPriority.BACKGROUND);
+
+  private static final ScopedValue<ThreadState> CURRENT = ScopedValue.newInstance();
+
+  /** Belongs to one virtual thread. */
+  private static final class ThreadState {
+    final StatementThreads owner;
+    long sliceStartNanos = System.nanoTime();
+
+    /** Whether it has yielded as long work, and so has left the carriers of short work. */
+    boolean hasMigrated;
+
+    ThreadState(StatementThreads owner) {
+      this.owner = owner;
+    }
+  }
+
+  private final AdmissionController admission;
+  private final Runnable checkpoint;
+  private final ThreadFactory factory;
+  private final AtomicLong cpuNanos = new AtomicLong();
+
+  /**
+   * Starts no thread yet.
+   *
+   * @param checkpoint the threads' {@link WorkMeter} checkpoint. It throws if the statement is to
+   *     stop, and calls {@link #pauseIfDue}.
+   */
+  public StatementThreads(String name, AdmissionController admission, Runnable checkpoint) {
+    this.admission = admission;
+    this.checkpoint = checkpoint;
+    factory = createBuilder(this::scheduleContinuation).name(name).factory();
+  }
+
+  /** Runs {@code task} on a new thread. */
+  @Override
+  public void execute(Runnable task) {
+    Runnable body =
+        () -> {
+          try (var _ = WorkMeter.openScope(CHECKPOINT_INTERVAL_UNITS, checkpoint)) {
+            ScopedValue.where(CURRENT, new ThreadState(this)).run(task);
+          }
+        };
+    factory.newThread(body).start();
+  }
+
+  /** Returns the threads' CPU time, up to the last time that each yielded or blocked. */
+  public long getCpuNanos() {
+    return cpuNanos.get();
+  }
+
+  /** Runs {@code task} on a new thread, which belongs to the caller's statement if it has one. */
+  public static void forkThread(Runnable task) {
+    if (CURRENT.isBound()) {
+      CURRENT.get().owner.execute(task);
+    } else {
+      Thread.startVirtualThread(task);
+    }
+  }
+
+  /** Lets other threads run, and throttles long work. It does nothing outside a statement. */
+  @SuppressWarnings("ThreadPriorityCheck") // Yielding is the only way to share a carrier.
+  public static void pauseIfDue() {
+    if (!CURRENT.isBound()) {
+      return;
+    }
+    ThreadState thread = CURRENT.get();
+    boolean isLongWork = thread.owner.isLongWork();
+    if (isLongWork) {
+      LockSupport.parkNanos(thread.owner.admission.getPauseNanos());
+    }
+    if (System.nanoTime() - thread.sliceStartNanos > TIME_SLICE_NANOS) {
+      // Short work always yields, because only its carrier can read the CPU time.
+      if (!thread.hasMigrated || LONG_WORK_CARRIERS.hasWaitingThreads()) {
+        Thread.yield();
+        thread.hasMigrated = isLongWork;
+      }
+      thread.sliceStartNanos = System.nanoTime();
+    }
+  }
+
+  /** Blocks for the {@link LoadRate} before a bulk load parses {@code byteCount} bytes. */
+  public static void pauseForLoad(long byteCount) {
+    if (CURRENT.isBound()) {
+      LockSupport.parkNanos(CURRENT.get().owner.admission.getLoadRate().reserveBytes(byteCount));
+    }
+  }
+
+  boolean isLongWork() {
+    return cpuNanos.get() > SHORT_WORK_BUDGET.toNanos();
+  }
+
+  private void scheduleContinuation(Runnable continuation) {
+    (isLongWork() ? LONG_WORK_CARRIERS : SHORT_WORK_CARRIERS)
+        .execute(
+            () -> {
+              long startNanos = THREADS.getCurrentThreadCpuTime();
+              continuation.run();
+              cpuNanos.addAndGet(THREADS.getCurrentThreadCpuTime() - startNanos);
+            });
+  }
+
+  private static Thread.Builder createBuilder(Executor scheduler) {
+    try {
+      return (Thread.Builder) BUILDER_CONSTRUCTOR.newInstance(scheduler);
+    } catch (ReflectiveOperationException failure) {
+      throw new LinkageError("could not create a virtual thread builder", failure);
+    }
+  }
+
+  /** JDK 25 can run a virtual thread on any executor, but has no public method that takes one. */
+  private static Constructor<?> findBuilderConstructor() {
+    try {
+      Constructor<?> constructor =
+          Thread.ofVirtual().getClass().getDeclaredConstructor(Executor.class);
+      constructor.setAccessible(true);
+      return constructor;
+    } catch (NoSuchMethodException | RuntimeException failure) {
+      throw new LinkageError("a node needs JDK 25 and the JVM option " + JVM_OPTION, failure);
+    }
+  }
+}
