@@ -40,7 +40,7 @@ class PlantedBugCheck {
         createBug(
             "the gateway takes a lost answer for an abort",
             "gateway.CommitCoordinator",
-            "!TransactionErrors.isOutcomeUnknown(error)",
+            "error.getSqlState() == SqlState.CANNOT_CONNECT_NOW",
             "error != null"),
         createBug(
             "a commit ignores the prepare timestamps",
