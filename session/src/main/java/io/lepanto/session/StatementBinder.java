@@ -2,6 +2,7 @@ package io.lepanto.session;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.type.DataType;
 import io.lepanto.session.backup.BackupProcedure;
 import io.lepanto.session.response.Response;
@@ -9,9 +10,9 @@ import io.lepanto.session.setting.Setting;
 import io.lepanto.sql.ast.SessionStatement;
 import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.ast.TransactionStatement;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the requests that create, describe and close prepared statements and portals. */
@@ -43,22 +44,23 @@ final class StatementBinder {
   }
 
   CompletableFuture<Void> bindSimple(ParsedStatement statement) {
-    return compileStatement(
-        statement,
-        query -> {
-          state.checkAdmission(query);
-          StatementShape shape = describeShape(statement, query);
-          if (!shape.parameterTypes().isEmpty()) {
-            throw new DatabaseException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
-          }
-          PreparedStatement prepared = new PreparedStatement(statement, shape);
-          state.portals.addPortal(
-              UNNAMED,
-              new Portal(prepared, query, List.of(), 0, Formats.TEXT, prepared.createOutput()));
-          if (shape.returnsRows()) {
-            state.responses.addResponse(shape.describeRows(Formats.TEXT));
-          }
-        });
+    return compileStatement(statement)
+        .thenAccept(
+            query -> {
+              state.checkAdmission(query);
+              StatementShape shape = describeShape(statement, query);
+              if (!shape.parameterTypes().isEmpty()) {
+                throw new DatabaseException(
+                    SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
+              }
+              PreparedStatement prepared = new PreparedStatement(statement, shape);
+              state.portals.addPortal(
+                  UNNAMED,
+                  new Portal(prepared, query, List.of(), 0, Formats.TEXT, prepared.createOutput()));
+              if (shape.returnsRows()) {
+                state.responses.addResponse(shape.describeRows(Formats.TEXT));
+              }
+            });
   }
 
   CompletableFuture<Void> prepareStatement(Request.Parse parse) {
@@ -75,36 +77,49 @@ final class StatementBinder {
                     "cannot insert multiple commands into a prepared statement");
               }
               ParsedStatement statement = statements.getFirst();
-              return compileStatement(
-                  statement,
-                  query -> {
-                    state.statements.addStatement(
-                        parse.statementName(),
-                        new PreparedStatement(statement, describeShape(statement, query)));
-                    state.responses.addResponse(Response.Signal.PARSE_COMPLETE);
-                  });
+              return compileStatement(statement)
+                  .thenAccept(
+                      query -> {
+                        state.statements.addStatement(
+                            parse.statementName(),
+                            new PreparedStatement(statement, describeShape(statement, query)));
+                        state.responses.addResponse(Response.Signal.PARSE_COMPLETE);
+                      });
             });
   }
 
   CompletableFuture<Void> bindPortal(Request.Bind bind) {
     PreparedStatement prepared = state.statements.getStatement(bind.statementName());
-    return compileStatement(
-        prepared.statement(),
-        query -> {
-          state.checkAdmission(query);
-          List<@Nullable Object> parameters =
-              prepared.bindParameters(bind, query, state.getSettings().getTimeZone());
-          state.portals.addPortal(
-              bind.portalName(),
-              new Portal(
-                  prepared,
-                  query,
-                  parameters,
-                  bind.getPayloadBytes(),
-                  bind.resultFormats(),
-                  prepared.createOutput()));
-          state.responses.addResponse(Response.Signal.BIND_COMPLETE);
-        });
+    return compileStatement(prepared.statement())
+        .thenCompose(
+            query -> {
+              state.checkAdmission(query);
+              ZoneId timeZone = state.getSettings().getTimeZone();
+              return state.registerCancellable(
+                  Worker.runInlineOrStart(
+                      state.services.environment(),
+                      () -> createPortal(prepared, bind, query, timeZone)));
+            })
+        .thenAccept(
+            portal -> {
+              state.portals.addPortal(bind.portalName(), portal);
+              state.responses.addResponse(Response.Signal.BIND_COMPLETE);
+            });
+  }
+
+  private static Portal createPortal(
+      PreparedStatement prepared,
+      Request.Bind bind,
+      @Nullable CompiledQuery query,
+      ZoneId timeZone) {
+    WorkMeter.addWork(bind.getPayloadBytes());
+    return new Portal(
+        prepared,
+        query,
+        prepared.bindParameters(bind, query, timeZone),
+        bind.getPayloadBytes(),
+        bind.resultFormats(),
+        prepared.createOutput());
   }
 
   CompletableFuture<Void> describeStatement(String name) {
@@ -133,9 +148,8 @@ final class StatementBinder {
     return Session.DONE;
   }
 
-  /** Passes the current plan, or null if the statement has none, to {@code action}. */
-  private CompletableFuture<Void> compileStatement(
-      ParsedStatement statement, Consumer<@Nullable CompiledQuery> action) {
+  /** Returns the current plan, or null if the statement has none. */
+  private CompletableFuture<@Nullable CompiledQuery> compileStatement(ParsedStatement statement) {
     SessionTransaction transaction = state.getTransaction();
     boolean isAllowedAfterFailure =
         switch (statement.getSyntax()) {
@@ -150,12 +164,11 @@ final class StatementBinder {
     }
     CompiledQuery query = compiler.findCurrentQuery(statement, transaction);
     if (query != null || statement.findDataStatement() == null) {
-      action.accept(query);
-      return Session.DONE;
+      return CompletableFuture.<@Nullable CompiledQuery>completedFuture(query);
     }
     return state
         .registerCancellable(compiler.compileQuery(statement, transaction))
-        .thenAccept(action);
+        .<@Nullable CompiledQuery>thenApply(compiled -> compiled);
   }
 
   static StatementShape describeShape(ParsedStatement statement, @Nullable CompiledQuery query) {
