@@ -50,6 +50,7 @@ final class CommitCoordinator {
   private final long commitSequence;
   private final List<ProcedureResult> results = new ArrayList<>();
   private final CompletableFuture<List<ProcedureResult>> completion = new CompletableFuture<>();
+  private List<Executed> votes = List.of();
   private Part decider;
   private boolean isDeciding;
   private boolean isAbortRequested;
@@ -117,6 +118,7 @@ final class CommitCoordinator {
   }
 
   private void onPrepared(List<Executed> answers, List<Integer> preparedFragmentIds) {
+    votes = answers;
     long prepareTimestamp = Messages.NO_TIMESTAMP;
     for (Executed answer : answers) {
       prepareTimestamp = Math.max(prepareTimestamp, answer.timestamp());
@@ -146,7 +148,24 @@ final class CommitCoordinator {
   }
 
   private void onDecided(Executed answer) {
-    finish(answer.result(), answer.timestamp());
+    ProcedureResult result = answer.result();
+    if (!votes.isEmpty() && (hasFailedResult() || (result != null && result.isFailed()))) {
+      node.scheduler()
+          .addCallbacks(
+              validateReads(answer), _ -> finish(result, answer.timestamp()), this::abort);
+    } else {
+      finish(result, answer.timestamp());
+    }
+  }
+
+  /** Only a commit proves that the other participants held their locks while the decider ran. */
+  private CompletableFuture<?> validateReads(Executed deciderAnswer) {
+    LockedReadValidator reads = new LockedReadValidator(node.router(), id);
+    for (int index = 0; index < parts.size() - 1; index++) {
+      reads.addReads(parts.get(index).fragmentId(), votes.get(index).validity());
+    }
+    reads.addLastReads(decider.fragmentId(), deciderAnswer.validity());
+    return reads.validateNewReads();
   }
 
   private void onDecisionFailure(DatabaseException error) {

@@ -22,6 +22,7 @@ import io.lepanto.transaction.protocol.PrimaryRouter;
 import io.lepanto.transaction.protocol.ReadSet;
 import io.lepanto.transaction.protocol.ReadSet.ScanRead;
 import io.lepanto.transaction.protocol.Scheduler;
+import io.lepanto.transaction.protocol.TransactionErrors;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -55,6 +56,7 @@ final class OpenTransaction implements Transaction {
 
   private final long startNanos;
   private final boolean isLongRetry;
+  private final LockedReadValidator lockedReads;
 
   /** The fragments that have been sent an {@link Execute}, the most recent last. */
   private final SequencedSet<Integer> participantFragmentIds = new LinkedHashSet<>();
@@ -98,6 +100,7 @@ final class OpenTransaction implements Transaction {
     id = state.createTransactionId();
     startNanos = scheduler.getNanos();
     this.isLongRetry = isLongRetry;
+    lockedReads = new LockedReadValidator(node.router(), id);
   }
 
   /** Returns the next attempt of this transaction, which keeps its priority. */
@@ -141,7 +144,11 @@ final class OpenTransaction implements Transaction {
 
   @Override
   public CompletableFuture<List<ProcedureResult>> execute(List<ProcedureCall> calls) {
-    return runOperation(() -> executeCalls(calls));
+    return runOperation(
+        () ->
+            executeCalls(calls)
+                .exceptionallyCompose(this::validateError)
+                .thenCompose(results -> lockedReads.validateNewReads().thenApply(_ -> results)));
   }
 
   @Override
@@ -172,7 +179,10 @@ final class OpenTransaction implements Transaction {
             SequencedSet<Integer> fragmentIds = new LinkedHashSet<>(participantFragmentIds);
             fragmentIds.add(fragmentId);
             snapshotFuture =
-                snapshots.takePartialSnapshot(fragmentIds).thenApply(this::adoptPartialSnapshot);
+                snapshots
+                    .takePartialSnapshot(fragmentIds)
+                    .thenApply(this::adoptPartialSnapshot)
+                    .thenCompose(this::validateSnapshot);
           }
           return snapshotFuture.thenCompose(
               current -> addParticipants(List.of(fragmentId), current));
@@ -295,9 +305,27 @@ final class OpenTransaction implements Transaction {
 
   private CompletableFuture<Snapshot> ensureSnapshot() {
     if (snapshotFuture == null) {
-      snapshotFuture = snapshots.takeSnapshot().thenApply(this::adoptSnapshot);
+      snapshotFuture =
+          snapshots
+              .takeSnapshot()
+              .thenApply(this::adoptSnapshot)
+              .thenCompose(this::validateSnapshot);
     }
     return snapshotFuture;
+  }
+
+  private CompletableFuture<Snapshot> validateSnapshot(Snapshot adopted) {
+    return lockedReads.validateSnapshot(adopted).thenApply(_ -> adopted);
+  }
+
+  /** Fails with {@code failure}, or with 40001 if it may follow from an inconsistent state. */
+  private <T> CompletableFuture<T> validateError(Throwable failure) {
+    return endError == null
+            && TransactionErrors.mayDependOnReads(DatabaseException.fromThrowable(failure))
+        ? lockedReads
+            .validateUnknownReads()
+            .thenCompose(_ -> CompletableFuture.failedFuture(failure))
+        : CompletableFuture.failedFuture(failure);
   }
 
   private Snapshot adoptSnapshot(Snapshot adopted) {
@@ -360,7 +388,11 @@ final class OpenTransaction implements Transaction {
 
   private CompletableFuture<ProcedureResult> executeCall(ProcedureCall call) {
     return sendExecute(call.fragmentId(), call.request())
-        .thenApply(answer -> Objects.requireNonNull(answer.result()));
+        .thenApply(
+            answer -> {
+              lockedReads.addReads(call.fragmentId(), answer.validity());
+              return Objects.requireNonNull(answer.result());
+            });
   }
 
   private CompletableFuture<ProcedureResult> readCall(ProcedureCall call, Snapshot current) {

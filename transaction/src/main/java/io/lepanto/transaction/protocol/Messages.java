@@ -23,6 +23,8 @@ public final class Messages {
       new RequestType<>("transaction.execute", Execute.class, Executed.class, COMMIT);
   public static final RequestType<Read, ReadAnswer> READ =
       new RequestType<>("transaction.read", Read.class, ReadAnswer.class, COMMIT);
+  public static final RequestType<ConfirmLocks, LocksHeld> CONFIRM_LOCKS =
+      new RequestType<>("transaction.confirm", ConfirmLocks.class, LocksHeld.class, COMMIT);
   public static final RequestType<Resolve, Outcome> RESOLVE =
       new RequestType<>("transaction.resolve", Resolve.class, Outcome.class, COMMIT);
   public static final RequestType<CommitPrepared, Acknowledgement> COMMIT_PREPARED =
@@ -108,7 +110,24 @@ public final class Messages {
    *
    * @param timestamp of the prepare or commit, or {@link #NO_TIMESTAMP} if nothing was logged
    */
-  public record Executed(int nodeId, @Nullable ProcedureResult result, long timestamp) {}
+  public record Executed(
+      int nodeId, @Nullable ProcedureResult result, long timestamp, ValidityInterval validity) {}
+
+  /**
+   * The timestamps at which a participant's reads are the committed state, even if it loses its
+   * locks afterwards.
+   *
+   * @param fromTimestamp at least that of every version that the request has read
+   * @param untilTimestamp the fragment's applied clock, while the participant held all its locks
+   */
+  public record ValidityInterval(long fromTimestamp, long untilTimestamp) {}
+
+  /** Fails with 40001 unless the participant has all its locks, under a confirmed epoch. */
+  public record ConfirmLocks(int fragmentId, TransactionId transactionId)
+      implements FragmentRequest {}
+
+  /** The answer to {@link ConfirmLocks}, which extends a {@link ValidityInterval}. */
+  public record LocksHeld(long untilTimestamp) {}
 
   /**
    * Runs a read-only procedure without locks.

@@ -41,6 +41,14 @@ public final class TransactionErrors {
         : error;
   }
 
+  /** Returns whether {@code error} may follow from the rows that its transaction has read. */
+  public static boolean mayDependOnReads(DatabaseException error) {
+    return switch (error.getSqlState()) {
+      case SERIALIZATION_FAILURE, CANNOT_CONNECT_NOW, LOCK_NOT_AVAILABLE, DATA_CORRUPTED -> false;
+      default -> !isOutcomeUnknown(error);
+    };
+  }
+
   /** Returns whether a request that failed with {@code error} may still have had its effect. */
   public static boolean isOutcomeUnknown(DatabaseException error) {
     SqlState sqlState = error.getSqlState();

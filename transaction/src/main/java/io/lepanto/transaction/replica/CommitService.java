@@ -10,6 +10,7 @@ import io.lepanto.transaction.protocol.Messages.Execute;
 import io.lepanto.transaction.protocol.Messages.Executed;
 import io.lepanto.transaction.protocol.Messages.Outcome;
 import io.lepanto.transaction.protocol.Messages.Step;
+import io.lepanto.transaction.protocol.Messages.ValidityInterval;
 import io.lepanto.transaction.replica.FragmentState.Prepared;
 import io.lepanto.transaction.replica.OutcomeTable.Decision;
 import io.lepanto.transaction.replica.Participant.Phase;
@@ -59,8 +60,7 @@ final class CommitService {
         request.isFirst()
             ? participants.addParticipant(request.transactionId(), request.priority())
             : participants.getOpenParticipant(request.transactionId());
-    participant.priority = request.priority();
-    participant.snapshotTimestamp = request.snapshotTimestamp();
+    participant.beginRequest(request);
     Execution execution = new Execution(request, participant);
     execution.start();
     return execution.answer;
@@ -246,13 +246,15 @@ final class CommitService {
       }
     }
 
-    /** Nothing will be written, so its locks have served their purpose once it has read. */
+    /** Answers without writing. Unless the participant runs last, its gateway ends it. */
     private void finishWithoutRecord() {
-      participant.isFinished = true;
-      participants.releaseLocks(participant);
-      afterConfirmation(
+      participants.finishParticipant(
+          participant,
           () -> {
             sendAnswer(NO_TIMESTAMP);
+            if (!participant.runsLast || participant.isEnded()) {
+              return;
+            }
             if (participant.operations.isEmpty() && participant.stagedIds.isEmpty()) {
               participants.endParticipant(participant); // This spares the common case an exception.
             } else {
@@ -267,8 +269,11 @@ final class CommitService {
     }
 
     private void sendAnswer(long timestamp) {
+      long clock = term.state().getClock();
+      ValidityInterval validity =
+          new ValidityInterval(Math.min(participant.maxVersionTimestamp, clock), clock);
       participant.completeOperation(
-          answer, new Executed(term.node().getNodeId(), result, timestamp));
+          answer, new Executed(term.node().getNodeId(), result, timestamp, validity));
     }
   }
 }

@@ -273,6 +273,7 @@ final class LockingContext implements ProcedureContext {
     if (participant.dependency == null || participant.dependency.index() < record.index()) {
       participant.dependency = record;
     }
+    participant.maxVersionTimestamp = Long.MAX_VALUE;
     return WriteSets.getBufferedRows(writer.writes, span.tableId()).get(span.low());
   }
 
@@ -287,10 +288,11 @@ final class LockingContext implements ProcedureContext {
   private List<StoredRow> checkUnchanged(ReadResult result) {
     ReadResult.Rows rows = StoreReads.requireCached(result);
     long snapshotTimestamp = participant.snapshotTimestamp;
-    if (snapshotTimestamp != Messages.NO_TIMESTAMP
-        && Math.max(rows.lastChangeTimestamp(), store.getHorizon()) > snapshotTimestamp) {
+    long versionTimestamp = Math.max(rows.lastChangeTimestamp(), store.getHorizon());
+    if (snapshotTimestamp != Messages.NO_TIMESTAMP && versionTimestamp > snapshotTimestamp) {
       throw term.createConflict("concurrent update");
     }
+    participant.maxVersionTimestamp = Math.max(participant.maxVersionTimestamp, versionTimestamp);
     return rows.rows();
   }
 }

@@ -1,6 +1,7 @@
 package io.lepanto.transaction.replica;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.transaction.protocol.TransactionErrors;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -23,12 +24,7 @@ record LockingRunner(Term term, ParticipantTable participants) {
     } catch (RuntimeException failure) {
       // The error may describe what the run read, so a deposed primary must not report it.
       DatabaseException error = DatabaseException.fromThrowable(failure);
-      participant.isFinished = true;
-      participants.releaseLocks(participant);
-      participants.continueAfter(
-          participant,
-          participants.confirmReads(participant),
-          _ -> participants.abortParticipant(participant, error));
+      participants.finishParticipant(participant, () -> reportError(participant, error));
       return;
     }
     participants.withdrawLockRequest(participant);
@@ -44,6 +40,14 @@ record LockingRunner(Term term, ParticipantTable participants) {
   @FunctionalInterface
   interface Step {
     void runStep(LockingContext context, int stepIndex);
+  }
+
+  private void reportError(Participant participant, DatabaseException error) {
+    if (participant.runsLast || !TransactionErrors.mayDependOnReads(error)) {
+      participants.abortParticipant(participant, error);
+    } else {
+      participant.failOperations(error);
+    }
   }
 
   private void runSteps(Participant participant, int index, int count, Step step, Runnable next) {

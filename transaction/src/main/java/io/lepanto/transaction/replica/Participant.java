@@ -6,6 +6,8 @@ import io.lepanto.storage.WriteSet;
 import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.KeySpan;
 import io.lepanto.transaction.protocol.Messages;
+import io.lepanto.transaction.protocol.Messages.Execute;
+import io.lepanto.transaction.protocol.Messages.Step;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,8 +71,20 @@ final class Participant {
   /** The record by which this fragment decides its commit, and so fixes its timestamp. */
   @Nullable AppendedRecord decisionRecord;
 
-  /** Whether it only waits to send its last answer, and takes no further request. */
+  /** Whether it has failed or has nothing to commit, and takes no further request. */
   boolean isFinished;
+
+  /**
+   * Whether the transaction's other fragments have all answered before its current request. If not,
+   * it keeps its locks after a failure, so that the gateway can confirm them.
+   */
+  boolean runsLast;
+
+  /**
+   * At least the timestamp of every version that its current request has read. That of an unapplied
+   * commit is not assigned yet, and counts as {@code Long.MAX_VALUE}.
+   */
+  long maxVersionTimestamp;
 
   @Nullable Lock lockRequest;
 
@@ -132,6 +146,13 @@ final class Participant {
     return phase == Phase.ENDED;
   }
 
+  void beginRequest(Execute request) {
+    priority = request.priority();
+    snapshotTimestamp = request.snapshotTimestamp();
+    runsLast = request.step() instanceof Step.Commit || request.step() instanceof Step.Discard;
+    maxVersionTimestamp = 0;
+  }
+
   /** Returns a future for a request's result, to be passed to {@link #completeOperation}. */
   <T> CompletableFuture<T> beginOperation() {
     CompletableFuture<T> operation = new CompletableFuture<>();
@@ -143,5 +164,11 @@ final class Participant {
   <T> void completeOperation(CompletableFuture<T> operation, T result) {
     operations.remove(operation);
     operation.complete(result);
+  }
+
+  void failOperations(DatabaseException error) {
+    List<CompletableFuture<?>> failed = List.copyOf(operations);
+    operations.clear();
+    failed.forEach(operation -> operation.completeExceptionally(error));
   }
 }

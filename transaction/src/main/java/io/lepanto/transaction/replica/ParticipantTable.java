@@ -8,6 +8,7 @@ import io.lepanto.transaction.LockMode;
 import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.KeySpan;
 import io.lepanto.transaction.protocol.Messages;
+import io.lepanto.transaction.protocol.Messages.LocksHeld;
 import io.lepanto.transaction.protocol.ReadSet.ScanRead;
 import io.lepanto.transaction.protocol.Scheduler;
 import io.lepanto.transaction.protocol.TransactionErrors;
@@ -87,7 +88,7 @@ final class ParticipantTable {
   Participant getOpenParticipant(TransactionId id) {
     Participant participant = participants.get(id);
     if (participant == null || !participant.isAbortable() || participant.isFinished) {
-      throw term.createConflict("a conflicting transaction or a failover");
+      throw createLostLocksError();
     }
     return participant;
   }
@@ -167,6 +168,26 @@ final class ParticipantTable {
     return dependency == null
         ? term.log().confirmEpoch()
         : dependency.applied().thenCompose(_ -> term.log().confirmEpoch());
+  }
+
+  /** Closes a participant that will log nothing, and runs {@code next} once it may answer. */
+  void finishParticipant(Participant participant, Runnable next) {
+    participant.isFinished = true;
+    if (participant.runsLast) {
+      releaseLocks(participant);
+    } else {
+      withdrawLockRequest(participant);
+    }
+    continueAfter(participant, confirmReads(participant), _ -> next.run());
+  }
+
+  /** Answers {@link Messages.ConfirmLocks}. */
+  CompletableFuture<LocksHeld> confirmLocks(TransactionId id) {
+    if (!participants.containsKey(id)) {
+      throw createLostLocksError();
+    }
+    LocksHeld answer = new LocksHeld(term.state().getClock());
+    return term.log().confirmEpoch().thenApply(_ -> answer);
   }
 
   void withdrawLockRequest(Participant participant) {
@@ -265,7 +286,7 @@ final class ParticipantTable {
       term.log().appendRecord(new LogRecord.DiscardStaged(participant.stagedIds));
     }
     endParticipant(participant);
-    List.copyOf(participant.operations).forEach(future -> future.completeExceptionally(error));
+    participant.failOperations(error);
   }
 
   /** Releases everything that a participant holds, and wakes its waiters in a later task. */
@@ -297,6 +318,10 @@ final class ParticipantTable {
     for (Participant participant : List.copyOf(participants.values())) {
       abortParticipant(participant, participant.isAbortable() ? notPrimary : unknown);
     }
+  }
+
+  private DatabaseException createLostLocksError() {
+    return term.createConflict("a conflicting transaction or a failover");
   }
 
   private void wakeWaiters(Participant blocker) {

@@ -1,8 +1,10 @@
 package io.lepanto.transaction.replica;
 
 import io.lepanto.transaction.ProcedureHandler;
+import io.lepanto.transaction.protocol.Messages.ConfirmLocks;
 import io.lepanto.transaction.protocol.Messages.Execute;
 import io.lepanto.transaction.protocol.Messages.Executed;
+import io.lepanto.transaction.protocol.Messages.LocksHeld;
 import io.lepanto.transaction.protocol.Messages.Read;
 import io.lepanto.transaction.protocol.Messages.ReadAnswer;
 import io.lepanto.transaction.protocol.Messages.Step;
@@ -62,6 +64,11 @@ record Primary(
   CompletableFuture<ReadAnswer> executeRead(Read request) {
     demand.recordRead();
     return reads.executeRead(request);
+  }
+
+  CompletableFuture<LocksHeld> confirmLocks(ConfirmLocks request) {
+    supervisor.recordContact(request.transactionId());
+    return participants.confirmLocks(request.transactionId());
   }
 
   void endTerm() {

@@ -56,6 +56,7 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
   public void start() {
     registerHandler(Messages.EXECUTE, Primary::executeRequest);
     registerHandler(Messages.READ, Primary::executeRead);
+    registerHandler(Messages.CONFIRM_LOCKS, Primary::confirmLocks);
     registerHandler(
         Messages.RESOLVE,
         (primary, resolve) -> primary.commits().resolveCommit(resolve.commitId()));
