@@ -4,7 +4,8 @@ import java.util.List;
 
 /**
  * A consistent state of the cluster: exactly the transactions that commit at or below {@code
- * timestamp}. It includes everything that was acknowledged before it was taken.
+ * timestamp}. It includes everything that was acknowledged before it was requested, and nothing
+ * that began after it was taken.
  *
  * @param skippedFragmentIds the fragments that were unavailable; reading one gives 57P03
  * @param inDoubtWrites those whose decider was skipped. They may have been acknowledged above

@@ -1,32 +1,24 @@
 package io.lepanto.transaction.gateway;
 
-import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.EventLoop;
 import io.lepanto.transaction.Snapshot;
-import io.lepanto.transaction.Snapshot.PreparedWrite;
-import io.lepanto.transaction.protocol.Futures;
 import io.lepanto.transaction.protocol.Messages;
-import io.lepanto.transaction.protocol.Messages.GetTimestamp;
 import io.lepanto.transaction.protocol.Messages.Pin;
-import io.lepanto.transaction.protocol.Messages.TimestampReport;
 import io.lepanto.transaction.protocol.NodeContext;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes cluster snapshots for a gateway and keeps them pinned. Confined to the event loop.
  *
- * <p>A snapshot is the greatest timestamp that the available fragments report. Requests that arrive
- * during a round of reports share the next round; the current one may be stale for them.
+ * <p>A round is one {@link SnapshotAcquisition} on all fragments. Requests that arrive during a
+ * round share the next one; the current one may be stale for them.
  */
 final class SnapshotService {
   /** Replicas keep recent versions unasked, so a short query never sends a pin. */
@@ -70,32 +62,9 @@ final class SnapshotService {
     return round;
   }
 
-  /**
-   * Takes a snapshot that is current only for {@code fragmentIds}. A transaction that is prepared
-   * there may have been acknowledged, so its decider is asked too.
-   */
+  /** Takes a snapshot that is current only for {@code fragmentIds}. */
   CompletableFuture<Snapshot> takePartialSnapshot(Collection<Integer> fragmentIds) {
-    Map<Integer, Optional<TimestampReport>> reports = new TreeMap<>();
-    return collectReports(fragmentIds, reports)
-        .thenCompose(
-            _ ->
-                collectReports(
-                    reports.values().stream()
-                        .flatMap(Optional::stream)
-                        .flatMap(report -> report.preparedWrites().stream())
-                        .map(PreparedWrite::deciderFragmentId)
-                        .distinct()
-                        .toList(),
-                    reports))
-        .thenApply(
-            _ -> {
-              Optional<TimestampReport> unasked = Optional.of(new TimestampReport(0, List.of()));
-              List<Optional<TimestampReport>> allReports = new ArrayList<>();
-              for (int fragmentId = 0; fragmentId < node.environment().nodeCount(); fragmentId++) {
-                allReports.add(reports.getOrDefault(fragmentId, unasked));
-              }
-              return combineReports(allReports);
-            });
+    return new SnapshotAcquisition(node).acquireSnapshot(fragmentIds);
   }
 
   /** Keeps {@code snapshot} readable on the live view {@code nodeIds} until the result is run. */
@@ -116,24 +85,6 @@ final class SnapshotService {
                 schedulePartialPin(pin, nodeIds, isReleased);
               }
             });
-  }
-
-  /** Adds to {@code reports} those of {@code fragmentIds} that it lacks. */
-  private CompletableFuture<?> collectReports(
-      Collection<Integer> fragmentIds, Map<Integer, Optional<TimestampReport>> reports) {
-    List<CompletableFuture<Integer>> requests = new ArrayList<>();
-    for (int fragmentId : fragmentIds) {
-      if (!reports.containsKey(fragmentId)) {
-        requests.add(
-            requestReport(fragmentId)
-                .thenApply(
-                    report -> {
-                      reports.put(fragmentId, report);
-                      return fragmentId;
-                    }));
-      }
-    }
-    return Futures.collectAll(requests);
   }
 
   /** Keeps {@code snapshot} readable until a matching {@link #releaseSnapshot}. */
@@ -173,17 +124,14 @@ final class SnapshotService {
     if (round == null) {
       return;
     }
-    List<CompletableFuture<Optional<TimestampReport>>> reports = new ArrayList<>();
-    for (int fragmentId = 0; fragmentId < node.environment().nodeCount(); fragmentId++) {
-      reports.add(requestReport(fragmentId));
-    }
+    List<Integer> fragmentIds = IntStream.range(0, node.environment().nodeCount()).boxed().toList();
     CompletableFuture<Boolean> turnEnded = new CompletableFuture<>();
     EventLoop.Timer timer =
         node.scheduler().schedule(MAX_ROUND_WAIT, () -> turnEnded.complete(true));
     node.scheduler()
         .addCallbacks(
-            Futures.collectAll(reports),
-            all -> round.complete(combineReports(all)),
+            new SnapshotAcquisition(node).acquireSnapshot(fragmentIds),
+            round::complete,
             round::completeExceptionally);
     round.whenComplete((_, _) -> turnEnded.complete(true));
     turnEnded.thenRun(
@@ -191,38 +139,5 @@ final class SnapshotService {
           timer.cancel();
           startNextRound();
         });
-  }
-
-  /** Returns the fragment's report, or none if it is unavailable. */
-  private CompletableFuture<Optional<TimestampReport>> requestReport(int fragmentId) {
-    return node.router()
-        .sendIdempotent(Messages.GET_TIMESTAMP, new GetTimestamp(fragmentId))
-        .thenApply(Optional::of)
-        .exceptionally(
-            failure -> {
-              DatabaseException error = DatabaseException.fromThrowable(failure);
-              if (error.getSqlState() != SqlState.CANNOT_CONNECT_NOW) {
-                throw error;
-              }
-              return Optional.empty();
-            });
-  }
-
-  private static Snapshot combineReports(List<Optional<TimestampReport>> reports) {
-    long timestamp = 0;
-    List<Integer> skippedFragmentIds = new ArrayList<>();
-    List<PreparedWrite> inDoubtWrites = new ArrayList<>();
-    for (int fragmentId = 0; fragmentId < reports.size(); fragmentId++) {
-      TimestampReport report = reports.get(fragmentId).orElse(null);
-      if (report == null) {
-        skippedFragmentIds.add(fragmentId);
-      } else {
-        timestamp = Math.max(timestamp, report.timestamp());
-        inDoubtWrites.addAll(report.preparedWrites());
-      }
-    }
-    // If a prepared transaction has been acknowledged, its decider's report covers it.
-    inDoubtWrites.removeIf(write -> !skippedFragmentIds.contains(write.deciderFragmentId()));
-    return new Snapshot(timestamp, skippedFragmentIds, inDoubtWrites);
   }
 }

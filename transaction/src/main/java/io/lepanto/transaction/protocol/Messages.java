@@ -8,6 +8,7 @@ import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.Snapshot;
 import io.lepanto.transaction.Snapshot.PreparedWrite;
 import io.lepanto.transaction.TransactionId;
+import io.lepanto.transaction.protocol.HybridLogicalClock.Reading;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,8 @@ public final class Messages {
       new RequestType<>("transaction.abort", Abort.class, Acknowledgement.class, COMMIT);
   public static final RequestType<GetTimestamp, TimestampReport> GET_TIMESTAMP =
       new RequestType<>("transaction.timestamp", GetTimestamp.class, TimestampReport.class, COMMIT);
+  public static final RequestType<CloseTimestamp, Reading> CLOSE_TIMESTAMP =
+      new RequestType<>("transaction.close", CloseTimestamp.class, Reading.class, COMMIT);
   public static final RequestType<Barrier, BarrierPosition> BARRIER =
       new RequestType<>("transaction.barrier", Barrier.class, BarrierPosition.class, COMMIT);
   public static final RequestType<Push, PushResult> PUSH =
@@ -172,10 +175,15 @@ public final class Messages {
   public record Abort(int fragmentId, TransactionId transactionId) implements FragmentRequest {}
 
   /** Asks for a timestamp that covers every transaction acknowledged so far. */
-  public record GetTimestamp(int fragmentId) implements FragmentRequest {}
+  public record GetTimestamp(int fragmentId, long gatewayTimestamp) implements FragmentRequest {}
 
   /** The answer to {@link GetTimestamp}, with the writes that other fragments decide. */
-  public record TimestampReport(long timestamp, List<PreparedWrite> preparedWrites) {}
+  public record TimestampReport(
+      long timestamp, List<PreparedWrite> preparedWrites, Reading nodeClock) {}
+
+  /** Is answered once the fragment will never assign {@code timestamp} or a lower one. */
+  public record CloseTimestamp(int fragmentId, long timestamp, long gatewayTimestamp)
+      implements FragmentRequest {}
 
   /** Asks for the log position at which a fragment's state at {@code timestamp} is final. */
   public record Barrier(int fragmentId, long timestamp) implements FragmentRequest {}

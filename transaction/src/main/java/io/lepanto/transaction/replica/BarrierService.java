@@ -5,8 +5,12 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.transaction.Snapshot.PreparedWrite;
 import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.Futures;
+import io.lepanto.transaction.protocol.HybridLogicalClock;
+import io.lepanto.transaction.protocol.HybridLogicalClock.Reading;
 import io.lepanto.transaction.protocol.Messages;
 import io.lepanto.transaction.protocol.Messages.BarrierPosition;
+import io.lepanto.transaction.protocol.Messages.CloseTimestamp;
+import io.lepanto.transaction.protocol.Messages.GetTimestamp;
 import io.lepanto.transaction.protocol.Messages.Push;
 import io.lepanto.transaction.protocol.Messages.PushResult;
 import io.lepanto.transaction.protocol.Messages.TimestampReport;
@@ -24,6 +28,7 @@ final class BarrierService {
   private final Term term;
   private final FragmentState state;
   private final CommitService commits;
+  private final HybridLogicalClock nodeClock;
   private long advancingTimestamp;
   private CompletableFuture<?> advancement = CompletableFuture.allOf();
 
@@ -31,10 +36,13 @@ final class BarrierService {
     this.term = term;
     this.commits = commits;
     state = term.state();
+    nodeClock = term.node().clock();
+    nodeClock.recordStep(); // The previous primary's clock can no longer be checked.
   }
 
   /** Reports a timestamp that covers every commit that this fragment has decided or applied. */
-  CompletableFuture<TimestampReport> reportTimestamp() {
+  CompletableFuture<TimestampReport> reportTimestamp(GetTimestamp request) {
+    nodeClock.observeTimestamp(request.gatewayTimestamp());
     List<PreparedWrite> preparedWrites = new ArrayList<>();
     for (Prepared prepared : state.getPrepared()) {
       PreparedTransaction transaction = prepared.transaction();
@@ -44,8 +52,15 @@ final class BarrierService {
                 term.getFragmentId(), transaction.getId(), transaction.deciderFragmentId()));
       }
     }
-    TimestampReport report = new TimestampReport(state.getClock(), preparedWrites);
-    return term.log().confirmEpoch().thenApply(_ -> report);
+    long timestamp = state.getClock();
+    return term.log()
+        .confirmEpoch()
+        .thenApply(_ -> new TimestampReport(timestamp, preparedWrites, nodeClock.takeReading()));
+  }
+
+  CompletableFuture<Reading> closeTimestamp(CloseTimestamp request) {
+    nodeClock.observeTimestamp(request.gatewayTimestamp());
+    return advanceClock(request.timestamp()).thenApply(_ -> nodeClock.takeReading());
   }
 
   /** Makes the fragment's state at {@code timestamp} final. */
@@ -73,7 +88,7 @@ final class BarrierService {
 
   /** Completes once every later record of the fragment lies above {@code timestamp}. */
   CompletableFuture<?> advanceClock(long timestamp) {
-    term.node().clock().observeTimestamp(timestamp);
+    nodeClock.observeTimestamp(timestamp);
     if (state.getClock() >= timestamp) {
       return CompletableFuture.allOf();
     }

@@ -73,7 +73,10 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
           primary.commits().abortTransaction(abort.transactionId());
           return CompletableFuture.completedFuture(ACKNOWLEDGEMENT);
         });
-    registerHandler(Messages.GET_TIMESTAMP, (primary, _) -> primary.barriers().reportTimestamp());
+    registerHandler(
+        Messages.GET_TIMESTAMP, (primary, get) -> primary.barriers().reportTimestamp(get));
+    registerHandler(
+        Messages.CLOSE_TIMESTAMP, (primary, close) -> primary.barriers().closeTimestamp(close));
     registerHandler(
         Messages.BARRIER,
         (primary, barrier) -> primary.barriers().establishBarrier(barrier.timestamp()));

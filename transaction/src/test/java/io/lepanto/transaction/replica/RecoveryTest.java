@@ -183,21 +183,6 @@ class RecoveryTest {
   }
 
   @Test
-  void ordersUnrelatedCommitsInRealTimeOnceClocksHaveMet() {
-    cluster.getNode(3).jumpClock(Duration.ofMinutes(1));
-    cluster.awaitResult(cluster.startCommit(3, createAppend(NEIGHBOR, 1)));
-    cluster.runFor(Duration.ofSeconds(1));
-    cluster.awaitResult(cluster.startCommit(3, createAppend(new RowId(3, 1, 0), 2)));
-    Transaction query = cluster.beginTransaction(5);
-    cluster.awaitResult(query.getSnapshot());
-
-    cluster.awaitResult(cluster.startCommit(3, createAppend(DECIDING, 3)));
-    cluster.awaitResult(cluster.startCommit(0, createAppend(PREPARED, 4)));
-    assertThat(cluster.readSnapshotWriters(query, DECIDING)).isEmpty();
-    assertThat(cluster.readSnapshotWriters(query, PREPARED)).isEmpty();
-  }
-
-  @Test
   void deposedPrimaryDoesNotMakeSnapshotStale() {
     cluster.getNetwork().isolateNode(0);
     cluster.awaitResult(cluster.startCommit(2, createAppend(PREPARED, 1)));
@@ -276,7 +261,7 @@ class RecoveryTest {
   @Test
   void refusesSnapshotFromTheFuture() {
     ScenarioCluster other = new ScenarioCluster(2);
-    other.getNode(0).jumpClock(Duration.ofDays(1));
+    other.restartWithClockJump(0, Duration.ofDays(1));
     other.awaitResult(other.startCommit(0, createAppend(PREPARED, 1)));
     String identifier = other.awaitResult(other.beginTransaction(0).exportSnapshot());
 

@@ -89,6 +89,16 @@ final class ScenarioCluster {
     }
   }
 
+  /** A node reads its wall clock only at its start, so this is how its timestamps get skewed. */
+  void restartWithClockJump(int nodeId, Duration offset) {
+    getNode(nodeId).kill();
+    getNode(nodeId).jumpClock(offset);
+    restartNodes(nodeId);
+    while (getPrimaryNodeId(nodeId) != nodeId) {
+      runFor(Duration.ofMillis(100));
+    }
+  }
+
   void runFor(Duration duration) {
     cluster.getSimulation().runFor(duration);
   }
