@@ -4,11 +4,13 @@ import io.lepanto.transaction.replica.Ledger.Row;
 import io.lepanto.transaction.replica.Ledger.RowId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 
 /** What clients sent and received, and the check of that record against the final rows. */
@@ -25,6 +27,11 @@ final class History {
     final int number = entries.size();
     final Set<RowId> writtenRows = new LinkedHashSet<>();
     private final List<Row> reads = new ArrayList<>();
+    private final List<Row> snapshotReads = new ArrayList<>();
+
+    /** The numbers of the transactions that precede it in every serial order, and its own. */
+    private final BitSet ancestors = new BitSet();
+
     private final Set<Entry> successors = new LinkedHashSet<>();
     private final long startNanos = clock.getAsLong();
     private Status status = Status.ABORTED;
@@ -42,6 +49,11 @@ final class History {
       List<Integer> others = writers.subList(0, writers.size() - (showsOwnWrite ? 1 : 0));
       reads.add(new Row(row.id(), 0, others));
       others.forEach(writer -> entries.get(writer).recordKnown());
+    }
+
+    void recordSnapshotRead(Row row, boolean hasWritten) {
+      recordRead(row, hasWritten);
+      snapshotReads.add(reads.getLast());
     }
 
     void setStatus(Status newStatus) {
@@ -82,13 +94,64 @@ final class History {
   /** Checks the history, given the writers of every row that exists at the end. */
   void checkAgainst(Map<RowId, List<Integer>> finalWriters) {
     finalWriters.forEach(this::checkWriters);
+    List<Entry> uncommitted = new ArrayList<>();
     for (Entry entry : entries) {
       boolean isCommitted = checkOutcome(entry, finalWriters);
+      if (!isCommitted) {
+        uncommitted.add(entry);
+      }
       for (Row read : entry.reads) {
         checkRead(entry, isCommitted, read, finalWriters.getOrDefault(read.id(), List.of()));
       }
     }
     checkAcyclic();
+    uncommitted.forEach(entry -> checkOpacity(entry, finalWriters));
+    entries.forEach(entry -> checkCommitPoint(entry, finalWriters));
+  }
+
+  private void checkOpacity(Entry reader, Map<RowId, List<Integer>> finalWriters) {
+    checkPrefix(
+        Invariant.OPACITY,
+        reader,
+        reader.reads,
+        finalWriters,
+        (missed, seen) -> seen.ancestors.get(missed.number));
+  }
+
+  private void checkCommitPoint(Entry reader, Map<RowId, List<Integer>> finalWriters) {
+    checkPrefix(
+        Invariant.COMMIT_POINT,
+        reader,
+        reader.snapshotReads,
+        finalWriters,
+        (missed, seen) -> missed.knownNanos < seen.startNanos);
+  }
+
+  /** Checks that no writer that {@code reads} miss {@code precedes} one that they show. */
+  private void checkPrefix(
+      Invariant invariant,
+      Entry reader,
+      List<Row> reads,
+      Map<RowId, List<Integer>> finalWriters,
+      BiPredicate<Entry, Entry> precedes) {
+    Set<Integer> seenWriters = new LinkedHashSet<>();
+    Set<Integer> missedWriters = new LinkedHashSet<>();
+    for (Row read : reads) {
+      List<Integer> writers = finalWriters.getOrDefault(read.id(), List.of());
+      seenWriters.addAll(read.writers());
+      missedWriters.addAll(writers.subList(read.writers().size(), writers.size()));
+    }
+    for (int seen : seenWriters) {
+      for (int missed : missedWriters) {
+        invariant.check(
+            !precedes.test(entries.get(missed), entries.get(seen)),
+            "number=%d, seenWriter=%d, missedWriter=%d, reads=%s",
+            reader.number,
+            seen,
+            missed,
+            reads);
+      }
+    }
   }
 
   private void checkWriters(RowId id, List<Integer> writers) {
@@ -148,12 +211,15 @@ final class History {
     }
   }
 
-  /** Removes transactions in topological order; any that remain are in or behind a cycle. */
+  /** Collects ancestors in topological order; transactions that remain are in or behind a cycle. */
   private void checkAcyclic() {
     Deque<Entry> ready = new ArrayDeque<>();
     entries.stream().filter(entry -> entry.predecessorCount == 0).forEach(ready::add);
     while (!ready.isEmpty()) {
-      for (Entry successor : ready.remove().successors) {
+      Entry entry = ready.remove();
+      entry.ancestors.set(entry.number);
+      for (Entry successor : entry.successors) {
+        successor.ancestors.or(entry.ancestors);
         if (--successor.predecessorCount == 0) {
           ready.add(successor);
         }

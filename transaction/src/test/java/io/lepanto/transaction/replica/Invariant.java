@@ -14,6 +14,10 @@ enum Invariant {
   FRESHNESS,
   /** Committed transactions have no cycle of dependencies, phantoms included. */
   SERIALIZABILITY,
+  /** What an aborted transaction has read, its errors included, is a state of a serial order. */
+  OPACITY,
+  /** A snapshot that shows a commit shows all that were acknowledged or seen before that began. */
+  COMMIT_POINT,
   /** The balances in any snapshot sum to zero. */
   RUNNING_SUM,
   UNIQUE_KEYS,

@@ -19,6 +19,7 @@ import io.lepanto.transaction.ProcedureCall;
 import io.lepanto.transaction.ProcedureContext;
 import io.lepanto.transaction.ProcedureResult;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -118,6 +119,9 @@ final class Ledger {
     /** Inserts a row, and fails the procedure if it exists. */
     record Claim(RowId id, int writer, long amount) implements Operation {}
 
+    /** Throws 22012, with the rows that the procedure has read as its message. */
+    record RaiseError() implements Operation {}
+
     record DropTable() implements Operation {}
   }
 
@@ -133,6 +137,11 @@ final class Ledger {
 
   static List<Row> decodeRows(ProcedureResult result) {
     return RecordCodec.of(Response.class).read(new BinaryReader(result.response())).rows();
+  }
+
+  /** Returns the rows from which the error of an {@link Operation.RaiseError} followed. */
+  static List<Row> decodeRows(DatabaseException error) {
+    return decodeRows(new ProcedureResult(HexFormat.of().parseHex(error.getMessage()), true));
   }
 
   static ScanConstraint createConstraint(int generation) {
@@ -189,6 +198,10 @@ final class Ledger {
             isFailed = true;
           }
         }
+        case Operation.RaiseError _ ->
+            throw new DatabaseException(
+                SqlState.DIVISION_BY_ZERO,
+                HexFormat.of().formatHex(encodeRecord(Response.class, new Response(rows))));
         case Operation.DropTable _ -> context.dropTable(TABLE_ID);
       }
     }

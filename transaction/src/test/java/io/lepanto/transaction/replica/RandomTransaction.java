@@ -164,6 +164,9 @@ final class RandomTransaction {
       statements.add(() -> runRead(transaction));
     }
     Collections.shuffle(statements, random);
+    if (random.nextInt(10) == 0) {
+      statements.add(() -> runFailingRead(transaction));
+    }
     CompletableFuture<?> progress = CompletableFuture.allOf();
     for (Supplier<CompletableFuture<?>> statement : statements) {
       progress = progress.thenCompose(_ -> statement.get()).thenCompose(_ -> sleepBriefly());
@@ -182,10 +185,40 @@ final class RandomTransaction {
 
   private CompletableFuture<?> runRead(Transaction transaction) {
     return switch (random.nextInt(3)) {
-      case 0 -> transaction.execute(List.of(drawReadCall())).thenAccept(this::recordResults);
-      case 1 -> transaction.readSnapshot(List.of(drawReadCall())).thenAccept(this::recordResults);
+      case 0 -> runLockingRead(transaction);
+      case 1 ->
+          transaction
+              .readSnapshot(List.of(drawReadCall()))
+              .thenAccept(results -> recordSnapshotReads(Ledger.decodeRows(results.getFirst())));
       default -> scanFragment(transaction, drawFragmentId());
     };
+  }
+
+  /** Reads up to three fragments in one statement. */
+  private CompletableFuture<?> runLockingRead(Transaction transaction) {
+    List<ProcedureCall> calls =
+        IntStream.rangeClosed(0, random.nextInt(3))
+            .map(_ -> drawFragmentId())
+            .distinct()
+            .mapToObj(fragmentId -> Ledger.createCall(fragmentId, List.of(drawRead(fragmentId))))
+            .toList();
+    return transaction.execute(calls).thenAccept(this::recordResults);
+  }
+
+  /** Runs a statement whose error tells the client what it has read. */
+  private CompletableFuture<?> runFailingRead(Transaction transaction) {
+    int fragmentId = drawFragmentId();
+    List<Operation> operations = List.of(drawRead(fragmentId), new Operation.RaiseError());
+    return transaction
+        .execute(List.of(Ledger.createCall(fragmentId, operations)))
+        .exceptionally(
+            failure -> {
+              DatabaseException error = DatabaseException.fromThrowable(failure);
+              if (error.getSqlState() == SqlState.DIVISION_BY_ZERO) {
+                Ledger.decodeRows(error).forEach(this::recordRead);
+              }
+              throw error;
+            });
   }
 
   private CompletableFuture<?> runWrite(Transaction transaction, Write write) {
@@ -235,7 +268,7 @@ final class RandomTransaction {
         .thenApply(
             existingRows -> {
               List<Row> rows = Ledger.completeGeneration(fragmentId, generation, existingRows);
-              rows.forEach(this::recordRead);
+              recordSnapshotReads(rows);
               return rows;
             });
   }
@@ -300,6 +333,10 @@ final class RandomTransaction {
 
   private void recordRead(Row row) {
     entry.recordRead(row, finishedWrites.contains(row.id()));
+  }
+
+  private void recordSnapshotReads(List<Row> rows) {
+    rows.forEach(row -> entry.recordSnapshotRead(row, finishedWrites.contains(row.id())));
   }
 
   private CompletableFuture<Boolean> sleepBriefly() {

@@ -28,12 +28,14 @@ final class RandomWorkload {
   private static final int MAX_BURST_SIZE = 4;
   private static final int MAX_RUNNING_COUNT = 12;
   private static final Duration FIRST_BURST_INTERVAL = Duration.ofMillis(100);
+  private static final Duration CLOCK_JUMP_INTERVAL = Duration.ofMillis(30);
   private static final Set<SqlState> EXPECTED_ERRORS =
       EnumSet.of(
           SqlState.SERIALIZATION_FAILURE,
           SqlState.STATEMENT_COMPLETION_UNKNOWN,
           SqlState.CANNOT_CONNECT_NOW,
           SqlState.UNIQUE_VIOLATION,
+          SqlState.DIVISION_BY_ZERO,
           SqlState.QUERY_CANCELED,
           SqlState.SNAPSHOT_TOO_OLD,
           SqlState.DATA_CORRUPTED);
@@ -58,6 +60,9 @@ final class RandomWorkload {
     startNanos = simulation.getNanos();
     history = new History(simulation::getNanos);
     cluster.setStartListener(this::startClient);
+    if (random.nextBoolean()) {
+      jumpClocksRepeatedly();
+    }
   }
 
   /** Stops the clients of a healthy cluster, and checks every {@link Invariant}. */
@@ -86,6 +91,15 @@ final class RandomWorkload {
       cluster.waitUntilRecovered();
       return readFinalWriters();
     }
+  }
+
+  /** Jumps are of 1 ms to an hour, so each restarted node also begins with a wrong clock. */
+  private void jumpClocksRepeatedly() {
+    long maxMillis = 2L << random.nextInt(22);
+    simulation
+        .getNode(random.nextInt(cluster.getNodeCount()))
+        .jumpClock(Duration.ofMillis(random.nextLong(-maxMillis, maxMillis)));
+    simulation.schedule(CLOCK_JUMP_INTERVAL, this::jumpClocksRepeatedly);
   }
 
   private void startClient(Process process) {
