@@ -18,6 +18,7 @@ import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.Plan;
 import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.PlanTrees;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -258,7 +259,11 @@ final class PlanExecutor implements AutoCloseable {
 
   private DistributedRows executeLimit(PlanNode.Limit limit, Demand demand) {
     LimitBounds bounds = LimitBounds.evaluate(limit, task.getStatementContext());
-    long inputRowLimit = Limit.addOffset(bounds.offset(), bounds.count());
+    // Volatile bounds differ between the nodes, and only those of the gateway count.
+    long inputRowLimit =
+        PlanTrees.getExpressions(limit).stream().anyMatch(Expressions::isVolatile)
+            ? Limit.UNLIMITED
+            : Limit.addOffset(bounds.offset(), bounds.count());
     Demand inputDemand = new Demand(List.of(), null, demand.feedsClient());
     DistributedRows input =
         limit.input() instanceof PlanNode.Sort sort

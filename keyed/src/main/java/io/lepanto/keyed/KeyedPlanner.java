@@ -4,6 +4,7 @@ import io.lepanto.catalog.RelationVersion;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.operator.function.Casts;
 import io.lepanto.operator.function.FunctionRegistry;
+import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
@@ -68,9 +69,12 @@ final class KeyedPlanner {
   /** Returns null if the plan is not keyed. */
   @Nullable Program createProgram(List<RelationVersion> relations) {
     List<Program.Pipeline> pipelines = new ArrayList<>();
+    boolean hasVolatileInitPipeline = false;
     for (PlanNode node :
         Stream.concat(plan.initPlans().stream(), Stream.of(plan.root())).toList()) {
       isRoot = pipelines.size() == plan.initPlans().size();
+      hasVolatileInitPipeline =
+          isRoot && fragmentExpressions.stream().anyMatch(Expressions::isVolatile);
       steps = new ArrayList<>();
       if (!addNode(node)) {
         return null;
@@ -90,6 +94,7 @@ final class KeyedPlanner {
             parameters.stream().filter(index -> index < plan.parameterTypes().size()).toList(),
             input.getColumns().stream().filter(usedColumns::contains).toList(),
             functions.stream().anyMatch(FunctionRegistry::readsSettings),
+            hasVolatileInitPipeline,
             List.copyOf(pipelines.subList(0, pipelines.size() - 1)),
             pipelines.getLast());
     // Every copy of a replicated table must compute the same change from what it has.
@@ -343,7 +348,7 @@ final class KeyedPlanner {
   private boolean addLookup(
       JoinType type, PlanNode.Scan scan, List<Expression> conjuncts, @Nullable Column mark) {
     KeyAccess access = KeyAccess.find(scan, conjuncts);
-    if (access == null) {
+    if (access == null || hasWriteStep(scan.table())) {
       return false;
     }
     TableSchema schema = scan.table().schema();
@@ -363,6 +368,14 @@ final class KeyedPlanner {
         && addStep(
             new Program.Lookup(type, schema, scan.tableColumns(), access, mark, lockMode),
             access.listExpressions());
+  }
+
+  /** A procedure reads its own writes, which a subquery in RETURNING must not see. */
+  private boolean hasWriteStep(TableDescriptor table) {
+    return steps.stream()
+        .anyMatch(
+            step ->
+                step instanceof Program.Write(PlanNode.Write write) && write.table().equals(table));
   }
 
   private boolean addAggregate(PlanNode.Aggregate aggregate) {

@@ -48,7 +48,7 @@ public final class KeyedStatement {
         new Traits(
             writes.isEmpty() && !takesExclusiveLocks,
             program.writesReplicatedTable() || (!input.hasDistributionKey() && takesExclusiveLocks),
-            program.root().steps().stream().noneMatch(Program.AllRowsStep.class::isInstance),
+            program.isSplittable(),
             writes.stream().anyMatch(step -> !step.write().oldKey().isEmpty()));
   }
 

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param sentParameters the indexes of the bind parameters that the steps read
  * @param sentColumns the columns of the rows that the gateway sends
  * @param readsSettings whether the steps need {@link StatementContext#settings}
+ * @param hasVolatileInitPipeline whether two fragments could compute different init results
  */
 record Program(
     List<RelationVersion> relations,
@@ -32,6 +33,7 @@ record Program(
     List<Integer> sentParameters,
     List<Column> sentColumns,
     boolean readsSettings,
+    boolean hasVolatileInitPipeline,
     List<Pipeline> initPipelines,
     Pipeline root) {
 
@@ -48,6 +50,12 @@ record Program(
         .filter(type::isInstance)
         .map(type::cast)
         .toList();
+  }
+
+  /** Returns whether the result is the union of the results for each of the gateway's rows. */
+  boolean isSplittable() {
+    return !hasVolatileInitPipeline
+        && root.steps().stream().noneMatch(AllRowsStep.class::isInstance);
   }
 
   boolean writesReplicatedTable() {

@@ -12,6 +12,7 @@ final class ParsedStatement {
   private final @Nullable Statement syntax;
   private final List<DataType> declaredTypes;
   private volatile @Nullable CompiledQuery lastQuery;
+  private volatile @Nullable ParsedStatement typedVariant;
 
   /**
    * Creates a statement without a plan.
@@ -45,6 +46,24 @@ final class ParsedStatement {
       case Statement.Explain explain -> explain.statement();
       case null, default -> null;
     };
+  }
+
+  /**
+   * Returns this statement with the parameter types of its plan {@code query} declared, so that
+   * they stay the same when it is planned again after DDL.
+   */
+  ParsedStatement declareParameterTypes(CompiledQuery query) {
+    List<DataType> types = query.shape().parameterTypes();
+    if (types.equals(declaredTypes)) {
+      return this;
+    }
+    ParsedStatement variant = typedVariant;
+    if (variant == null || !variant.declaredTypes.equals(types)) {
+      variant = new ParsedStatement(text, syntax, types);
+      typedVariant = variant;
+    }
+    variant.setLastQuery(query);
+    return variant;
   }
 
   @Nullable CompiledQuery getLastQuery() {

@@ -82,7 +82,9 @@ final class StatementBinder {
                       query -> {
                         state.statements.addStatement(
                             parse.statementName(),
-                            new PreparedStatement(statement, describeShape(statement, query)));
+                            new PreparedStatement(
+                                query == null ? statement : statement.declareParameterTypes(query),
+                                describeShape(statement, query)));
                         state.responses.addResponse(Response.Signal.PARSE_COMPLETE);
                       });
             });

@@ -15,6 +15,14 @@ public record ScanConstraint(List<ColumnConstraint> columns) {
     columns = List.copyOf(columns);
   }
 
+  /**
+   * Returns the weaker constraint for rows that have only the first {@code columnCount} columns.
+   */
+  public ScanConstraint restrictToLeadingColumns(int columnCount) {
+    return new ScanConstraint(
+        columns.stream().filter(column -> column.columnIndex() < columnCount).toList());
+  }
+
   /** Tests the row whose scalar at each column index {@code row} returns. */
   public boolean allowsRow(IntFunction<@Nullable Object> row) {
     for (ColumnConstraint column : columns) {

@@ -49,6 +49,7 @@ public final class FunctionRegistry {
     DateTimeFields.define(definitions);
     DateTimeFunctions.define(definitions);
     ArrayFunctions.define(definitions);
+    FrameBoundFunctions.define(definitions);
     SystemFunctions.define(definitions);
     SignalFunctions.define(definitions);
     CatalogFunctions.define(definitions);

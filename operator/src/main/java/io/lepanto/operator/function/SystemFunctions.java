@@ -46,7 +46,7 @@ final class SystemFunctions {
     for (String type : List.of("int8", "text", "uuid")) {
       functions.define("lepanto_fragment(" + type + ") int4 stable", SystemFunctions::getFragment);
     }
-    functions.define("raise_error(text, text) bool volatile", SystemFunctions::raiseError);
+    functions.define("raise_error(text, text) bool stable", SystemFunctions::raiseError);
     functions.define("random() float8 volatile", _ -> ThreadLocalRandom.current().nextDouble());
     functions.define("gen_random_uuid() uuid volatile", _ -> RandomUuids.generateUuid());
     defineClocks(functions);
@@ -127,7 +127,9 @@ final class SystemFunctions {
     String code = call.getText(0);
     SqlState sqlState =
         Stream.of(SqlState.values())
-            .filter(state -> state.getCode().equals(code) && code.startsWith("2"))
+            .filter(
+                state ->
+                    state.getCode().equals(code) && (code.startsWith("2") || code.startsWith("0A")))
             .findFirst()
             .orElse(SqlState.INVALID_PARAMETER_VALUE);
     throw new DatabaseException(sqlState, call.getText(1));

@@ -199,7 +199,7 @@ final class WindowBlock {
       } else if (bound.kind() == WindowCall.BoundKind.UNBOUNDED_FOLLOWING) {
         bounds[target] = getPartitionEnd(row);
       } else if (unit == WindowCall.FrameUnit.RANGE && operand != null) {
-        bounds[target] = searchSortKey(operand, row, endShift);
+        bounds[target] = searchSortKey(operand, bound.kind(), row, endShift);
       } else {
         long offset = operand == null ? 0 : readOffset(operand, row, endShift);
         boolean isPreceding = bound.kind() == WindowCall.BoundKind.PRECEDING;
@@ -241,15 +241,25 @@ final class WindowBlock {
   }
 
   /** The shifted key of a NULL is NULL, so its bounds are those of its peers. */
-  private int searchSortKey(ColumnVector shiftedKeys, int row, int endShift) {
+  private int searchSortKey(
+      ColumnVector shiftedKeys, WindowCall.BoundKind kind, int row, int endShift) {
     SortColumn key = ordering.getFirst();
     ColumnVector sortKeys = rows.getColumn(key.columnIndex());
     int start = getPartitionStart(row);
     int low = start;
     int high = getPartitionEnd(row);
+    boolean hasOverflowed = shiftedKeys.isNull(row) && !sortKeys.isNull(row);
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (RowComparator.compareValues(key, sortKeys, middle, shiftedKeys, row) < endShift) {
+      boolean isBeforeBound;
+      if (hasOverflowed) {
+        isBeforeBound =
+            sortKeys.isNull(middle) ? key.nullsFirst() : kind == WindowCall.BoundKind.FOLLOWING;
+      } else {
+        isBeforeBound =
+            RowComparator.compareValues(key, sortKeys, middle, shiftedKeys, row) < endShift;
+      }
+      if (isBeforeBound) {
         low = middle + 1;
       } else {
         high = middle;

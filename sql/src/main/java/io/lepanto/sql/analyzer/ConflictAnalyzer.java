@@ -178,12 +178,39 @@ final class ConflictAnalyzer {
    * Returns whether a counter over the proposed rows with an equal key is 1, or the key is NULL.
    */
   private Expression addCounterTest(String functionName, Arbiter arbiter, List<Ordering> order) {
+    return acceptNullKeys(
+        arbiter, Expressions.createBigintEquality(addCounter(functionName, arbiter, order), 1));
+  }
+
+  /** Returns whether no later proposed row has an equal key. */
+  private Expression addLastRowTest(Arbiter arbiter) {
+    Expression number = new ColumnReference(addCounter("row_number", arbiter, sourceOrder));
+    Expression count = new ColumnReference(addCounter("count", arbiter, List.of()));
+    return acceptNullKeys(arbiter, new Comparison(ComparisonOperator.EQUAL, number, count));
+  }
+
+  private Column addCounter(String functionName, Arbiter arbiter, List<Ordering> order) {
     List<Expression> key = Expressions.selectReferences(proposedRow, arbiter.columns());
     plan =
         WindowPlanner.addCounter(context, plan, functionName, new WindowUse.Definition(key, order));
-    List<Expression> alternatives = new ArrayList<>(key.stream().map(IsNull::new).toList());
-    alternatives.add(Expressions.createBigintEquality(plan.getOutputs().getLast(), 1));
+    return plan.getOutputs().getLast();
+  }
+
+  private Expression acceptNullKeys(Arbiter arbiter, Expression test) {
+    List<Expression> alternatives = new ArrayList<>();
+    Expressions.selectReferences(proposedRow, arbiter.columns())
+        .forEach(value -> alternatives.add(new IsNull(value)));
+    alternatives.add(test);
     return Expressions.combineOperands(false, alternatives);
+  }
+
+  /** Returns a condition that is true if {@code isOnlyWrite} is, and otherwise fails. */
+  private Expression rejectSecondWrite(Expression isOnlyWrite) {
+    Expression failure =
+        functions.createFailure(
+            SqlState.CARDINALITY_VIOLATION,
+            "ON CONFLICT DO UPDATE command cannot affect row a second time");
+    return Expressions.createChoice(isOnlyWrite, Constant.TRUE, failure);
   }
 
   private void joinExistingRows(
@@ -201,13 +228,9 @@ final class ConflictAnalyzer {
 
   private PlanNode.Write planDoUpdate(
       DataStatement.OnConflict clause, Arbiter arbiter, String targetName) {
-    if (!isSingleRow) {
+    if (!isSingleRow && clause.where() == null) {
       Expression isFirst = addCounterTest("row_number", arbiter, List.of());
-      Expression failure =
-          functions.createFailure(
-              SqlState.CARDINALITY_VIOLATION,
-              "ON CONFLICT DO UPDATE command cannot affect row a second time");
-      plan = new PlanNode.Filter(plan, Expressions.createChoice(isFirst, Constant.TRUE, failure));
+      plan = new PlanNode.Filter(plan, rejectSecondWrite(isFirst));
     }
     PlanNode.Scan scan = context.createScan(table);
     oldRow = scan.columns();
@@ -224,7 +247,12 @@ final class ConflictAnalyzer {
       Expression condition =
           new ExpressionAnalyzer(updateScope.withClause(Clause.WHERE))
               .analyzeCondition(clause.where(), "WHERE");
-      plan = new PlanNode.Filter(plan, Expressions.createChoice(isNew, Constant.TRUE, condition));
+      Expression isWritten = Expressions.createChoice(isNew, Constant.TRUE, condition);
+      if (!isSingleRow) {
+        isWritten =
+            Expressions.createOptional(isWritten, rejectSecondWrite(addLastRowTest(arbiter)));
+      }
+      plan = new PlanNode.Filter(plan, isWritten);
     }
     List<Expression> newValues =
         IntStream.range(0, proposedRow.size())

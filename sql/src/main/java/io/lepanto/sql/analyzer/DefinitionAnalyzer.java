@@ -168,7 +168,7 @@ final class DefinitionAnalyzer {
     if (!create.hasData()) {
       return "CREATE TABLE AS";
     }
-    planLoad(table, plan);
+    planLoad(table, plan, Map.of());
     return "SELECT";
   }
 
@@ -195,10 +195,14 @@ final class DefinitionAnalyzer {
     return List.copyOf(columns.values());
   }
 
-  /** Fills the leading columns of {@code table} from {@code source}, and the rest with defaults. */
-  private void planLoad(TableDescriptor table, PlanNode source) {
+  /**
+   * Fills the leading columns of {@code table} from {@code source}, and the rest with {@code
+   * initialValues} or defaults.
+   */
+  private void planLoad(
+      TableDescriptor table, PlanNode source, Map<Integer, Expression> initialValues) {
     List<Column> sourceColumns = source.getOutputs();
-    Map<Integer, Expression> values = new HashMap<>();
+    Map<Integer, Expression> values = new HashMap<>(initialValues);
     for (int index = 0; index < sourceColumns.size(); index++) {
       if (!table.columns().get(index).isHidden()) {
         values.put(index, new ColumnReference(sourceColumns.get(index)));
@@ -315,9 +319,15 @@ final class DefinitionAnalyzer {
     checkKind(relation, false);
     TableDescriptor before = (TableDescriptor) relation;
     TableBuilder builder = new TableBuilder(context, before);
-    for (Alteration alteration : alter.alterations()) {
-      switch (alteration) {
-        case AddColumn add -> addColumn(builder, before, add);
+    List<Alteration> pending = new ArrayList<>(alter.alterations());
+    pending.sort(Comparator.comparingInt(DefinitionAnalyzer::getPassIndex));
+    for (int index = 0; index < pending.size(); index++) {
+      switch (pending.get(index)) {
+        case AddColumn add -> {
+          if (addColumn(builder, before, add)) {
+            add.constraints().forEach(constraint -> pending.add(new AddConstraint(constraint)));
+          }
+        }
         case DropColumn drop -> dropColumn(builder, before, drop);
         case AddConstraint add -> builder.addConstraint(add.constraint());
         case DropConstraint drop -> dropConstraint(builder, before, drop);
@@ -332,9 +342,20 @@ final class DefinitionAnalyzer {
     TableDescriptor after = builder.buildTable(idGenerator);
     addChange(before.name(), before, after);
     if (builder.needsNewStorage()) {
-      planLoad(after, context.createScan(before));
+      planLoad(after, context.createScan(before), builder.getInitialValues());
     }
     return "ALTER TABLE";
+  }
+
+  /** As in PostgreSQL, all removals come first, then the new columns, and then everything else. */
+  private static int getPassIndex(Alteration alteration) {
+    return switch (alteration) {
+      case DropColumn _, DropConstraint _ -> 0;
+      case AlterDefault change when change.defaultValue() == null -> 0;
+      case AlterNullability change when change.isNullable() -> 0;
+      case AddColumn _ -> 1;
+      default -> 2;
+    };
   }
 
   private static String describeColumn(Identifier column, Relation table) {
@@ -359,17 +380,18 @@ final class DefinitionAnalyzer {
     }
   }
 
-  private void addColumn(TableBuilder builder, Relation table, AddColumn add) {
+  /** Returns false if IF NOT EXISTS skips the column. */
+  private boolean addColumn(TableBuilder builder, Relation table, AddColumn add) {
     Identifier name = add.column().name();
     if (builder.findColumn(name.name()) >= 0) {
       skipOrFail(
           add.ifNotExists(),
           SqlState.DUPLICATE_COLUMN,
           describeColumn(name, table) + " already exists");
-      return;
+      return false;
     }
     builder.addColumn(add.column());
-    add.constraints().forEach(builder::addConstraint);
+    return true;
   }
 
   private void dropColumn(TableBuilder builder, Relation table, DropColumn drop) {

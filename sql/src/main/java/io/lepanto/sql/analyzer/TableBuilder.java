@@ -33,6 +33,7 @@ import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.Constant;
 import io.lepanto.sql.plan.KeyTypes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -61,6 +62,7 @@ final class TableBuilder {
   private final List<ColumnSchema> storedColumns = new ArrayList<>();
   private final List<CheckConstraint> checks = new ArrayList<>();
   private final Map<String, List<Integer>> uniqueKeys = new LinkedHashMap<>();
+  private final Map<Integer, Expression> initialValues = new HashMap<>();
   private String primaryKeyName = "";
   private List<Integer> primaryKey = List.of();
   private boolean isReplicated;
@@ -103,6 +105,11 @@ final class TableBuilder {
     return needsNewStorage;
   }
 
+  /** Returns what existing rows get in each added column, whatever its default has become since. */
+  Map<Integer, Expression> getInitialValues() {
+    return initialValues;
+  }
+
   void requestNewStorage() {
     needsNewStorage = true;
   }
@@ -130,6 +137,7 @@ final class TableBuilder {
         !needsNewStorage && value instanceof Constant constant ? constant.value() : null;
     needsNewStorage |=
         !(value instanceof Constant) || (missingValue == null && definition.isNotNull());
+    initialValues.put(columns.size(), value);
     addColumn(column, missingValue);
   }
 

@@ -59,7 +59,8 @@ public record Query(
   }
 
   /** An element of a {@code WITH} clause. */
-  public record CommonTable(Identifier name, List<Identifier> columns, Query query) {}
+  public record CommonTable(
+      Identifier name, List<Identifier> columns, boolean isMaterialized, Query query) {}
 
   /** An element of a {@code WINDOW} clause. */
   public record NamedWindow(Identifier name, WindowSpecification window) {}

@@ -15,6 +15,7 @@ import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.Aggregate;
 import io.lepanto.sql.plan.PlanNode.Join;
 import io.lepanto.sql.plan.PlanNode.Project;
+import io.lepanto.sql.plan.RowErrors;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -94,7 +95,7 @@ final class AggregatePushdown {
                     Expressions.usesOnly(value, inputColumns)
                         && (isPadded
                             ? value instanceof ColumnReference
-                            : PlanProperties.cannotFail(value)));
+                            : !RowErrors.canFail(value)));
     List<Expression> groupValues =
         aggregate.groupColumns().stream()
             .map(column -> Objects.requireNonNull(definitions.get(column)))

@@ -12,6 +12,7 @@ import io.lepanto.sql.plan.PlanNode.Expand;
 import io.lepanto.sql.plan.PlanNode.Filter;
 import io.lepanto.sql.plan.PlanNode.GatewayInput;
 import io.lepanto.sql.plan.PlanNode.Join;
+import io.lepanto.sql.plan.PlanNode.JoinKey;
 import io.lepanto.sql.plan.PlanNode.Limit;
 import io.lepanto.sql.plan.PlanNode.Project;
 import io.lepanto.sql.plan.PlanNode.Scan;
@@ -38,10 +39,12 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Removes the columns, aggregates and window calls that nothing reads. The input of an operator
- * that stores or exchanges rows, and the output of a join, are narrowed to exactly what is needed.
+ * Removes the columns, aggregates, window calls and outer joins that nothing reads. The input of an
+ * operator that stores or exchanges rows, and the output of a join, are narrowed to exactly what is
+ * needed.
  */
 final class ColumnPruner {
   /** For each WITH query, the indexes of the columns that some scan reads. */
@@ -77,7 +80,7 @@ final class ColumnPruner {
     List<Column> outputs = node.getOutputs();
     List<Integer> indexes =
         IntStream.range(0, outputs.size())
-            .filter(index -> required.contains(outputs.get(index)))
+            .filter(index -> required.contains(outputs.get(index)) || isVolatileOutput(node, index))
             .boxed()
             .toList();
     List<Column> columns = selectIndexes(outputs, indexes);
@@ -127,6 +130,12 @@ final class ColumnPruner {
                   .toList(),
               columns);
     };
+  }
+
+  /** A volatile function may be called for its side effect. */
+  private static boolean isVolatileOutput(PlanNode node, int index) {
+    return node instanceof Project project
+        && Expressions.isVolatile(project.expressions().get(index));
   }
 
   private PlanNode pruneExpressionInput(Unary node, Set<Column> passedThrough) {
@@ -186,7 +195,29 @@ final class ColumnPruner {
         pruneNarrowly(window.input(), inputs), window.partitionBy(), window.orderBy(), calls);
   }
 
+  /** Returns the input of which {@code join} emits each row exactly once, or null. */
+  private static @Nullable PlanNode findPreservedInput(Join join) {
+    return switch (join.type()) {
+      case SINGLE, MARK -> join.left();
+      case LEFT ->
+          PlanProperties.isUnique(join.keys().stream().map(JoinKey::right).toList(), join.right())
+              ? join.left()
+              : null;
+      case RIGHT ->
+          PlanProperties.isUnique(join.keys().stream().map(JoinKey::left).toList(), join.left())
+              ? join.right()
+              : null;
+      default -> null;
+    };
+  }
+
   private PlanNode pruneJoin(Join join, Set<Column> required) {
+    PlanNode preserved = findPreservedInput(join);
+    if (preserved != null
+        && Set.copyOf(preserved.getOutputs())
+            .containsAll(Plans.selectMatching(join.getOutputs(), required::contains))) {
+      return pruneNode(preserved, required);
+    }
     Set<Column> inputs = new HashSet<>(required);
     inputs.addAll(Expressions.listColumns(PlanTrees.getExpressions(join)));
     join.keys().forEach(key -> inputs.addAll(List.of(key.left(), key.right())));

@@ -14,29 +14,32 @@ import io.lepanto.sql.plan.PlanNode.Join;
 import io.lepanto.sql.plan.PlanNode.Project;
 import io.lepanto.sql.plan.PlanNode.Sort;
 import io.lepanto.sql.plan.PlanNode.With;
+import io.lepanto.sql.plan.RowErrors;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Prepares the join of a plan with one subquery that may use its columns. After a call of {@link
- * #decorrelatePlan} or {@link #decorrelateGroups}, the subquery's rows for a row of {@link
- * #getLeft} are those of {@link #getRight} that satisfy {@link #getConjuncts}.
+ * Prepares the join of a plan with one subquery that may use its columns. After its decorrelation,
+ * the subquery's rows for a row of {@link #getLeft} are those of {@link #getRight} that satisfy
+ * {@link #getConjuncts}.
  */
 final class CorrelatedJoin {
   private final PlanningContext context;
-  private final PlanNode outer;
-  private final List<Column> outerColumns;
+  private final Guard guard;
   private final List<Expression> conjuncts = new ArrayList<>();
+  private PlanNode outer;
+  private List<Column> outerColumns;
   private PlanNode right;
 
   /** The id under which the outer plan is materialized, if the subquery needs its domain. */
   private @Nullable Integer outerCteId;
 
-  CorrelatedJoin(PlanningContext context, PlanNode outer, PlanNode subquery) {
+  CorrelatedJoin(PlanningContext context, PlanNode outer, PlanNode subquery, Guard guard) {
     this.context = context;
+    this.guard = guard;
     this.outer = outer;
     right = subquery;
     outerColumns =
@@ -79,39 +82,73 @@ final class CorrelatedJoin {
     return completePlan(new Join(type, getLeft(), right, List.of(), condition, mark));
   }
 
+  /** Decorrelates a subquery that behaves as if it were evaluated for each outer row. */
   CorrelatedJoin decorrelatePlan() {
-    if (isCorrelated()) {
-      PlanNode pulledUp = pullUpConjuncts(right);
-      if (Collections.disjoint(Plans.findFreeColumns(pulledUp), outerColumns)
-          && Plans.listNodes(right).stream().noneMatch(Plans::isVolatile)) {
-        right = pulledUp;
-      } else {
-        conjuncts.clear();
-        useBoundPlan(createBinder().bindPlan(right));
-      }
+    if (!isCorrelated()) {
+      return this;
+    }
+    applyCorrelationFirst();
+    return removeCorrelation(getCorrelation().isVolatile(right));
+  }
+
+  /** Decorrelates an EXISTS conjunct. As in PostgreSQL, its FROM items are inputs of a join. */
+  CorrelatedJoin decorrelateSemiJoin() {
+    return isCorrelated()
+        ? removeCorrelation(getCorrelation().hasCorrelatedNode(right, Plans::isVolatile))
+        : this;
+  }
+
+  private Correlation getCorrelation() {
+    return new Correlation(context, outerColumns);
+  }
+
+  private void applyCorrelationFirst() {
+    right = Plans.rewriteBottomUp(right, getCorrelation()::applyCorrelationFirst);
+  }
+
+  private CorrelatedJoin removeCorrelation(boolean isVolatile) {
+    PlanNode pulledUp = pullUpConjuncts(right);
+    if (isVolatile || Plans.usesAny(pulledUp, outerColumns)) {
+      conjuncts.clear();
+      useBoundPlan(createBinder().bindPlan(right));
+    } else {
+      right = pulledUp;
+      conjuncts.replaceAll(conjunct -> guard.protectConjunct(conjunct, outerColumns));
     }
     return this;
   }
 
   /** Decorrelates an aggregate without GROUP BY, as {@link DomainBinder#bindGroups} describes. */
   CorrelatedJoin decorrelateGroups(Map<Column, Expression> results) {
+    applyCorrelationFirst();
     useBoundPlan(createBinder().bindGroups((Aggregate) right, results));
     return this;
   }
 
   private DomainBinder createBinder() {
-    return new DomainBinder(context, outerColumns, this::createDomain);
+    Map<Column, Expression> discriminators = new LinkedHashMap<>();
+    for (Expression value : getCorrelation().listDiscriminators(right)) {
+      discriminators.put(context.createColumn("discriminator", value.type()), value);
+    }
+    outer = Plans.appendColumns(outer, discriminators);
+    outerColumns = Plans.concatenate(outerColumns, discriminators.keySet());
+    Correlation correlation = getCorrelation();
+    return new DomainBinder(
+        correlation, correlation.hasCorrelatedNode(right, RowErrors::canFail), this::createDomain);
   }
 
   private PlanNode createDomain() {
     if (outerCteId == null) {
-      outerCteId = context.allocateId();
+      outerCteId = context.addOuterInput(outerColumns.getFirst());
     }
     List<Column> outputs = outer.getOutputs();
     List<Column> copies = context.copyColumns(outputs);
     List<Column> keys =
         outerColumns.stream().map(column -> copies.get(outputs.indexOf(column))).toList();
-    return new Aggregate(new CteScan(outerCteId, copies), keys, List.of());
+    List<Expression> conditions =
+        Plans.substituteAll(guard.listConjuncts(), Plans.createRenaming(outputs, copies));
+    return new Aggregate(
+        Plans.addFilter(new CteScan(outerCteId, copies), conditions), keys, List.of());
   }
 
   private void useBoundPlan(Bound bound) {
@@ -124,6 +161,10 @@ final class CorrelatedJoin {
 
   /** Moves the conjuncts that use outer columns out of the filters and joins atop {@code node}. */
   private PlanNode pullUpConjuncts(PlanNode node) {
+    if (RowErrors.canFail(node)
+        && node.getInputs().stream().anyMatch(input -> Plans.usesAny(input, outerColumns))) {
+      return node; // It would also meet the rows that the conjuncts remove.
+    }
     return switch (node) {
       case Sort sort -> pullUpConjuncts(sort.input());
       case Filter filter ->

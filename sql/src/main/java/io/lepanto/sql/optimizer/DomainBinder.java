@@ -1,5 +1,6 @@
 package io.lepanto.sql.optimizer;
 
+import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.plan.AggregateCall;
 import io.lepanto.sql.plan.Column;
@@ -15,6 +16,7 @@ import io.lepanto.sql.plan.Expression.Not;
 import io.lepanto.sql.plan.Expression.Or;
 import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.JoinType;
+import io.lepanto.sql.plan.OrderedPlan;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.Aggregate;
 import io.lepanto.sql.plan.PlanNode.CteScan;
@@ -55,27 +57,35 @@ final class DomainBinder {
   record Bound(PlanNode plan, List<Column> keys) {}
 
   private final PlanningContext context;
+  private final Correlation correlation;
   private final List<Column> outerColumns;
+  private final boolean requiresDomain;
   private final Supplier<PlanNode> domainFactory;
   private final Set<Integer> correlatedCteIds = new HashSet<>();
 
-  /** {@code domainFactory} yields the domain with new columns, in the order of the outer ones. */
-  DomainBinder(
-      PlanningContext context, List<Column> outerColumns, Supplier<PlanNode> domainFactory) {
-    this.context = context;
-    this.outerColumns = outerColumns;
+  /**
+   * Creates a binder for one subquery.
+   *
+   * @param requiresDomain whether the subquery must not be evaluated for values outside the domain
+   * @param domainFactory yields the domain with new columns, in the order of the outer ones
+   */
+  DomainBinder(Correlation correlation, boolean requiresDomain, Supplier<PlanNode> domainFactory) {
+    this.correlation = correlation;
+    this.requiresDomain = requiresDomain;
+    context = correlation.context();
+    outerColumns = correlation.outerColumns();
     this.domainFactory = domainFactory;
   }
 
   /** Returns whether {@code plan} must be evaluated anew for each value of the domain. */
   private boolean isCorrelated(PlanNode plan) {
-    return Plans.listNodes(plan).stream()
-        .anyMatch(
-            node ->
-                Plans.isVolatile(node)
-                    || (node instanceof CteScan scan && correlatedCteIds.contains(scan.cteId()))
-                    || PlanTrees.getExpressions(node).stream()
-                        .anyMatch(expression -> Expressions.usesAny(expression, outerColumns)));
+    return correlation.isVolatile(plan)
+        || Plans.listNodes(plan).stream()
+            .anyMatch(
+                node ->
+                    (node instanceof CteScan scan && correlatedCteIds.contains(scan.cteId()))
+                        || PlanTrees.getExpressions(node).stream()
+                            .anyMatch(expression -> Expressions.usesAny(expression, outerColumns)));
   }
 
   private List<Expression> bindExpressions(List<Expression> expressions, List<Column> keys) {
@@ -92,7 +102,13 @@ final class DomainBinder {
       case Filter filter ->
           bindFilter(filter.input(), Expressions.splitConjuncts(filter.condition()));
       case Sort sort -> bindPlan(sort.input());
-      case Aggregate aggregate -> bindAggregate(aggregate);
+      case Aggregate aggregate -> bindAggregate(RowOrders.orderCallsByInput(aggregate));
+      case Window window -> {
+        PlanNode ordered = RowOrders.breakTiesByInputOrder(window);
+        yield ordered instanceof Window top
+            ? bindRowWise(top, bindPlan(top.input()))
+            : bindPlan(ordered);
+      }
       case Limit limit -> bindLimit(limit);
       case Unary unary -> bindRowWise(unary, bindPlan(unary.input()));
       case Join join -> bindJoin(join);
@@ -120,7 +136,8 @@ final class DomainBinder {
         remaining.add(conjunct);
       }
     }
-    if (innerValues.size() < outerColumns.size()
+    if (requiresDomain
+        || innerValues.size() < outerColumns.size()
         || isCorrelated(input)
         || spansJoin(input, Expressions.listColumns(List.copyOf(innerValues.values())))) {
       Bound bound = bindPlan(input);
@@ -206,7 +223,8 @@ final class DomainBinder {
    * Binds an aggregate without GROUP BY, but omits the row of a key that has no input. After a left
    * join with the result, {@code results} defines the original outputs.
    */
-  Bound bindGroups(Aggregate aggregate, Map<Column, Expression> results) {
+  Bound bindGroups(Aggregate original, Map<Column, Expression> results) {
+    Aggregate aggregate = RowOrders.orderCallsByInput(original);
     Bound input = bindPlan(aggregate.input());
     List<AggregateCall> calls = new ArrayList<>();
     for (AggregateCall call : aggregate.aggregates()) {
@@ -219,12 +237,13 @@ final class DomainBinder {
   }
 
   private Bound bindLimit(Limit limit) {
-    Bound input = bindPlan(limit.input());
-    PlanNode numbered =
-        context.addRowNumber(
-            input.plan(),
-            input.keys(),
-            limit.input() instanceof Sort sort ? sort.keys() : List.of());
+    if (Plans.isVolatile(limit)) {
+      throw DatabaseException.createUnsupported(
+          "a volatile LIMIT or OFFSET in a correlated subquery");
+    }
+    OrderedPlan ordered = OrderedPlan.exposeKeys(limit.input());
+    Bound input = bindPlan(ordered.plan());
+    PlanNode numbered = context.addRowNumber(input.plan(), input.keys(), ordered.keys());
     Constant zero = new Constant(DataType.BIGINT, 0L);
     Expression rank = new ColumnReference(numbered.getOutputs().getLast());
     if (limit.offset() != null) {

@@ -19,8 +19,8 @@ record Equality(Expression left, Expression right, boolean nullsAreEqual) {
             instanceof Comparison(ComparisonOperator operator, Expression left, Expression right))
         || (operator != ComparisonOperator.EQUAL && operator != ComparisonOperator.NOT_DISTINCT)
         || Expressions.isVolatile(conjunct)
-        || Plans.isInvariant(left)
-        || Plans.isInvariant(right)) {
+        || Expressions.isInvariant(left)
+        || Expressions.isInvariant(right)) {
       return null;
     }
     Equality equality =

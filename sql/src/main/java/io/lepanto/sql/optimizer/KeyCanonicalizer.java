@@ -88,24 +88,13 @@ final class KeyCanonicalizer {
 
   private List<SortKey> defineSortKeys(List<SortKey> keys) {
     return keys.stream()
-        .map(
-            key ->
-                new SortKey(
-                    defineKey(new ColumnReference(key.column())),
-                    key.isDescending(),
-                    key.nullsFirst()))
+        .map(key -> key.withColumn(defineKey(new ColumnReference(key.column()))))
         .toList();
   }
 
   private AggregateCall rewriteCall(AggregateCall call) {
     checkComparable(call.function(), call.output());
-    return new AggregateCall(
-        call.output(),
-        call.function(),
-        call.arguments(),
-        call.isDistinct(),
-        call.filter(),
-        defineSortKeys(call.orderBy()));
+    return call.withOrderBy(defineSortKeys(call.orderBy()));
   }
 
   /**

@@ -48,8 +48,9 @@ public final class Optimizer {
   }
 
   private PlanNode optimizePlan(PlanningContext context, PlanNode original) {
-    PlanNode plan = PlanCleanup.removeSorts(original, true);
-    plan = new PredicatePushdown(simplifier).pushPredicates(plan);
+    PlanNode plan = RowOrders.removeSorts(original, true);
+    plan = new PredicatePushdown(context, simplifier).pushPredicates(plan);
+    plan = Plans.rewriteBottomUp(plan, PlanCleanup::inlineSingleScan);
     plan = Plans.rewriteBottomUp(plan, PlanCleanup::exploitUniqueKeys);
     plan =
         Plans.rewriteBottomUp(

@@ -10,17 +10,15 @@ import io.lepanto.sql.plan.ExpressionTrees;
 import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.PlanNode;
-import io.lepanto.sql.plan.PlanNode.Aggregate;
+import io.lepanto.sql.plan.PlanNode.CteScan;
 import io.lepanto.sql.plan.PlanNode.Filter;
 import io.lepanto.sql.plan.PlanNode.Join;
-import io.lepanto.sql.plan.PlanNode.Limit;
 import io.lepanto.sql.plan.PlanNode.Project;
-import io.lepanto.sql.plan.PlanNode.Sort;
+import io.lepanto.sql.plan.PlanNode.Unary;
 import io.lepanto.sql.plan.PlanNode.UnionAll;
 import io.lepanto.sql.plan.PlanNode.Values;
 import io.lepanto.sql.plan.PlanNode.Window;
 import io.lepanto.sql.plan.PlanNode.With;
-import io.lepanto.sql.plan.PlanTrees;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -32,30 +30,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Local rules that remove operators without changing the result. */
 final class PlanCleanup {
-  private static final Set<String> ORDER_SENSITIVE_AGGREGATES = Set.of("string_agg", "array_agg");
 
   private PlanCleanup() {}
 
-  /** Removes the sorts whose order nothing observes. */
-  static PlanNode removeSorts(PlanNode node, boolean isOrderObserved) {
-    if (node instanceof Sort sort && !isOrderObserved) {
-      return removeSorts(sort.input(), false);
+  /** Inlines a WITH query whose only purpose was to keep filters out of its definition. */
+  static PlanNode inlineSingleScan(PlanNode node) {
+    if (!(node instanceof With with)) {
+      return node;
     }
-    boolean observesInputOrder =
-        switch (node) {
-          case Filter _, Project _, With _ -> isOrderObserved;
-          case Limit _ -> true;
-          // SQL does not promise these two, but queries written for PostgreSQL rely on them.
-          case Window window -> window.partitionBy().isEmpty() && window.orderBy().isEmpty();
-          case Aggregate aggregate ->
-              aggregate.aggregates().stream()
-                  .anyMatch(
-                      call ->
-                          call.orderBy().isEmpty()
-                              && ORDER_SENSITIVE_AGGREGATES.contains(call.function().name()));
-          default -> false;
-        };
-    return PlanTrees.mapInputs(node, input -> removeSorts(input, observesInputOrder));
+    PlanNode source = with.body();
+    while (source instanceof Unary unary) {
+      source = unary.input();
+    }
+    if (!(source instanceof CteScan scan) || scan.cteId() != with.cteId()) {
+      return node;
+    }
+    PlanNode renamed =
+        new Project(
+            with.definition(),
+            scan.columns(),
+            Expressions.createReferences(with.definition().getOutputs()));
+    return Plans.rewriteBottomUp(with.body(), input -> input instanceof CteScan ? renamed : input);
   }
 
   /** Drops the work that only duplicates would need, if the keys of the inputs exclude them. */
@@ -120,7 +115,7 @@ final class PlanCleanup {
     return project;
   }
 
-  /** Returns whether inlining {@code definitions} computes none of them more than once. */
+  /** Returns whether inlining {@code definitions} repeats none and skips no volatile one. */
   private static boolean canInline(Project project, Map<Column, Expression> definitions) {
     Set<Column> computedColumns = new HashSet<>();
     Deque<Expression> pending = new ArrayDeque<>(project.expressions());
@@ -133,7 +128,11 @@ final class PlanCleanup {
         return false;
       }
     }
-    return true;
+    return definitions.entrySet().stream()
+        .allMatch(
+            entry ->
+                computedColumns.contains(entry.getKey())
+                    || !Expressions.isVolatile(entry.getValue()));
   }
 
   private static boolean isComputed(@Nullable Expression definition) {

@@ -1,6 +1,5 @@
 package io.lepanto.sql.optimizer;
 
-import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeKind;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
@@ -49,19 +48,6 @@ final class PlanProperties {
   /** Returns whether a NULL argument makes {@code call} NULL. Signatures do not declare that. */
   static boolean isStrict(Call call) {
     return call.function().isOperator() && !call.function().name().equals("||");
-  }
-
-  /** Returns whether {@code expression} is free of errors and side effects for every row. */
-  static boolean cannotFail(Expression expression) {
-    boolean isNumeric = expression.type().equals(DataType.NUMERIC);
-    boolean isSafeOperation =
-        switch (expression) {
-          case Call call -> isNumeric && List.of("+", "-", "*").contains(call.function().name());
-          case Cast cast -> isNumeric && EXACT_KINDS.contains(cast.operand().type().kind());
-          default -> ExpressionTrees.getSubquery(expression) == null;
-        };
-    return isSafeOperation
-        && ExpressionTrees.getOperands(expression).stream().allMatch(PlanProperties::cannotFail);
   }
 
   /** Returns whether {@code expression} is NULL whenever all of {@code columns} are. */

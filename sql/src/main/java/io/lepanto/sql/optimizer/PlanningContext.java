@@ -14,6 +14,7 @@ import io.lepanto.sql.plan.SortKey;
 import io.lepanto.sql.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ final class PlanningContext {
   private final Map<String, List<FunctionSignature>> signaturesByName;
   private final int parameterCount;
   private final List<PlanNode> initPlans = new ArrayList<>();
+  private final Map<Integer, Column> outerInputColumns = new HashMap<>();
   private int nextId;
   private int subqueryJoinCount;
 
@@ -67,6 +69,26 @@ final class PlanningContext {
     initPlans.add(plan);
     return new Parameter(
         parameterCount + initPlans.size() - 1, plan.getOutputs().getFirst().type());
+  }
+
+  /**
+   * Returns the id of a WITH query for the outer input of a correlated subquery. The scan that
+   * emits {@code column} is joined with the subquery, and all other scans compute its domain.
+   */
+  int addOuterInput(Column column) {
+    int cteId = allocateId();
+    outerInputColumns.put(cteId, column);
+    return cteId;
+  }
+
+  boolean isOuterInput(int cteId) {
+    return outerInputColumns.containsKey(cteId);
+  }
+
+  /** Returns whether {@code scan} is the one that {@link #addOuterInput} joins with a subquery. */
+  boolean isJoinedOuterScan(PlanNode.CteScan scan) {
+    Column column = outerInputColumns.get(scan.cteId());
+    return column != null && scan.columns().contains(column);
   }
 
   List<PlanNode> getInitPlans() {

@@ -20,6 +20,7 @@ import io.lepanto.sql.plan.PlanNode.Project;
 import io.lepanto.sql.plan.PlanTrees;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -153,9 +154,9 @@ final class Plans {
         && PlanTrees.getExpressions(node).stream().anyMatch(Expressions::isVolatile);
   }
 
-  /** Returns whether {@code expression} has one value throughout an execution of the plan. */
-  static boolean isInvariant(Expression expression) {
-    return Expressions.usesOnly(expression, List.of()) && !Expressions.isVolatile(expression);
+  /** Returns whether {@code plan} uses one of {@code outerColumns}. */
+  static boolean usesAny(PlanNode plan, Collection<Column> outerColumns) {
+    return !Collections.disjoint(findFreeColumns(plan), outerColumns);
   }
 
   static int countNodes(Expression expression) {
@@ -166,7 +167,7 @@ final class Plans {
    * Returns the value of {@code call} for an input without rows, given that it is otherwise NULL.
    */
   static Expression restoreEmptyResult(AggregateCall call, Expression value) {
-    return call.function().name().equals("count")
+    return List.of("count", "regr_count").contains(call.function().name())
         ? new Coalesce(List.of(value, new Constant(DataType.BIGINT, 0L)), DataType.BIGINT)
         : value;
   }

@@ -42,7 +42,7 @@ final class PredicateInference {
     List<Expression> operands = isRestriction ? ExpressionTrees.getOperands(conjunct) : List.of();
     return isRestriction
             && operands.getFirst() instanceof ColumnReference reference
-            && operands.stream().skip(1).allMatch(Plans::isInvariant)
+            && operands.stream().skip(1).allMatch(Expressions::isInvariant)
         ? reference.column()
         : null;
   }
@@ -103,7 +103,7 @@ final class PredicateInference {
   private static List<Expression> restrictToValues(Expression target, List<Expression> values) {
     if (values.isEmpty()
         || values.size() > MAX_INFERRED_LIST_SIZE
-        || !values.stream().allMatch(Plans::isInvariant)) {
+        || !values.stream().allMatch(Expressions::isInvariant)) {
       return List.of();
     }
     return List.of(

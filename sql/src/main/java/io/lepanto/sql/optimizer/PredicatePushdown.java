@@ -2,6 +2,7 @@ package io.lepanto.sql.optimizer;
 
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expression.And;
 import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression.Comparison;
 import io.lepanto.sql.plan.Expression.ComparisonOperator;
@@ -12,6 +13,7 @@ import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.Aggregate;
+import io.lepanto.sql.plan.PlanNode.CteScan;
 import io.lepanto.sql.plan.PlanNode.Expand;
 import io.lepanto.sql.plan.PlanNode.Filter;
 import io.lepanto.sql.plan.PlanNode.Join;
@@ -26,6 +28,7 @@ import io.lepanto.sql.plan.PlanNode.With;
 import io.lepanto.sql.plan.PlanTrees;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,9 +43,14 @@ import java.util.function.ToIntFunction;
  */
 final class PredicatePushdown {
 
+  private final PlanningContext context;
   private final ExpressionSimplifier simplifier;
 
-  PredicatePushdown(ExpressionSimplifier simplifier) {
+  /** The conjuncts that have reached the outer input of a subquery, by the id of its WITH query. */
+  private final Map<Integer, Filter> outerInputFilters = new HashMap<>();
+
+  PredicatePushdown(PlanningContext context, ExpressionSimplifier simplifier) {
+    this.context = context;
     this.simplifier = simplifier;
   }
 
@@ -83,11 +91,15 @@ final class PredicatePushdown {
       case Window window -> pushOnColumns(window, conjuncts, window.partitionBy());
       case Aggregate aggregate when !aggregate.groupColumns().isEmpty() ->
           pushOnColumns(aggregate, conjuncts, aggregate.groupColumns());
-      case With with ->
-          new With(
-              with.cteId(),
-              pushPredicates(with.definition()),
-              pushConjuncts(with.body(), conjuncts));
+      case With with -> pushIntoWith(with, conjuncts);
+      case CteScan scan when context.isJoinedOuterScan(scan) -> {
+        outerInputFilters.merge(
+            scan.cteId(),
+            new Filter(scan, Expressions.combineOperands(true, conjuncts)),
+            (first, second) ->
+                new Filter(scan, new And(List.of(first.condition(), second.condition()))));
+        yield scan;
+      }
       case UnionAll union ->
           PlanTrees.mapInputs(
               union,
@@ -102,6 +114,21 @@ final class PredicatePushdown {
               PlanTrees.mapInputs(node, this::pushPredicates),
               conjuncts.stream().distinct().toList());
     };
+  }
+
+  /**
+   * A filter on the outer rows of a subquery also narrows the domain for which that is evaluated.
+   */
+  private PlanNode pushIntoWith(With with, List<Expression> conjuncts) {
+    PlanNode body = pushConjuncts(with.body(), conjuncts);
+    Filter filter = outerInputFilters.remove(with.cteId());
+    List<Expression> forDefinition =
+        filter == null
+            ? List.of()
+            : Plans.substituteAll(
+                Expressions.splitConjuncts(filter.condition()),
+                Plans.createRenaming(filter.getOutputs(), with.definition().getOutputs()));
+    return new With(with.cteId(), pushConjuncts(with.definition(), forDefinition), body);
   }
 
   private static boolean isImpliedByTable(Expression conjunct, Scan scan) {

@@ -7,6 +7,7 @@ import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.Join;
 import io.lepanto.sql.plan.PlanNode.Project;
 import io.lepanto.sql.plan.PlanTrees;
+import io.lepanto.sql.plan.RowErrors;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +32,7 @@ final class SemiJoinPushdown {
             Expressions.listColumns(PlanTrees.getExpressions(semiJoin)),
             semiJoin.left().getOutputs()::contains);
     // The condition now also meets the rows that the inner joins remove.
-    boolean isSafe =
-        Expressions.splitConjuncts(semiJoin.condition()).stream()
-            .allMatch(PlanProperties::cannotFail);
+    boolean isSafe = !RowErrors.canFail(semiJoin);
     PlanNode leaf = findLeaf(semiJoin.left(), usedColumns, false);
     if (!isSafe
         || usedColumns.isEmpty()

@@ -32,11 +32,13 @@ import io.lepanto.sql.plan.PlanNode.Sort;
 import io.lepanto.sql.plan.PlanNode.UnionAll;
 import io.lepanto.sql.plan.PlanNode.Values;
 import io.lepanto.sql.plan.PlanNode.With;
+import io.lepanto.sql.plan.RowErrors;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,9 @@ import org.jspecify.annotations.Nullable;
 final class SubqueryAttacher {
   private final PlanningContext context;
   private PlanNode plan;
+
+  /** The rows that reach the expression that is being replaced. */
+  private Guard guard = Guard.ALL_ROWS;
 
   SubqueryAttacher(PlanningContext context, PlanNode input) {
     this.context = context;
@@ -59,10 +64,8 @@ final class SubqueryAttacher {
   /** Keeps the rows for which {@code conjunct} is true. */
   void applyConjunct(Expression conjunct) {
     switch (conjunct) {
-      case ExistsSubquery exists ->
-          plan = prepareExists(exists).createJoin(JoinType.SEMI, List.of(), null);
-      case Not(ExistsSubquery exists) ->
-          plan = prepareExists(exists).createJoin(JoinType.ANTI, List.of(), null);
+      case ExistsSubquery exists -> joinExists(exists, JoinType.SEMI);
+      case Not(ExistsSubquery exists) -> joinExists(exists, JoinType.ANTI);
       case AnySubquery any -> joinAny(any, JoinType.SEMI, null);
       case Not(AnySubquery any) when isTwoValued(any) -> joinAny(any, JoinType.ANTI, null);
       default -> {
@@ -75,7 +78,7 @@ final class SubqueryAttacher {
   /** Replaces the subqueries of a condition whose consumer treats NULL like false. */
   private Expression replaceInCondition(Expression condition) {
     return switch (condition) {
-      case And _, Or _ -> ExpressionTrees.mapOperands(condition, this::replaceInCondition);
+      case And _, Or _ -> replaceInOperands(condition, this::replaceInCondition);
       case AnySubquery any -> markMatches(any);
       default -> replaceSubqueries(condition);
     };
@@ -89,20 +92,79 @@ final class SubqueryAttacher {
       }
       case ExistsSubquery exists -> {
         Column mark = context.createColumn("exists", DataType.BOOLEAN);
-        plan = prepareExists(exists).createJoin(JoinType.MARK, List.of(), mark);
+        plan =
+            prepareJoin(stripForExistence(exists.query()))
+                .createJoin(JoinType.MARK, List.of(), mark);
         yield new ColumnReference(mark);
       }
       case AnySubquery any -> isTwoValued(any) ? markMatches(any) : markThreeValued(any);
-      default -> ExpressionTrees.mapOperands(expression, this::replaceSubqueries);
+      default -> replaceInOperands(expression, this::replaceSubqueries);
     };
   }
 
-  private CorrelatedJoin prepareJoin(PlanNode subquery) {
-    return new CorrelatedJoin(context, plan, subquery).decorrelatePlan();
+  /** Applies {@code replacer} to each operand, under the guard of the rows that reach it. */
+  private Expression replaceInOperands(Expression parent, UnaryOperator<Expression> replacer) {
+    if (!Guard.isShortCircuit(parent) || !hasFailingSubquery(parent)) {
+      return ExpressionTrees.mapOperands(parent, replacer);
+    }
+    Guard parentGuard = guard;
+    List<Expression> operands = new ArrayList<>();
+    return ExpressionTrees.mapOperands(
+        parent,
+        operand -> {
+          boolean isVolatile = Expressions.isVolatile(operand);
+          guard =
+              isVolatile || hasFailingSubquery(operand)
+                  ? new Guard(
+                      computeOnce(parentGuard.narrowToOperand(parent, operands).condition()))
+                  : Guard.ALL_ROWS;
+          Expression replaced = replacer.apply(operand);
+          // The guards of later operands repeat this one.
+          operands.add(isVolatile ? computeOnce(guard.protectValue(replaced)) : replaced);
+          guard = parentGuard;
+          return operands.getLast();
+        });
   }
 
-  private CorrelatedJoin prepareExists(ExistsSubquery exists) {
-    return prepareJoin(stripForExistence(exists.query()));
+  private static boolean hasFailingSubquery(Expression expression) {
+    PlanNode query = ExpressionTrees.getSubquery(expression);
+    if (query == null) {
+      return ExpressionTrees.getOperands(expression).stream()
+          .anyMatch(SubqueryAttacher::hasFailingSubquery);
+    }
+    return (expression instanceof ScalarSubquery && !hasExactlyOneRow(query))
+        || (expression instanceof AnySubquery any && RowErrors.canFail(any.condition()))
+        || Plans.listNodes(query).stream().anyMatch(RowErrors::canFail);
+  }
+
+  /** Adds {@code value} to the plan as a column, unless it needs no computation. */
+  private Expression computeOnce(Expression value) {
+    if (value instanceof Constant || value instanceof ColumnReference) {
+      return value;
+    }
+    Column column = context.createColumn("operand", value.type());
+    plan = Plans.appendColumns(plan, Map.of(column, value));
+    return new ColumnReference(column);
+  }
+
+  private CorrelatedJoin prepareJoin(PlanNode subquery) {
+    return new CorrelatedJoin(context, plan, subquery, guard).decorrelatePlan();
+  }
+
+  private void joinExists(ExistsSubquery exists, JoinType type) {
+    plan =
+        new CorrelatedJoin(context, plan, stripForExistence(exists.query()), guard)
+            .decorrelateSemiJoin()
+            .createJoin(type, List.of(), null);
+  }
+
+  private Expression prepareCondition(AnySubquery any) {
+    List<Expression> conjuncts = Expressions.splitConjuncts(replaceSubqueries(any.condition()));
+    return Expressions.combineOperands(
+        true,
+        conjuncts.stream()
+            .map(conjunct -> guard.protectConjunct(conjunct, plan.getOutputs()))
+            .toList());
   }
 
   /** Removes the operators atop {@code query} that do not affect whether it has a row. */
@@ -117,7 +179,7 @@ final class SubqueryAttacher {
   }
 
   private void joinAny(AnySubquery any, JoinType type, @Nullable Column mark) {
-    Expression condition = replaceSubqueries(any.condition());
+    Expression condition = prepareCondition(any);
     plan = prepareJoin(any.query()).createJoin(type, List.of(condition), mark);
   }
 
@@ -137,7 +199,7 @@ final class SubqueryAttacher {
 
   /** Reads the subquery twice: for a true condition, and for one that is NULL. */
   private Expression markThreeValued(AnySubquery any) {
-    Expression condition = replaceSubqueries(any.condition());
+    Expression condition = prepareCondition(any);
     CorrelatedJoin join = prepareJoin(any.query());
     int cteId = context.allocateId();
     Column hasMatch = context.createColumn("has_match", DataType.BOOLEAN);
@@ -194,19 +256,30 @@ final class SubqueryAttacher {
 
   /** Adds the columns of the subquery's only row, or NULLs if it has none. */
   private void attachScalar(PlanNode query) {
-    if (hasExactlyOneRow(query)) {
+    Correlation correlation = new Correlation(context, plan.getOutputs());
+    PlanNode source = query;
+    while (source instanceof Project project && isCorrelated(project)) {
+      source = project.input();
+    }
+    if (isCorrelated(query) && correlation.isVolatile(source)) {
+      plan = prepareJoin(query).createJoin(JoinType.SINGLE, guard.listConjuncts(), null);
+    } else if (hasExactlyOneRow(query)) {
       attachRows(query);
     } else {
       attachOptionalRow(query, context.createColumn("has_row", DataType.BOOLEAN));
     }
   }
 
+  private boolean isCorrelated(PlanNode query) {
+    return Plans.usesAny(query, plan.getOutputs());
+  }
+
   /** Evaluates the subquery's projections after the join, so that unmatched rows cannot fail. */
   private void attachOptionalRow(PlanNode query, Column hasRow) {
-    if (!(query instanceof Project project)) {
+    if (!(query instanceof Project project) || (Plans.isVolatile(query) && !isCorrelated(query))) {
       plan =
           prepareJoin(Plans.appendColumns(query, Map.of(hasRow, Constant.TRUE)))
-              .createJoin(JoinType.SINGLE, List.of(), null);
+              .createJoin(JoinType.SINGLE, guard.listConjuncts(), null);
       return;
     }
     attachOptionalRow(project.input(), hasRow);
@@ -246,10 +319,12 @@ final class SubqueryAttacher {
    */
   void attachRows(PlanNode query) {
     Map<Column, Expression> definitions = new LinkedHashMap<>();
-    CorrelatedJoin join = new CorrelatedJoin(context, plan, query);
+    CorrelatedJoin join = new CorrelatedJoin(context, plan, query, guard);
+    boolean isGuardedProjection =
+        guard.isConditional() && query instanceof Project && !Plans.isVolatile(query);
     if (query instanceof Values values) {
       definitions.putAll(Plans.zipColumns(values.columns(), values.rows().getFirst()));
-    } else if (!join.isCorrelated()) {
+    } else if (!join.isCorrelated() && !isGuardedProjection) {
       plan = join.createJoin(JoinType.INNER, List.of(), null);
     } else if (query instanceof Project project) {
       attachRows(project.input());
@@ -262,6 +337,7 @@ final class SubqueryAttacher {
     } else {
       plan = join.decorrelateGroups(definitions).createJoin(JoinType.LEFT, List.of(), null);
     }
+    definitions.replaceAll((_, value) -> guard.protectValue(value));
     plan = Plans.appendColumns(plan, definitions);
   }
 

@@ -12,6 +12,7 @@ import io.lepanto.sql.plan.Expression.ScalarSubquery;
 import io.lepanto.sql.plan.ExpressionTrees;
 import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.JoinType;
+import io.lepanto.sql.plan.OrderedPlan;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.CteScan;
 import io.lepanto.sql.plan.PlanNode.Filter;
@@ -42,7 +43,7 @@ final class SubqueryRemoval {
   /** Returns an equivalent plan with the same outputs. */
   PlanNode removeSubqueries(PlanNode plan) {
     return Plans.rewriteBottomUp(
-        Plans.rewriteBottomUp(plan, SubqueryRemoval::filterBeforeLateralJoin),
+        Plans.rewriteBottomUp(plan, node -> RowOrders.rewriteNode(filterBeforeLateralJoin(node))),
         node ->
             Plans.selectColumns(
                 rewriteNode(PlanTrees.mapExpressions(node, this::extractInitPlans)),
@@ -53,7 +54,7 @@ final class SubqueryRemoval {
   private static PlanNode filterBeforeLateralJoin(PlanNode node) {
     if (!(node instanceof Filter(Join join, Expression condition))
         || (join.type() != JoinType.INNER && join.type() != JoinType.LEFT)
-        || Collections.disjoint(Plans.findFreeColumns(join.right()), join.left().getOutputs())) {
+        || !Plans.usesAny(join.right(), join.left().getOutputs())) {
       return node;
     }
     Map<Boolean, List<Expression>> conjuncts =
@@ -61,7 +62,7 @@ final class SubqueryRemoval {
             .collect(
                 Collectors.partitioningBy(
                     conjunct ->
-                        !hasSubquery(conjunct)
+                        !Expressions.hasSubquery(conjunct)
                             && PredicateInference.isEvaluableOn(
                                 conjunct, join.left().getOutputs())));
     PlanNode left =
@@ -109,11 +110,6 @@ final class SubqueryRemoval {
     return Plans.findFreeColumns(query).isEmpty();
   }
 
-  private static boolean hasSubquery(Expression expression) {
-    return ExpressionTrees.getSubquery(expression) != null
-        || ExpressionTrees.getOperands(expression).stream().anyMatch(SubqueryRemoval::hasSubquery);
-  }
-
   private PlanNode rewriteNode(PlanNode node) {
     if (node instanceof SetOperation operation) {
       return new SetOperationLowering(context).lowerOperation(operation);
@@ -121,17 +117,19 @@ final class SubqueryRemoval {
     if (node instanceof Join join && join.type() != JoinType.LATERAL) {
       return rewriteJoin(join);
     }
-    if (PlanTrees.getExpressions(node).stream().noneMatch(SubqueryRemoval::hasSubquery)) {
+    if (PlanTrees.getExpressions(node).stream().noneMatch(Expressions::hasSubquery)) {
       return node;
     }
+    OrderedPlan input = OrderedPlan.exposeKeys(node.getInputs().getFirst());
     return switch (node) {
       case Filter filter ->
-          applyConjuncts(filter.input(), Expressions.splitConjuncts(filter.condition()));
+          input.restoreOrder(
+              applyConjuncts(input.plan(), Expressions.splitConjuncts(filter.condition())));
       case Project project -> {
-        SubqueryAttacher attacher = new SubqueryAttacher(context, project.input());
+        SubqueryAttacher attacher = new SubqueryAttacher(context, input.plan());
         List<Expression> expressions =
             project.expressions().stream().map(attacher::replaceSubqueries).toList();
-        yield new Project(attacher.getPlan(), project.columns(), expressions);
+        yield new Project(input.restoreOrder(attacher.getPlan()), project.columns(), expressions);
       }
       default ->
           throw DatabaseException.createUnsupported(
@@ -145,15 +143,16 @@ final class SubqueryRemoval {
         new SubqueryAttacher(
             context,
             Plans.addFilter(
-                input, Plans.selectMatching(conjuncts, conjunct -> !hasSubquery(conjunct))));
-    conjuncts.stream().filter(SubqueryRemoval::hasSubquery).forEach(attacher::applyConjunct);
+                input,
+                Plans.selectMatching(conjuncts, conjunct -> !Expressions.hasSubquery(conjunct))));
+    conjuncts.stream().filter(Expressions::hasSubquery).forEach(attacher::applyConjunct);
     return attacher.getPlan();
   }
 
   private PlanNode rewriteJoin(Join join) {
     List<Expression> conjuncts = Expressions.splitConjuncts(join.condition());
-    CorrelatedJoin lateral = new CorrelatedJoin(context, join.left(), join.right());
-    if (!lateral.isCorrelated() && conjuncts.stream().noneMatch(SubqueryRemoval::hasSubquery)) {
+    CorrelatedJoin lateral = new CorrelatedJoin(context, join.left(), join.right(), Guard.ALL_ROWS);
+    if (!lateral.isCorrelated() && conjuncts.stream().noneMatch(Expressions::hasSubquery)) {
       return join;
     }
     boolean isInner = join.type() == JoinType.INNER;

@@ -63,13 +63,12 @@ final class QueryParser {
     Identifier name = tokens.readIdentifier();
     List<Identifier> columns = tokens.readOptionalIdentifierList();
     tokens.expectTokens("as");
-    if (!tokens.acceptTokens("not", "materialized")) {
-      tokens.acceptTokens("materialized"); // Neither planner hint changes the result.
-    }
+    boolean isMaterialized =
+        !tokens.acceptTokens("not", "materialized") && tokens.acceptTokens("materialized");
     tokens.refuseFeature(
         WRITE_KEYWORDS.contains(tokens.peekToken(1).getBareText()),
         "a data-modifying statement in WITH");
-    return new CommonTable(name, columns, parseParenthesizedQuery());
+    return new CommonTable(name, columns, isMaterialized, parseParenthesizedQuery());
   }
 
   /** Parses the rest of a query. Its clauses merge with those of a parenthesized operand. */

@@ -39,11 +39,20 @@ public record AggregateCall(
         arguments.stream().map(mapper).toList(),
         isDistinct,
         filter == null ? null : mapper.apply(filter),
-        orderBy.stream()
-            .map(
-                key ->
-                    new SortKey(mapper.apply(key.column()), key.isDescending(), key.nullsFirst()))
-            .toList());
+        orderBy.stream().map(key -> key.withColumn(mapper.apply(key.column()))).toList());
+  }
+
+  /** Returns whether the result depends on the order of the input rows. */
+  public boolean observesInputOrder() {
+    return orderBy.isEmpty() && isOrderSensitive(function);
+  }
+
+  public static boolean isOrderSensitive(FunctionSignature function) {
+    return function.name().endsWith("_agg");
+  }
+
+  public AggregateCall withOrderBy(List<SortKey> newOrderBy) {
+    return new AggregateCall(output, function, arguments, isDistinct, filter, newOrderBy);
   }
 
   public AggregateCall withOutput(Column newOutput) {

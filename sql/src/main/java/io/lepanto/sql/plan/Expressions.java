@@ -104,6 +104,16 @@ public final class Expressions {
         || ExpressionTrees.getOperands(expression).stream().anyMatch(Expressions::isVolatile);
   }
 
+  /** Returns whether {@code expression} has one value throughout an execution of the plan. */
+  public static boolean isInvariant(Expression expression) {
+    return usesOnly(expression, List.of()) && !isVolatile(expression);
+  }
+
+  public static boolean hasSubquery(Expression expression) {
+    return ExpressionTrees.getSubquery(expression) != null
+        || ExpressionTrees.getOperands(expression).stream().anyMatch(Expressions::hasSubquery);
+  }
+
   private static void addColumns(Expression expression, Set<Column> columns) {
     if (expression instanceof ColumnReference reference) {
       columns.add(reference.column());

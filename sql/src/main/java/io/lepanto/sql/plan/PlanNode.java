@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A relational operator. Plans do not say where rows are: the executor tracks that and adds the
- * exchanges. Row order survives only from a {@link Sort} through {@link Filter}, {@link Project}
- * and {@link Limit}.
+ * exchanges. Row order survives only from a {@link Sort} through {@link Filter}, {@link Project},
+ * {@link Limit} and a LATERAL join.
  */
 public sealed interface PlanNode {
   /** Returns the output columns, in the order in which batches hold them. */
@@ -79,7 +79,7 @@ public sealed interface PlanNode {
   /** The rows of the enclosing {@link With} that has this id, with columns by position. */
   record CteScan(int cteId, List<Column> columns) implements Leaf {}
 
-  /** Evaluates {@code definition} once, for a {@code body} that reads it several times. */
+  /** Evaluates {@code definition} once, however often {@code body} reads it. */
   record With(int cteId, PlanNode definition, PlanNode body) implements PlanNode {
     @Override
     public List<Column> getOutputs() {

@@ -36,7 +36,7 @@ public record WindowCall(
    * One end of a frame.
    *
    * @param operand for PRECEDING and FOLLOWING: with ROWS and GROUPS the bigint offset, and with
-   *     RANGE the sort key after the offset has been added or subtracted
+   *     RANGE the sort key after the offset has been added or subtracted, or NULL if that overflows
    */
   public record Bound(BoundKind kind, @Nullable Column operand) {}
 

@@ -175,8 +175,9 @@ public final class StoreView implements ReadView {
     return new ColumnStatistics(value, value, value == null ? rowCount : 0, registers);
   }
 
-  private boolean hasMatchingRow(
-      TableState table, ScanConstraint constraint, VersionFilter filter) {
+  /** A column that an uncommitted transaction has added to {@code table} matches in every row. */
+  private boolean hasMatchingRow(TableState table, ScanConstraint scanned, VersionFilter filter) {
+    ScanConstraint constraint = scanned.restrictToLeadingColumns(table.schema().columns().size());
     List<Morsel> morsels =
         TableScan.planMorsels(table, Partitioning.ALL_SLICES, constraint, filter);
     if (morsels.isEmpty()) {

@@ -25,6 +25,7 @@ import io.lepanto.sql.plan.Expression.When;
 import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.PlanNode;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -99,6 +100,10 @@ final class GroupingPlanner {
     if (scope.level().getOrigin(column) != Origin.INPUT) {
       return expression;
     }
+    Expression merged = scope.level().findMergedDefinition(column);
+    if (merged != null) {
+      return rewriteExpression(merged);
+    }
     if (!isDeterminedByPrimaryKey(column)) {
       throw createError(
           SqlState.GROUPING_ERROR,
@@ -150,32 +155,96 @@ final class GroupingPlanner {
   }
 
   PlanNode buildPlan() {
-    addGroupPositions();
+    Map<Column, AggregateUse> uses = scope.level().getUses(AggregateUse.class);
+    List<List<Expression>> keyRows =
+        sets.size() > 1 ? listKeyRows() : List.of(Expressions.createReferences(keyInputs.values()));
+    Map<Column, GroupPositionUse> positions = scope.level().getUses(GroupPositionUse.class);
+    Map<Column, GroupModeUse> modes = scope.level().getUses(GroupModeUse.class);
+    if (!positions.isEmpty() || !modes.isEmpty()) {
+      if (sets.size() > 1) {
+        uses.values().forEach(GroupingPlanner::requireRepeatable);
+        keyRows = List.of(repeatInputRows(keyRows));
+      }
+      addGroupPositions(keyRows.getFirst(), positions, modes);
+    }
+    AggregateFilters filters = new AggregateFilters(projection, uses, AggregateUse::filter);
     List<AggregateCall> calls = new ArrayList<>();
-    scope
-        .level()
-        .getUses(AggregateUse.class)
-        .forEach((output, use) -> calls.add(projectCall(output, use)));
+    uses.forEach((output, use) -> calls.add(projectCall(output, use, filters)));
     if (sets.size() > 1) {
-      return buildGroupingSets(calls);
+      return buildGroupingSets(keyRows, calls);
     }
     return new PlanNode.Aggregate(
         projection.buildPlan(), List.copyOf(keyOutputs.values()), List.copyOf(calls));
   }
 
+  private static void requireRepeatable(AggregateUse use) {
+    if (Stream.concat(use.arguments().stream(), Stream.ofNullable(use.filter()))
+        .anyMatch(Trees::isVolatile)) {
+      throw DatabaseException.createUnsupported(
+          "a volatile aggregate argument together with WITHIN GROUP and several grouping sets");
+    }
+  }
+
+  /** Returns, for each set, its index followed by the value that each key has in it. */
+  private List<List<Expression>> listKeyRows() {
+    context.countNodes(sets.size() * keyInputs.size());
+    List<List<Expression>> rows = new ArrayList<>();
+    for (Set<Expression> set : sets) {
+      List<Expression> row =
+          new ArrayList<>(List.of(new Constant(DataType.BIGINT, (long) rows.size())));
+      keyInputs.forEach(
+          (key, input) ->
+              row.add(
+                  set.contains(key) || dependentKeys.contains(key)
+                      ? new ColumnReference(input)
+                      : new Constant(input.type(), null)));
+      rows.add(row);
+    }
+    return rows;
+  }
+
+  private List<Column> listGroupColumns() {
+    return Stream.concat(Stream.of(setIndex), keyOutputs.values().stream()).toList();
+  }
+
+  /** Emits, for each input row, each of {@code keyRows} followed by {@code operands}. */
+  private PlanNode expandRows(
+      List<List<Expression>> keyRows, Collection<Column> operands, List<Column> outputs) {
+    context.countNodes(keyRows.size() * operands.size());
+    List<Expression> values = Expressions.createReferences(operands);
+    return new PlanNode.Expand(
+        projection.buildPlan(),
+        outputs,
+        keyRows.stream()
+            .map(keys -> Stream.concat(keys.stream(), values.stream()).toList())
+            .toList());
+  }
+
+  /**
+   * Repeats each row for each set, in which it has its own rank. Returns the keys of the copies.
+   */
+  private List<Expression> repeatInputRows(List<List<Expression>> keyRows) {
+    List<Column> keys = context.copyColumns(listGroupColumns());
+    List<Column> inputs = projection.buildPlan().getOutputs();
+    List<Column> columns = Stream.concat(keys.stream(), inputs.stream()).toList();
+    List<Column> copies = context.copyColumns(columns);
+    projection =
+        new ProjectionBuilder(
+            context,
+            new PlanNode.Project(
+                expandRows(keyRows, inputs, copies),
+                columns,
+                Expressions.createReferences(copies)));
+    return Expressions.createReferences(keys);
+  }
+
   /**
    * Computes the ranks and counts that percentiles and modes need, with windows over the groups.
    */
-  private void addGroupPositions() {
-    Map<Column, GroupPositionUse> positions = scope.level().getUses(GroupPositionUse.class);
-    Map<Column, GroupModeUse> modes = scope.level().getUses(GroupModeUse.class);
-    if (positions.isEmpty() && modes.isEmpty()) {
-      return;
-    }
-    if (sets.size() > 1) {
-      throw DatabaseException.createUnsupported("WITHIN GROUP with several grouping sets");
-    }
-    List<Expression> keys = Expressions.createReferences(keyInputs.values());
+  private void addGroupPositions(
+      List<Expression> keys,
+      Map<Column, GroupPositionUse> positions,
+      Map<Column, GroupModeUse> modes) {
     Map<Column, WindowUse> windows = new LinkedHashMap<>();
     positions.forEach(
         (output, use) -> {
@@ -208,14 +277,28 @@ final class GroupingPlanner {
         new ProjectionBuilder(context, WindowPlanner.addWindows(context, ranked, modeWindows));
   }
 
-  private AggregateCall projectCall(Column output, AggregateUse use) {
+  private AggregateCall projectCall(Column output, AggregateUse use, AggregateFilters filters) {
+    List<Column> arguments =
+        projection.addColumns(filters.guardOperands(output, use.arguments()), "argument");
+    UnaryOperator<Expression> projectKey =
+        key ->
+            use.arguments().contains(key)
+                ? new ColumnReference(arguments.get(use.arguments().indexOf(key)))
+                : filters.guardOperand(output, key);
+    List<Ordering> orderBy = new ArrayList<>();
+    use.orderBy().forEach(key -> orderBy.add(key.mapExpression(projectKey)));
+    if (use.isDistinct() && AggregateCall.isOrderSensitive(use.function())) {
+      // PostgreSQL removes duplicates by sorting, and queries rely on the resulting order.
+      arguments.forEach(
+          argument -> orderBy.add(new Ordering(new ColumnReference(argument), false, false)));
+    }
     return new AggregateCall(
         output,
         use.function(),
-        projection.addColumns(use.arguments(), "argument"),
+        arguments,
         use.isDistinct(),
-        projection.addOptionalColumn(use.filter(), "filter"),
-        projection.addSortKeys(use.orderBy()));
+        filters.findFilter(output),
+        projection.addSortKeys(orderBy));
   }
 
   /**
@@ -223,7 +306,7 @@ final class GroupingPlanner {
    * has a group even if there is no input, so it gets a placeholder row that every aggregate
    * filters out.
    */
-  private PlanNode buildGroupingSets(List<AggregateCall> calls) {
+  private PlanNode buildGroupingSets(List<List<Expression>> keyRows, List<AggregateCall> calls) {
     boolean hasEmptySet = sets.stream().anyMatch(Set::isEmpty);
     Column isInputRow = hasEmptySet ? projection.addColumn(Constant.TRUE, "is_input_row") : null;
     Map<Column, Column> operands = new LinkedHashMap<>();
@@ -235,38 +318,23 @@ final class GroupingPlanner {
         calls.stream()
             .map(call -> call.withDefaultFilter(isInputRow).mapInputs(copyOperand))
             .toList();
-    List<Column> groupColumns =
-        Stream.concat(Stream.of(setIndex), keyOutputs.values().stream()).toList();
+    List<Column> groupColumns = listGroupColumns();
     List<Column> columns =
         Stream.concat(groupColumns.stream(), operands.values().stream()).toList();
-    context.countNodes(sets.size() * columns.size());
-
-    List<List<Expression>> projections = new ArrayList<>();
-    List<List<Expression>> placeholders = new ArrayList<>();
-    for (int index = 0; index < sets.size(); index++) {
-      Set<Expression> set = sets.get(index);
-      List<Expression> row = new ArrayList<>(List.of(new Constant(DataType.BIGINT, (long) index)));
-      keyInputs.forEach(
-          (key, input) ->
-              row.add(
-                  set.contains(key) || dependentKeys.contains(key)
-                      ? new ColumnReference(input)
-                      : new Constant(input.type(), null)));
-      operands.keySet().forEach(operand -> row.add(new ColumnReference(operand)));
-      projections.add(List.copyOf(row));
-      if (set.isEmpty()) {
-        placeholders.add(
-            row.stream()
-                .map(value -> value instanceof Constant ? value : new Constant(value.type(), null))
-                .toList());
-      }
-    }
     PlanNode expanded =
-        new PlanNode.Expand(
-            projection.buildPlan(),
-            hasEmptySet ? context.copyColumns(columns) : columns,
-            List.copyOf(projections));
+        expandRows(
+            keyRows, operands.keySet(), hasEmptySet ? context.copyColumns(columns) : columns);
     if (hasEmptySet) {
+      List<List<Expression>> placeholders = new ArrayList<>();
+      for (int index = 0; index < sets.size(); index++) {
+        if (sets.get(index).isEmpty()) {
+          context.countNodes(columns.size());
+          List<Expression> row = new ArrayList<>();
+          columns.forEach(column -> row.add(new Constant(column.type(), null)));
+          row.set(0, new Constant(DataType.BIGINT, (long) index));
+          placeholders.add(List.copyOf(row));
+        }
+      }
       PlanNode values =
           new PlanNode.Values(context.copyColumns(columns), List.copyOf(placeholders));
       expanded = new PlanNode.UnionAll(List.of(expanded, values), columns);

@@ -93,7 +93,13 @@ final class JoinAnalyzer {
             context, RowSource.createJoin(type, left.plan(), right.plan(), condition));
     List<Field> fields = new ArrayList<>();
     mergedValues.forEach(
-        (name, value) -> fields.add(new Field(name, projection.addColumn(value, name))));
+        (name, value) -> {
+          Column column = projection.addColumn(value, name);
+          fields.add(new Field(name, column));
+          if (!(value instanceof ColumnReference)) {
+            scope.level().addMergedColumn(column, value);
+          }
+        });
     Stream.concat(leftFields.stream(), rightFields.stream())
         .filter(field -> !mergedValues.containsKey(field.name()))
         .forEach(fields::add);

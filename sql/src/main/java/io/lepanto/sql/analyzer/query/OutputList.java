@@ -11,7 +11,6 @@ import io.lepanto.sql.analyzer.scope.ProjectionBuilder;
 import io.lepanto.sql.analyzer.scope.QueryLevel;
 import io.lepanto.sql.analyzer.scope.Scope;
 import io.lepanto.sql.analyzer.typing.Coercer;
-import io.lepanto.sql.analyzer.typing.TypeRules;
 import io.lepanto.sql.ast.ValueExpression;
 import io.lepanto.sql.ast.ValueExpression.BooleanLiteral;
 import io.lepanto.sql.ast.ValueExpression.ColumnName;
@@ -19,9 +18,12 @@ import io.lepanto.sql.ast.ValueExpression.NullLiteral;
 import io.lepanto.sql.ast.ValueExpression.NumberLiteral;
 import io.lepanto.sql.ast.ValueExpression.StringLiteral;
 import io.lepanto.sql.plan.Expression;
-import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.Expression.Coalesce;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -35,10 +37,17 @@ final class OutputList {
   private final Scope scope;
   private final Coercer coercer;
 
+  /** For each expression that GROUP BY names, the outputs by which it does so. */
+  private final Map<Expression, List<Integer>> groupedOutputs = new HashMap<>();
+
+  /** The select list as it was analyzed. */
+  private final List<Expression> originalExpressions;
+
   OutputList(Scope scope, List<Output> visibleOutputs) {
     this.scope = scope;
     outputs = new ArrayList<>(visibleOutputs);
     visibleCount = outputs.size();
+    originalExpressions = outputs.stream().map(Output::expression).toList();
     coercer = scope.getContext().getCoercer();
   }
 
@@ -69,17 +78,13 @@ final class OutputList {
     return index;
   }
 
-  /**
-   * Replaces each output by a column of {@code projection}. Untyped literals and parameters stay,
-   * because the consumer of the query decides their types.
-   */
-  void projectOutputs(ProjectionBuilder projection) {
-    outputs.replaceAll(
-        output ->
-            TypeRules.isUnknown(output.expression().type())
-                ? output
-                : output.withExpression(
-                    new ColumnReference(projection.addColumn(output.expression(), output.name()))));
+  /** Replaces each output by a column of {@code projection}, except at {@code skippedIndexes}. */
+  void projectOutputs(ProjectionBuilder projection, Set<Integer> skippedIndexes) {
+    for (int index = 0; index < outputs.size(); index++) {
+      if (!skippedIndexes.contains(index)) {
+        outputs.set(index, projection.addOutput(outputs.get(index)));
+      }
+    }
   }
 
   /**
@@ -109,9 +114,15 @@ final class OutputList {
     boolean isInputColumn = item instanceof ColumnName name && scope.hasLocalColumn(name.name());
     int index = isInputColumn ? -1 : findByNameOrOrdinal(item, "GROUP BY");
     if (index < 0) {
-      return new ExpressionAnalyzer(scope.withClause(Clause.GROUP_BY)).analyzeValue(item);
+      Expression value =
+          new ExpressionAnalyzer(scope.withClause(Clause.GROUP_BY)).analyzeValue(item);
+      index = originalExpressions.indexOf(value);
+      if (index < 0) {
+        return value;
+      }
     }
-    List<Expression> key = List.of(getExpression(resolveUnknown(index)));
+    separateFromEqualKeys(resolveUnknown(index));
+    List<Expression> key = List.of(getExpression(index));
     QueryLevel level = scope.level();
     String problem = " functions are not allowed in GROUP BY";
     level.rejectOrigin(
@@ -119,6 +130,25 @@ final class OutputList {
     level.rejectOrigin(key, QueryLevel.Origin.WINDOW, SqlState.WINDOWING_ERROR, "window" + problem);
 
     return key.getFirst();
+  }
+
+  /**
+   * Two outputs are separate grouping keys even if their expressions are equal. Keys are identified
+   * by their expressions, so each further output is wrapped in one more identity function.
+   */
+  private void separateFromEqualKeys(int index) {
+    List<Integer> equalOutputs =
+        groupedOutputs.computeIfAbsent(originalExpressions.get(index), _ -> new ArrayList<>());
+    if (equalOutputs.contains(index)) {
+      return;
+    }
+    if (!equalOutputs.isEmpty()) {
+      Expression previous = getExpression(equalOutputs.getLast());
+      outputs.set(
+          index,
+          outputs.get(index).withExpression(new Coalesce(List.of(previous), previous.type())));
+    }
+    equalOutputs.add(index);
   }
 
   /** Returns -1 if {@code item} is neither a constant nor the name of an output. */

@@ -78,7 +78,9 @@ public final class QueryAnalyzer {
       QueryResult definition = new QueryAnalyzer(bodyScope).analyzeQuery(element.query());
       List<String> columnNames =
           FromClauseAnalyzer.renameColumns(definition.getNames(), element.columns(), subject);
-      tables.add(new CommonTable(context, definition.createPlan(context), columnNames));
+      tables.add(
+          new CommonTable(
+              context, definition.createPlan(context), columnNames, element.isMaterialized()));
       bodyScope = bodyScope.withCommonTable(element.name().name(), tables.getLast());
     }
     QueryResult result = bodyAnalysis.apply(bodyScope);
@@ -103,9 +105,12 @@ public final class QueryAnalyzer {
         };
     Expression count = analyzeRowCount(query.limit(), Clause.LIMIT);
     Expression offset = analyzeRowCount(query.offset(), Clause.OFFSET);
-    return count == null && offset == null
-        ? result
-        : result.withInput(new PlanNode.Limit(result.input(), count, offset));
+    if (count != null || offset != null) {
+      result = result.withInput(new PlanNode.Limit(result.input(), count, offset));
+    }
+    ProjectionBuilder projection = new ProjectionBuilder(context, result.input());
+    List<Output> outputs = result.outputs().stream().map(projection::addOutput).toList();
+    return new QueryResult(projection.buildPlan(), outputs, result.ordering());
   }
 
   private @Nullable Expression analyzeRowCount(@Nullable ValueExpression rowCount, Clause clause) {

@@ -21,19 +21,27 @@ import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.Call;
 import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.RowErrors;
 import io.lepanto.sql.plan.SortKey;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Analyzes one SELECT with its ORDER BY. The plan applies the clauses in SQL's logical order: FROM,
  * WHERE, grouping, HAVING, windows, set-returning functions, the select list, DISTINCT and sorting.
+ * Outputs that need not precede the sort may remain as expressions in the result.
  */
 public final class SelectAnalyzer {
   private final Query.Select select;
@@ -63,7 +71,7 @@ public final class SelectAnalyzer {
 
   static QueryResult analyzeSelect(Scope outerScope, Query.Select select, Query query) {
     SelectAnalyzer analyzer = new SelectAnalyzer(outerScope, select, query.orderBy());
-    QueryResult result = analyzer.analyzeClauses();
+    QueryResult result = analyzer.analyzeClauses(query.limit() != null);
     if (query.locking() != null) {
       analyzer.checkLocking(query.locking());
     }
@@ -80,7 +88,7 @@ public final class SelectAnalyzer {
         new ExpressionAnalyzer(scope.withClause(Clause.WHERE)).analyzeCondition(where, "WHERE"));
   }
 
-  private QueryResult analyzeClauses() {
+  private QueryResult analyzeClauses(boolean hasLimit) {
     plan = applyWhere(scope, plan, select.where());
     Expression having =
         select.having() == null
@@ -109,7 +117,8 @@ public final class SelectAnalyzer {
     if (isGrouped()) {
       GroupingPlanner grouping = new GroupingPlanner(scope, plan, groupingSets);
       outputs.mapExpressions(grouping::rewriteExpression);
-      windows = WindowPlanner.mapUses(windows, grouping::rewriteExpression);
+      windows =
+          WindowPlanner.mapUses(windows, grouping::rewriteExpression, grouping::rewriteExpression);
       setReturningCalls.replaceAll((_, call) -> (Call) grouping.rewriteExpression(call));
       Expression condition = having == null ? null : grouping.rewriteExpression(having);
       plan =
@@ -117,13 +126,18 @@ public final class SelectAnalyzer {
               ? grouping.buildPlan()
               : new PlanNode.Filter(grouping.buildPlan(), condition);
     }
+    windows = projectVolatileWindowKeys(windows);
     plan = WindowPlanner.addWindows(context, plan, windows);
-    setReturningCalls.forEach(this::joinSetReturningCall);
+    if (orderBy.isEmpty() || usesInKeys(setReturningCalls.keySet())) {
+      setReturningCalls.forEach(this::joinSetReturningCall);
+      setReturningCalls.clear();
+    }
     if (select.isDistinct()) {
       outputs.resolveUnknowns();
     }
     ProjectionBuilder projection = new ProjectionBuilder(context, plan);
-    outputs.projectOutputs(projection);
+    outputs.projectOutputs(
+        projection, choosePostponedOutputs(setReturningCalls.keySet(), hasLimit));
     List<Ordering> orderings = getOrderings();
     List<SortKey> sortKeys = projection.addSortKeys(orderings);
     plan = projection.buildPlan();
@@ -132,10 +146,76 @@ public final class SelectAnalyzer {
     } else if (select.isDistinct()) {
       applyDistinct();
     }
-    return new QueryResult(
-        sortKeys.isEmpty() ? plan : new PlanNode.Sort(plan, sortKeys),
-        outputs.getVisibleOutputs(),
-        sortKeys);
+    if (!sortKeys.isEmpty()) {
+      plan = new PlanNode.Sort(plan, sortKeys);
+    }
+    setReturningCalls.forEach(this::joinSetReturningCall);
+    return new QueryResult(plan, outputs.getVisibleOutputs(), sortKeys);
+  }
+
+  /** Returns the outputs by which the rows are sorted or made distinct. */
+  private Set<Integer> listKeyIndexes() {
+    Set<Integer> indexes = new HashSet<>(sortIndexes);
+    indexes.addAll(distinctOnIndexes);
+    if (select.isDistinct() && distinctOnIndexes.isEmpty()) {
+      IntStream.range(0, outputs.getVisibleOutputs().size()).forEach(indexes::add);
+    }
+    return indexes;
+  }
+
+  private boolean usesInKeys(Set<Column> columns) {
+    return listKeyIndexes().stream()
+        .anyMatch(index -> Expressions.usesAny(outputs.getExpression(index), columns));
+  }
+
+  /**
+   * Returns the outputs that are evaluated after the sort and the limit, so that the rows which are
+   * not returned cause neither an error nor a side effect.
+   *
+   * @param expandedColumns the results of the set-returning functions that run after the sort
+   */
+  private Set<Integer> choosePostponedOutputs(Set<Column> expandedColumns, boolean hasLimit) {
+    Set<Integer> indexes = new HashSet<>();
+    for (int index = 0; outputs.isVisible(index); index++) {
+      Expression value = outputs.getExpression(index);
+      boolean isVolatile = Expressions.isVolatile(value);
+      boolean isPostponed =
+          expandedColumns.isEmpty()
+              ? hasLimit && (isVolatile || RowErrors.canFail(value))
+              : isVolatile || Expressions.usesAny(value, expandedColumns);
+      if (isPostponed) {
+        indexes.add(index);
+      }
+    }
+    indexes.removeAll(listKeyIndexes());
+    return indexes;
+  }
+
+  /** Evaluates each volatile key once for all windows, their bounds and the first equal output. */
+  private Map<Column, WindowUse> projectVolatileWindowKeys(Map<Column, WindowUse> windows) {
+    List<Expression> volatileKeys =
+        windows.values().stream()
+            .flatMap(
+                use ->
+                    Stream.concat(
+                        use.window().partitionBy().stream(),
+                        use.window().orderBy().stream().map(Ordering::expression)))
+            .filter(Expressions::isVolatile)
+            .distinct()
+            .toList();
+    if (volatileKeys.isEmpty()) {
+      return windows;
+    }
+    ProjectionBuilder projection = new ProjectionBuilder(context, plan);
+    Map<Expression, Expression> references = new HashMap<>();
+    volatileKeys.forEach(
+        key -> references.put(key, new ColumnReference(projection.addColumn(key, "window_key"))));
+    plan = projection.buildPlan();
+    Map<Column, WindowUse> mapped =
+        WindowPlanner.mapUses(
+            windows, UnaryOperator.identity(), value -> Trees.replaceNodes(value, references::get));
+    outputs.mapExpressions(value -> Objects.requireNonNullElse(references.remove(value), value));
+    return mapped;
   }
 
   private boolean isGrouped() {

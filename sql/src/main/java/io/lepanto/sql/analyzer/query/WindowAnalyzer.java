@@ -14,7 +14,6 @@ import io.lepanto.sql.analyzer.scope.Scope;
 import io.lepanto.sql.analyzer.scope.Trees;
 import io.lepanto.sql.analyzer.typing.Coercer;
 import io.lepanto.sql.analyzer.typing.Operand;
-import io.lepanto.sql.analyzer.typing.TypeRules;
 import io.lepanto.sql.ast.Identifier;
 import io.lepanto.sql.ast.Query;
 import io.lepanto.sql.ast.SortItem;
@@ -26,11 +25,9 @@ import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.Call;
-import io.lepanto.sql.plan.Expression.Cast;
-import io.lepanto.sql.plan.Expression.Constant;
+import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.WindowCall.BoundKind;
 import io.lepanto.sql.plan.WindowCall.FrameUnit;
-import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +36,13 @@ final class WindowAnalyzer {
   private final Scope scope;
   private final ExpressionAnalyzer expressions;
   private final Coercer coercer;
+  private final RangeBounds rangeBounds;
 
   WindowAnalyzer(Scope scope) {
     this.scope = scope;
     expressions = new ExpressionAnalyzer(scope.withClause(Clause.WINDOW_DEFINITION));
     coercer = scope.getContext().getCoercer();
+    rangeBounds = new RangeBounds(coercer, new FunctionAnalyzer(scope, expressions));
   }
 
   void defineWindow(Query.NamedWindow window) {
@@ -106,10 +105,10 @@ final class WindowAnalyzer {
       if (unit == FrameUnit.GROUPS && window.orderBy().isEmpty()) {
         throw createWindowError("GROUPS mode requires an ORDER BY clause", window);
       }
-      start = analyzeBound(frame.start(), unit, window);
-      end = analyzeBound(frame.end(), unit, window);
+      start = analyzeBound(frame.start(), true, unit, window);
+      end = analyzeBound(frame.end(), false, unit, window);
       if (unit == FrameUnit.RANGE && (start.operand() != null || end.operand() != null)) {
-        Ordering key = definition.orderBy().getFirst().mapExpression(this::widenRangeKey);
+        Ordering key = definition.orderBy().getFirst().mapExpression(rangeBounds::widenKey);
         definition = new WindowUse.Definition(definition.partitionBy(), List.of(key));
       }
     }
@@ -119,7 +118,12 @@ final class WindowAnalyzer {
     Column output = scope.getContext().createColumn(call.name(), resolved.type());
     return scope
         .level()
-        .addUse(use, Origin.WINDOW, output, Trees.isVolatile(resolved), call.position());
+        .addUse(
+            use,
+            Origin.WINDOW,
+            output,
+            Trees.isVolatile(resolved) || (filter != null && Trees.isVolatile(filter)),
+            call.position());
   }
 
   private void checkCall(FunctionCall call, Call resolved) {
@@ -151,7 +155,7 @@ final class WindowAnalyzer {
   }
 
   private WindowUse.Bound analyzeBound(
-      FrameBound bound, FrameUnit unit, WindowSpecification window) {
+      FrameBound bound, boolean isStart, FrameUnit unit, WindowSpecification window) {
     BoundKind kind = bound.kind();
     if (bound.offset() == null) {
       return new WindowUse.Bound(kind, null);
@@ -166,6 +170,9 @@ final class WindowAnalyzer {
               SqlState.INVALID_COLUMN_REFERENCE,
               "argument of " + unit + " must not contain variables");
     }
+    if (Expressions.isVolatile(offset.expression())) {
+      throw AnalysisErrors.createUnsupported("a volatile frame offset", offset.position());
+    }
     if (unit != FrameUnit.RANGE) {
       return new WindowUse.Bound(
           kind, coercer.coerceArgument(offset, DataType.BIGINT, unit.name()));
@@ -176,61 +183,12 @@ final class WindowAnalyzer {
     }
     SortItem key = window.orderBy().getFirst();
     boolean subtracts = (kind == BoundKind.PRECEDING) != key.isDescending();
-    return new WindowUse.Bound(kind, shiftSortKey(key, subtracts ? "-" : "+", offset));
-  }
-
-  /** Returns the value of the sort key at the bound of a RANGE frame. */
-  private Expression shiftSortKey(SortItem key, String symbol, Operand offset) {
-    Expression value = widenRangeKey(expressions.analyzeValue(key.expression()));
-    DataType keyType = TypeRules.getBaseType(value.type());
-    DataType offsetType =
-        TypeRules.getCategory(keyType) == TypeRules.Category.NUMBER ? keyType : DataType.INTERVAL;
-    boolean hasArithmetic =
-        List.of(TypeRules.Category.NUMBER, TypeRules.Category.DATETIME)
-            .contains(TypeRules.getCategory(keyType));
-    if (!hasArithmetic
-        || !TypeRules.canCast(offset.getType(), offsetType, TypeRules.CastContext.IMPLICIT)) {
-      throw AnalysisErrors.createUnsupported(
-          "RANGE with an offset of type %s on a column of type %s"
-              .formatted(offset.getType(), keyType),
-          offset.position());
-    }
-    Expression distance = coercer.coerce(offset, offsetType);
-    checkDistance(distance);
-    return new FunctionAnalyzer(scope, expressions)
-        .resolveCall(
-            symbol,
-            List.of(
-                new Operand(value, offset.position()), new Operand(distance, offset.position())),
-            offset.position());
-  }
-
-  /** Converts the sort key of a RANGE frame to the type that its bounds have. */
-  private Expression widenRangeKey(Expression key) {
-    DataType type =
-        switch (key.type().kind()) {
-          case SMALLINT, INTEGER -> DataType.BIGINT;
-          case REAL -> DataType.DOUBLE;
-          case DATE -> DataType.TIMESTAMP;
-          default -> key.type();
-        };
-    return coercer.coerce(new Operand(key, AnalysisErrors.NO_POSITION), type);
-  }
-
-  private static void checkDistance(Expression distance) {
-    Expression operand = distance instanceof Cast cast ? cast.operand() : distance;
-    if (!(operand instanceof Constant constant)) {
-      return;
-    }
-    Object value = constant.value();
-    if (value == null) {
-      throw createError(SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null");
-    }
-    if ((value instanceof Long integer && integer < 0)
-        || (value instanceof BigDecimal decimal && decimal.signum() < 0)) {
-      throw createError(
-          SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,
-          "invalid preceding or following size in window function");
-    }
+    return new WindowUse.Bound(
+        kind,
+        rangeBounds.shiftKey(
+            expressions.analyzeValue(key.expression()),
+            offset,
+            subtracts,
+            isStart != key.isDescending()));
   }
 }

@@ -22,9 +22,14 @@ import java.util.function.UnaryOperator;
 public final class WindowPlanner {
   private WindowPlanner() {}
 
-  /** Returns {@code uses} with {@code mapper} applied to each of their expressions. */
+  /**
+   * Returns {@code uses} with {@code operandMapper} applied to their arguments and filters, and
+   * {@code mapper} to their keys and bounds.
+   */
   static Map<Column, WindowUse> mapUses(
-      Map<Column, WindowUse> uses, UnaryOperator<Expression> mapper) {
+      Map<Column, WindowUse> uses,
+      UnaryOperator<Expression> operandMapper,
+      UnaryOperator<Expression> mapper) {
     UnaryOperator<WindowUse.Bound> boundMapper =
         bound ->
             bound.operand() == null
@@ -37,8 +42,8 @@ public final class WindowPlanner {
                 output,
                 new WindowUse(
                     use.function(),
-                    use.arguments().stream().map(mapper).toList(),
-                    use.filter() == null ? null : mapper.apply(use.filter()),
+                    use.arguments().stream().map(operandMapper).toList(),
+                    use.filter() == null ? null : operandMapper.apply(use.filter()),
                     new WindowUse.Definition(
                         use.window().partitionBy().stream().map(mapper).toList(),
                         use.window().orderBy().stream()
@@ -56,6 +61,7 @@ public final class WindowPlanner {
       return input;
     }
     ProjectionBuilder projection = new ProjectionBuilder(context, input);
+    AggregateFilters filters = new AggregateFilters(projection, uses, WindowUse::filter);
     Map<WindowKeys, List<WindowCall>> callsByKeys = new LinkedHashMap<>();
     uses.forEach(
         (output, use) -> {
@@ -67,7 +73,7 @@ public final class WindowPlanner {
                   projection.addSortKeys(use.window().orderBy()));
           callsByKeys
               .computeIfAbsent(keys, _ -> new ArrayList<>())
-              .add(createCall(projection, output, use));
+              .add(createCall(projection, output, use, filters));
         });
     PlanNode plan = projection.buildPlan();
     if (callsByKeys.size() > SyntaxLimits.MAX_DEPTH) {
@@ -84,7 +90,8 @@ public final class WindowPlanner {
 
   private record WindowKeys(List<Column> partitionBy, List<SortKey> orderBy) {}
 
-  private static WindowCall createCall(ProjectionBuilder projection, Column output, WindowUse use) {
+  private static WindowCall createCall(
+      ProjectionBuilder projection, Column output, WindowUse use, AggregateFilters filters) {
     Function<WindowUse.Bound, WindowCall.Bound> projectBound =
         bound ->
             new WindowCall.Bound(
@@ -92,8 +99,8 @@ public final class WindowPlanner {
     return new WindowCall(
         output,
         use.function(),
-        projection.addColumns(use.arguments(), "argument"),
-        projection.addOptionalColumn(use.filter(), "filter"),
+        projection.addColumns(filters.guardOperands(output, use.arguments()), "argument"),
+        filters.findFilter(output),
         new WindowCall.Frame(
             use.unit(), projectBound.apply(use.start()), projectBound.apply(use.end())));
   }

@@ -1,8 +1,10 @@
 package io.lepanto.sql.analyzer.scope;
 
+import io.lepanto.sql.analyzer.typing.TypeRules;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.SortKey;
 import java.util.ArrayList;
@@ -15,11 +17,12 @@ import org.jspecify.annotations.Nullable;
 /** Adds computed columns to a plan, for the nodes that take columns instead of expressions. */
 public final class ProjectionBuilder {
   private final AnalysisContext context;
-  private final PlanNode input;
+
   private final List<Column> columns = new ArrayList<>();
   private final List<Expression> expressions = new ArrayList<>();
   private final Map<Expression, Column> columnsByExpression = new HashMap<>();
-  private final int inputColumnCount;
+  private PlanNode input;
+  private int inputColumnCount;
 
   public ProjectionBuilder(AnalysisContext context, PlanNode input) {
     this.context = context;
@@ -46,6 +49,24 @@ public final class ProjectionBuilder {
       appendColumn(column, expression);
     }
     return column;
+  }
+
+  /**
+   * Returns {@code output} as a reference to a column. An untyped literal or parameter stays as it
+   * is, because the consumer of the query decides its type.
+   */
+  public Output addOutput(Output output) {
+    return TypeRules.isUnknown(output.expression().type())
+        ? output
+        : output.withExpression(new ColumnReference(addColumn(output.expression(), output.name())));
+  }
+
+  /** Lets the expressions that are added from now on use the columns that were added so far. */
+  public void startNextProjection() {
+    input = buildPlan();
+    inputColumnCount = columns.size();
+    expressions.clear();
+    expressions.addAll(Expressions.createReferences(columns));
   }
 
   public List<Column> addColumns(List<Expression> values, String name) {

@@ -10,6 +10,7 @@ import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,6 +57,7 @@ public final class QueryLevel {
   private final Map<Column, Object> usesByColumn = new LinkedHashMap<>();
   private final Map<String, WindowSpecification> namedWindows = new HashMap<>();
   private final List<PlanNode.Scan> scans = new ArrayList<>();
+  private final Map<Column, Expression> mergedColumns = new HashMap<>();
 
   /** A call of GROUPING. */
   public record GroupingUse(List<Expression> arguments) {}
@@ -107,6 +109,16 @@ public final class QueryLevel {
 
   public void treatAsInput(Column column) {
     origins.put(column, Origin.INPUT);
+  }
+
+  /** Records that USING computes {@code column} from the columns of the joined tables. */
+  public void addMergedColumn(Column column, Expression definition) {
+    mergedColumns.put(column, definition);
+    Expressions.listColumns(List.of(definition)).forEach(this::treatAsInput);
+  }
+
+  public @Nullable Expression findMergedDefinition(Column column) {
+    return mergedColumns.get(column);
   }
 
   public boolean hasColumns(Origin origin) {
