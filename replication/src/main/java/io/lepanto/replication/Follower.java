@@ -2,7 +2,7 @@ package io.lepanto.replication;
 
 import io.lepanto.replication.ReplicaProtocol.Acknowledgement;
 import io.lepanto.replication.ReplicaProtocol.Append;
-import io.lepanto.replication.ReplicaProtocol.Session;
+import io.lepanto.replication.ReplicaProtocol.ShippingSession;
 import io.lepanto.storage.wal.LogEntry;
 import io.lepanto.storage.wal.WriteAheadLog;
 
@@ -10,18 +10,18 @@ import io.lepanto.storage.wal.WriteAheadLog;
  * The receiving end of one {@link LogShipper} session. While it lasts, the local log is a prefix of
  * the primary's.
  */
-final class Follower {
+final class Follower implements ReplicaRole {
   private final ReplicaContext context;
   private final ReplicaStore store;
   private final WriteAheadLog log;
-  private final Session session;
+  private final ShippingSession session;
   private final int primaryNodeId;
   private final boolean isBackup;
   private final long resetCount;
   private long confirmationRound;
   private long acknowledgedIndex;
 
-  Follower(ReplicaContext context, Session session, int primaryNodeId, boolean isBackup) {
+  Follower(ReplicaContext context, ShippingSession session, int primaryNodeId, boolean isBackup) {
     this.context = context;
     this.session = session;
     this.primaryNodeId = primaryNodeId;
@@ -51,6 +51,11 @@ final class Follower {
       long expectedIndex = log.getLastPosition().index() + 1;
       if (entry.index() > expectedIndex) {
         return false;
+      }
+      if (entry.epoch() > session.epoch()) {
+        throw context.reportViolation(
+            "entry of a later epoch: position=%s, session=%s"
+                .formatted(entry.getPosition(), session));
       }
       if (entry.index() == expectedIndex) {
         log.appendEntry(entry);

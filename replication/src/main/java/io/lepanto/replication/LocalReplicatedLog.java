@@ -47,7 +47,7 @@ final class LocalReplicatedLog implements ReplicatedLog {
 
   @Override
   public boolean isBecomingPrimary() {
-    Primary primary = findPrimary();
+    PrimaryReplica primary = findPrimary();
     return primary != null && !primary.isServing();
   }
 
@@ -58,7 +58,7 @@ final class LocalReplicatedLog implements ReplicatedLog {
           "log entry is too large: bytes=%d, limitBytes=%d"
               .formatted(entry.length, MAX_ENTRY_BYTES));
     }
-    Primary primary = findServingPrimary();
+    PrimaryReplica primary = findServingPrimary();
     return primary == null
         ? CompletableFuture.failedFuture(getReplica().createRefusal())
         : primary.appendEntry(entry);
@@ -76,13 +76,13 @@ final class LocalReplicatedLog implements ReplicatedLog {
 
   @Override
   public long getPendingBytes() {
-    Primary primary = findServingPrimary();
+    PrimaryReplica primary = findServingPrimary();
     return primary == null ? 0 : primary.getPendingBytes();
   }
 
   @Override
   public CompletableFuture<Void> confirmEpoch() {
-    Primary primary = findServingPrimary();
+    PrimaryReplica primary = findServingPrimary();
     return primary == null
         ? CompletableFuture.failedFuture(getReplica().createRefusal())
         : primary.confirmEpoch();
@@ -90,7 +90,7 @@ final class LocalReplicatedLog implements ReplicatedLog {
 
   @Override
   public void announceCommitIndex() {
-    Primary primary = findServingPrimary();
+    PrimaryReplica primary = findServingPrimary();
     if (primary != null) {
       primary.announceCommitIndex();
     }
@@ -116,12 +116,12 @@ final class LocalReplicatedLog implements ReplicatedLog {
     return Objects.requireNonNull(replica, "the state machine has not been started");
   }
 
-  private @Nullable Primary findPrimary() {
+  private @Nullable PrimaryReplica findPrimary() {
     return replica == null || isClosed ? null : replica.getPrimary();
   }
 
-  private @Nullable Primary findServingPrimary() {
-    Primary primary = findPrimary();
+  private @Nullable PrimaryReplica findServingPrimary() {
+    PrimaryReplica primary = findPrimary();
     return primary != null && primary.isServing() ? primary : null;
   }
 }

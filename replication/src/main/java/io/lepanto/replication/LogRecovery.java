@@ -1,32 +1,34 @@
 package io.lepanto.replication;
 
+import io.lepanto.replication.RecoveryPlan.Fetch;
 import io.lepanto.replication.ReplicaProtocol.FetchRequest;
 import io.lepanto.replication.ReplicaProtocol.FetchResponse;
-import io.lepanto.replication.ReplicaProtocol.ReplicaReport;
 import io.lepanto.replication.membership.NodeIdentity;
 import io.lepanto.replication.register.FragmentConfiguration;
-import io.lepanto.storage.wal.LogOutline;
+import io.lepanto.replication.register.FragmentGroup;
 import io.lepanto.storage.wal.LogPosition;
 import io.lepanto.storage.wal.WriteAheadLog;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * One attempt by a replica that cannot trust its own log, because it has restarted or was not a
  * member, to obtain every committed entry of a configuration whose primary has failed.
  *
- * <p>It probes the members and former members, which fences the epoch. If their reports prove that
- * the latest of their logs has every committed entry, even if one disk is old or empty, it extends
- * the local log to that one. The pieces may come from several temporary backups; a gap ends the
- * attempt.
+ * <p>It probes the members and former members, which fences the epoch. If the {@link RecoveryPlan}
+ * proves that their logs together have every committed entry, it fetches each missing one from
+ * whichever node can read it.
  */
-final class LogRecovery {
+final class LogRecovery implements ReplicaRole {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SYNC_POLL_INTERVAL = Duration.ofMillis(1);
@@ -40,27 +42,45 @@ final class LogRecovery {
     void onEpochFenced();
 
     /** Reports success. {@code currentPeer} is a good backup, or else this replica itself. */
-    void onLogRecovered(NodeIdentity currentPeer);
+    void onLogRecovered(NodeIdentity currentPeer, boolean hasLoss);
 
-    void onRecoveryFailed(String reason);
+    /** Reports failure. {@code level} is an error if waiting for nodes will not help. */
+    void onRecoveryFailed(String reason, Level level);
   }
 
   private final ReplicaContext context;
   private final WriteAheadLog log;
   private final FragmentConfiguration configuration;
+  private final boolean acceptsLoss;
   private final Listener listener;
   private final Map<Integer, ReplicaReport> reports = new TreeMap<>();
   private int pendingProbeCount;
+  private boolean hasLoss;
   private boolean isCancelled;
 
-  LogRecovery(ReplicaContext context, FragmentConfiguration configuration, Listener listener) {
+  LogRecovery(
+      ReplicaContext context,
+      FragmentConfiguration configuration,
+      boolean acceptsLoss,
+      Listener listener) {
     this.context = context;
     this.configuration = configuration;
+    this.acceptsLoss = acceptsLoss;
     this.listener = listener;
     log = context.store().getLog();
   }
 
   void start() {
+    // An earlier run of this node may have been a member of a later configuration than the known
+    // one.
+    if (!context.register().isRecovered()) {
+      FragmentGroup group = context.group();
+      listener.onRecoveryFailed(
+          "its configuration register needs %d of nodes %s after a restart"
+              .formatted(group.getRestartQuorumSize(), group.getNodeIds()),
+          Level.INFO);
+      return;
+    }
     List<Integer> nodeIds =
         configuration.getHolderNodeIds().stream().filter(context.detector()::isLive).toList();
     pendingProbeCount = nodeIds.size();
@@ -81,124 +101,91 @@ final class LogRecovery {
     if (--pendingProbeCount > 0 || isCancelled) {
       return;
     }
-    if (!reports.containsKey(context.self().nodeId()) || !provesCompleteness()) {
-      listener.onRecoveryFailed(
-          "the logs of nodes %s may lack committed entries; waiting for nodes %s"
-              .formatted(reports.keySet(), configuration.getHolderNodeIds()));
-    } else if (!findBestCandidate().equals(context.self())) {
-      listener.onRecoveryFailed(
-          "node %d has a better copy".formatted(findBestCandidate().nodeId()));
+    RecoveryPlan plan = new RecoveryPlan(context.group(), configuration, reports);
+    if (!reports.containsKey(context.self().nodeId())) {
+      listener.onRecoveryFailed("its primary may still be running", Level.INFO);
+    } else if (plan.getLatestEpoch() > configuration.epoch()) {
+      // This merely reads a register that has reached that epoch, as it has unless it lost its
+      // disks.
+      context
+          .register()
+          .proposeConfiguration(
+              FragmentConfiguration.createUnknown(context.group(), plan.getLatestEpoch()));
+      listener.onRecoveryFailed("its logs are later than its configuration", Level.INFO);
+    } else if (configuration.epoch() > 0) {
+      executePlan(plan);
     } else {
-      listener.onEpochFenced();
-      extendLog();
-    }
-  }
-
-  private LogPosition getLatestPosition() {
-    return reports.values().stream()
-        .map(report -> report.log().getLastPosition())
-        .max(Comparator.naturalOrder())
-        .orElseThrow();
-  }
-
-  /** Returns whether the epoch is fenced and the latest reported log has all that it committed. */
-  private boolean provesCompleteness() {
-    if (reports.values().stream().anyMatch(r -> r.verifiedEpoch() == configuration.epoch())) {
-      return true;
-    }
-
-    ReplicaReport backup = reports.get(configuration.backup().nodeId());
-    if (backup == null) {
-      return false;
-    }
-    // A backup that has run throughout and is not verified has acknowledged nothing in this epoch.
-    boolean isEpochUnused = backup.identity().equals(configuration.backup());
-    boolean hasBothMembers =
-        reports.containsKey(configuration.primary().nodeId())
-            && (hasOriginalDisk(configuration.primary())
-                || hasOriginalDisk(configuration.backup()));
-    if (!isEpochUnused && !hasBothMembers) {
-      return false;
-    }
-    LogPosition latest = getLatestPosition();
-    boolean hasEveryHolder = reports.size() == configuration.getHolderNodeIds().size();
-    return !latest.isBefore(configuration.startPosition())
-        || (hasEveryHolder && !latest.isBefore(configuration.committedPosition()));
-  }
-
-  /** Returns the copy with state that has the least to fetch. Every prober picks the same one. */
-  private NodeIdentity findBestCandidate() {
-    return reports.values().stream()
-        .filter(ReplicaReport::hasState)
-        .max(
-            Comparator.comparing((ReplicaReport report) -> report.log().getLastPosition())
-                .thenComparingInt(report -> -context.group().getSlot(report.identity().nodeId())))
-        .map(ReplicaReport::identity)
-        .orElse(context.self());
-  }
-
-  private void extendLog() {
-    if (isCancelled) {
-      return;
-    }
-    LogOutline outline = log.getOutline();
-    if (!outline.getLastPosition().isBefore(getLatestPosition())) {
-      finishWhenSynced();
-      return;
-    }
-    Optional<ReplicaReport> source =
-        reports.values().stream()
-            .filter(report -> outline.getLastPosition().isBefore(report.log().getLastPosition()))
-            .filter(report -> findCommonIndex(report) >= context.store().getCommitIndex())
-            .max(Comparator.comparing(report -> report.log().getLastPosition()));
-    if (source.isEmpty()) {
-      if (ignoreDamagedLog() && provesCompleteness()) {
-        extendLog();
-      } else {
-        listener.onRecoveryFailed("no reachable log continues " + outline.getLastPosition());
+      switch (context.formation().pollStatus()) {
+        case NEW -> executePlan(plan);
+        case UNKNOWN ->
+            listener.onRecoveryFailed(
+                "it has no data, and a new cluster waits for all of its nodes", Level.INFO);
+        case FORMED ->
+            listener.onRecoveryFailed(
+                "nodes %s have empty data directories, but the cluster is not new"
+                    .formatted(context.group().getNodeIds()),
+                Level.ERROR);
       }
+    }
+  }
+
+  private void executePlan(RecoveryPlan plan) {
+    Optional<ReplicaReport> bestCopy = plan.findBestCopy();
+    LogPosition target = bestCopy.map(plan::findReachablePosition).orElse(LogPosition.ORIGIN);
+    hasLoss = bestCopy.isEmpty() || !plan.provesCompleteness(target);
+    boolean mayLoseCommits = acceptsLoss && plan.isEpochFenced();
+    Optional<ReplicaReport> checkpointCopy = plan.findDetachedCheckpointAfter(target.index());
+    if (hasLoss && mayLoseCommits && checkpointCopy.isPresent()) {
+      if (checkpointCopy.get().identity().equals(context.self())
+          && context.store().getDetachedCheckpointIndex() > 0) {
+        listener.onEpochFenced();
+        context.store().revertToDetachedCheckpoint(configuration.epoch());
+      }
+      listener.onRecoveryFailed("it is reverting to a checkpoint", Level.WARN);
+    } else if (hasLoss && (!mayLoseCommits || target.equals(LogPosition.ORIGIN))) {
+      listener.onRecoveryFailed(
+          plan.describeRefusal(target), plan.hasEveryHolder() ? Level.ERROR : Level.INFO);
+    } else if (!bestCopy.orElseThrow().identity().equals(context.self())) {
+      listener.onRecoveryFailed(
+          "node %d has a better copy".formatted(bestCopy.get().identity().nodeId()), Level.INFO);
+    } else {
+      if (hasLoss) {
+        LOGGER.error(
+            "An operator accepted a loss in fragment {}: {}",
+            context.getFragmentId(),
+            plan.describeRefusal(target));
+      }
+      listener.onEpochFenced();
+      extendLog(plan, target);
+    }
+  }
+
+  private void extendLog(RecoveryPlan plan, LogPosition target) {
+    if (!log.getLastPosition().isBefore(target)) {
+      runWhenSynced(this::finishRecovery);
       return;
     }
-    LogPosition previous = outline.getPosition(findCommonIndex(source.get()));
-    context.sendRequest(
-        source.get().identity().nodeId(),
-        ReplicaProtocol.FETCH_ENTRIES,
-        new FetchRequest(context.getFragmentId(), previous),
-        FETCH_TIMEOUT,
-        response -> handleEntries(previous, response));
-  }
-
-  /**
-   * Counts one damaged log as empty, if the other members have their original disks. What it holds
-   * beyond their logs was never synced there, and so was never committed.
-   */
-  private boolean ignoreDamagedLog() {
-    List<ReplicaReport> damaged =
-        reports.values().stream().filter(ReplicaReport::isDamaged).toList();
-    if (damaged.size() != 1
-        || !hasOriginalDisk(configuration.primary())
-        || !hasOriginalDisk(configuration.backup())) {
-      return false;
+    Fetch fetch =
+        plan.findFirstFetch(log.getOutline(), context.store().getCommitIndex(), target)
+            .orElse(null);
+    if (fetch == null) {
+      listener.onRecoveryFailed("no reachable log continues " + log.getLastPosition(), Level.INFO);
+      return;
     }
-    NodeIdentity identity = damaged.getFirst().identity();
-    LogOutline emptyLog = LogOutline.createEmpty(LogPosition.ORIGIN);
-    reports.put(
-        identity.nodeId(),
-        new ReplicaReport(identity, emptyLog, false, damaged.getFirst().verifiedEpoch(), false));
-    return damaged.getFirst().verifiedEpoch() != configuration.epoch();
-  }
-
-  private boolean hasOriginalDisk(NodeIdentity member) {
-    ReplicaReport report = reports.get(member.nodeId());
-    return report != null
-        && (configuration.epoch() == 0 || report.identity().diskId() == member.diskId());
+    context.sendRequest(
+        fetch.nodeId(),
+        ReplicaProtocol.FETCH_ENTRIES,
+        new FetchRequest(context.getFragmentId(), fetch.previous(), fetch.last()),
+        FETCH_TIMEOUT,
+        response -> handleEntries(fetch.previous(), response, () -> extendLog(plan, target)));
   }
 
   private long findCommonIndex(ReplicaReport report) {
     return log.getOutline().findCommonPosition(report.log()).map(LogPosition::index).orElse(-1L);
   }
 
-  private void handleEntries(LogPosition previous, @Nullable FetchResponse response) {
+  private void handleEntries(
+      LogPosition previous, @Nullable FetchResponse response, Runnable nextStep) {
     if (isCancelled) {
       return;
     }
@@ -207,16 +194,22 @@ final class LogRecovery {
         log.getOutline().containsPosition(previous)
             && previous.index() >= context.store().getCommitIndex();
     if (response == null || response.entries().isEmpty() || !isContinuation) {
-      listener.onRecoveryFailed("could not fetch the entries after " + previous);
+      listener.onRecoveryFailed("could not fetch the entries after " + previous, Level.INFO);
       return;
     }
-    log.truncateAfter(previous.index());
+    context.store().truncateLog(previous.index());
     response.entries().forEach(log::appendEntry);
-    runWhenSynced(this::extendLog);
+    runWhenSynced(nextStep);
   }
 
-  private void finishWhenSynced() {
-    runWhenSynced(() -> listener.onLogRecovered(findCurrentPeer()));
+  /**
+   * A log must know its own end before an epoch depends on it, or a restart would prove nothing.
+   */
+  private void finishRecovery() {
+    if (!hasLoss) {
+      log.clearLoss();
+    }
+    runWhenSynced(() -> listener.onLogRecovered(findCurrentPeer(), hasLoss));
   }
 
   private void runWhenSynced(Runnable action) {

@@ -6,7 +6,7 @@ import io.lepanto.replication.ReplicaProtocol.Append;
 import io.lepanto.replication.ReplicaProtocol.AttachOutcome;
 import io.lepanto.replication.ReplicaProtocol.AttachRequest;
 import io.lepanto.replication.ReplicaProtocol.AttachResponse;
-import io.lepanto.replication.ReplicaProtocol.Session;
+import io.lepanto.replication.ReplicaProtocol.ShippingSession;
 import io.lepanto.replication.membership.NodeIdentity;
 import io.lepanto.replication.register.FragmentConfiguration;
 import io.lepanto.storage.wal.LogEntry;
@@ -49,7 +49,7 @@ final class LogShipper {
   private final RateLimiter rateLimiter;
   private final Queue<Batch> unacknowledgedBatches = new ArrayDeque<>();
   private State state = State.DETACHED;
-  private Session session;
+  private ShippingSession session;
   private Acknowledgement progress;
   private long nextIndex;
   private long unacknowledgedBytes;
@@ -77,7 +77,7 @@ final class LogShipper {
         new RateLimiter(
             context.environment().clock(),
             isBackup ? RateLimiter.UNLIMITED : context.options().rebuildBytesPerSecond());
-    session = new Session(context.getFragmentId(), configuration.epoch(), 0);
+    session = new ShippingSession(context.getFragmentId(), configuration.epoch(), 0);
     progress = new Acknowledgement(session, 0, 0, 0, false);
     resumeNanos = context.getNanos();
   }
@@ -167,6 +167,12 @@ final class LogShipper {
     if (!isStreaming() || !acknowledgement.session().equals(session)) {
       return;
     }
+    if (acknowledgement.durableIndex() >= nextIndex
+        || acknowledgement.confirmationRound() > confirmationRound) {
+      throw context.reportViolation(
+          "acknowledgement of what was not sent: acknowledgement=%s, nextIndex=%d"
+              .formatted(acknowledgement, nextIndex));
+    }
     progress = acknowledgement;
     lastReplyNanos = context.getNanos();
     while (!unacknowledgedBatches.isEmpty()
@@ -176,7 +182,7 @@ final class LogShipper {
     sendEntries();
   }
 
-  void handleDetachment(Session endedSession) {
+  void handleDetachment(ShippingSession endedSession) {
     if (isStreaming() && endedSession.equals(session)) {
       attachFollower();
     }
@@ -194,7 +200,8 @@ final class LogShipper {
 
   private void attachFollower() {
     state = State.ATTACHING;
-    session = new Session(session.fragmentId(), session.epoch(), sessionNumbers.getAsLong());
+    session =
+        new ShippingSession(session.fragmentId(), session.epoch(), sessionNumbers.getAsLong());
     AttachRequest request =
         new AttachRequest(
             session,

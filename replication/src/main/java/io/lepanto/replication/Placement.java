@@ -79,18 +79,20 @@ public record Placement(
                         || (fragment.isBackupComplete() && fragment.backupNodeId() == nodeId));
   }
 
-  /** Returns the 57P03 error that names the fragment and its home nodes. */
+  /** Returns the 57P03 error that names the fragment, its home nodes and any known reason. */
   public DatabaseException createUnavailableError(int fragmentId) {
     int nextNodeId = (fragmentId + 1) % getNodeCount();
+    String reason = fragments.get(fragmentId).refusalReason();
     return new DatabaseException(
         SqlState.CANNOT_CONNECT_NOW,
-        "fragment %d is unavailable: node %d is %s, node %d is %s"
+        "fragment %d is unavailable: node %d is %s, node %d is %s%s"
             .formatted(
                 fragmentId,
                 fragmentId,
                 describeNode(fragmentId),
                 nextNodeId,
-                describeNode(nextNodeId)));
+                describeNode(nextNodeId),
+                reason.isEmpty() ? "" : "; " + reason));
   }
 
   private String describeNode(int nodeId) {

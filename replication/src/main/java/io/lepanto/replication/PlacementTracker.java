@@ -11,6 +11,7 @@ import io.lepanto.rpc.Rpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -33,7 +34,11 @@ final class PlacementTracker implements PlacementMap {
    */
   private static final long PUBLICATION_SPACING_NANOS = 5_000;
 
-  record Announcement(List<FragmentConfiguration> configurations) {}
+  /** Why a replica has been unable to end {@code epoch}. */
+  record Refusal(int fragmentId, long epoch, String reason) {}
+
+  /** {@code refusals} replaces all earlier ones of the sender. */
+  record Announcement(List<FragmentConfiguration> configurations, List<Refusal> refusals) {}
 
   private static final MessageType<Announcement> ANNOUNCE =
       new MessageType<>("placement.announce", Announcement.class, TrafficClass.CONTROL);
@@ -43,6 +48,7 @@ final class PlacementTracker implements PlacementMap {
   private final List<FragmentConfiguration> configurations = new ArrayList<>();
   private final NavigableMap<Integer, NodeIdentity> liveRuns = new TreeMap<>();
   private final Set<Integer> unresponsiveNodeIds = new TreeSet<>();
+  private final Map<Integer, List<Refusal>> refusalsByNodeId = new TreeMap<>();
   private final List<Consumer<Placement>> listeners = new CopyOnWriteArrayList<>();
   private Consumer<FragmentConfiguration> configurationListener = _ -> {};
   private volatile Placement placement;
@@ -69,7 +75,10 @@ final class PlacementTracker implements PlacementMap {
     configurationListener = listener;
     rpc.registerMessageHandler(
         ANNOUNCE,
-        (_, announcement) -> announcement.configurations().forEach(this::learnConfiguration));
+        (nodeId, announcement) -> {
+          announcement.configurations().forEach(this::learnConfiguration);
+          recordRefusals(nodeId, announcement.refusals());
+        });
   }
 
   @Override
@@ -91,8 +100,16 @@ final class PlacementTracker implements PlacementMap {
     configurationListener.accept(configuration);
     schedulePublication();
     if (configuration.primary().nodeId() == environment.nodeId()) {
-      Announcement announcement = new Announcement(List.of(configuration));
-      liveRuns.keySet().forEach(nodeId -> rpc.sendMessage(nodeId, ANNOUNCE, announcement));
+      liveRuns.keySet().forEach(nodeId -> sendAnnouncement(nodeId, List.of(configuration)));
+    }
+  }
+
+  /** Sets the refusals of this node's replicas, and announces any change to all nodes. */
+  void setLocalRefusals(List<Refusal> refusals) {
+    if (recordRefusals(environment.nodeId(), refusals)) {
+      liveRuns.keySet().stream()
+          .filter(nodeId -> nodeId != environment.nodeId())
+          .forEach(this::repeatConfigurations);
     }
   }
 
@@ -126,7 +143,50 @@ final class PlacementTracker implements PlacementMap {
             .map(group -> configurations.get(group.fragmentId()))
             .filter(configuration -> configuration.hasMemberOnNode(environment.nodeId()))
             .toList();
-    rpc.sendMessage(destinationNodeId, ANNOUNCE, new Announcement(ownConfigurations));
+    sendAnnouncement(destinationNodeId, ownConfigurations);
+  }
+
+  private void sendAnnouncement(int nodeId, List<FragmentConfiguration> announced) {
+    rpc.sendMessage(
+        nodeId, ANNOUNCE, new Announcement(announced, getRefusals(environment.nodeId())));
+  }
+
+  private List<Refusal> getRefusals(int nodeId) {
+    return refusalsByNodeId.getOrDefault(nodeId, List.of());
+  }
+
+  /** Returns whether they differ from the node's earlier ones. */
+  private boolean recordRefusals(int nodeId, List<Refusal> refusals) {
+    if (refusals.equals(getRefusals(nodeId))) {
+      return false;
+    }
+    refusalsByNodeId.put(nodeId, refusals);
+    schedulePublication();
+    return true;
+  }
+
+  /**
+   * A fragment is refused only if no member with state is running, since that needs no recovery.
+   */
+  private String findRefusalReason(FragmentConfiguration configuration) {
+    if (isRunning(configuration.primary())
+        || (configuration.isBackupComplete() && isRunning(configuration.backup()))) {
+      return "";
+    }
+    return configuration.getHolderNodeIds().stream()
+        .filter(liveRuns::containsKey)
+        .flatMap(nodeId -> getRefusals(nodeId).stream())
+        .filter(
+            refusal ->
+                refusal.fragmentId() == configuration.fragmentId()
+                    && refusal.epoch() == configuration.epoch())
+        .map(Refusal::reason)
+        .findFirst()
+        .orElse("");
+  }
+
+  private boolean isRunning(NodeIdentity run) {
+    return run.equals(liveRuns.get(run.nodeId()));
   }
 
   private void schedulePublication() {
@@ -154,18 +214,20 @@ final class PlacementTracker implements PlacementMap {
 
   private Placement createPlacement() {
     List<FragmentPlacement> fragments =
-        configurations.stream()
-            .map(
-                configuration ->
-                    new FragmentPlacement(
-                        configuration.epoch(),
-                        configuration.primary().nodeId(),
-                        configuration.backup().nodeId(),
-                        configuration.isBackupComplete(),
-                        canHavePrimary(configuration)))
-            .toList();
+        configurations.stream().map(this::createFragmentPlacement).toList();
     return new Placement(
         fragments, List.copyOf(liveRuns.keySet()), List.copyOf(unresponsiveNodeIds));
+  }
+
+  private FragmentPlacement createFragmentPlacement(FragmentConfiguration configuration) {
+    String refusalReason = findRefusalReason(configuration);
+    return new FragmentPlacement(
+        configuration.epoch(),
+        configuration.primary().nodeId(),
+        configuration.backup().nodeId(),
+        configuration.isBackupComplete(),
+        refusalReason.isEmpty() && canHavePrimary(configuration),
+        refusalReason);
   }
 
   /**

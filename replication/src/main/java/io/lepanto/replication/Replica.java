@@ -7,10 +7,10 @@ import io.lepanto.replication.ReplicaProtocol.AttachOutcome;
 import io.lepanto.replication.ReplicaProtocol.AttachRequest;
 import io.lepanto.replication.ReplicaProtocol.AttachResponse;
 import io.lepanto.replication.ReplicaProtocol.Detachment;
+import io.lepanto.replication.ReplicaProtocol.FetchRequest;
 import io.lepanto.replication.ReplicaProtocol.FetchResponse;
-import io.lepanto.replication.ReplicaProtocol.ReplicaReport;
-import io.lepanto.replication.ReplicaProtocol.Resignation;
-import io.lepanto.replication.ReplicaProtocol.Session;
+import io.lepanto.replication.ReplicaProtocol.ShippingSession;
+import io.lepanto.replication.ReplicaRole.Unattached;
 import io.lepanto.replication.ReplicaStatus.Role;
 import io.lepanto.replication.membership.NodeIdentity;
 import io.lepanto.replication.register.FragmentConfiguration;
@@ -18,7 +18,6 @@ import io.lepanto.replication.register.FragmentGroup;
 import io.lepanto.storage.wal.LogPosition;
 import io.lepanto.storage.wal.WriteAheadLog;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -26,24 +25,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One node's part in one fragment, on the event loop. It moves between these roles:
- *
- * <ul>
- *   <li>To {@link Follower}, when the primary of the latest epoch attaches.
- *   <li>To {@link Primary}, when a configuration that it proposed is chosen. It proposes one when
- *       the primary has failed and its own log is <em>verified</em> to have every committed entry.
- *   <li>To {@link LogRecovery}, when the primary has failed and its log is not verified.
- *   <li>To no role, when the epoch changes, or when it fences the epoch.
- * </ul>
- *
- * <p>Fences and verification live in memory only. A restart loses them, but it also ends this
- * replica's membership, so a restarted replica neither acknowledges nor leads on its own word.
+ * One node's part in one fragment, on the event loop. It handles the fragment's messages and ticks
+ * according to its {@link ReplicaState}.
  */
-final class Replica implements LogRecovery.Listener {
+final class Replica {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
-  private static final long NO_EPOCH = -1;
-  private static final Duration RECOVERY_RETRY_DELAY = Duration.ofMillis(50);
-  private static final Duration HANDOVER_TIMEOUT = Duration.ofMillis(500);
 
   /** After this, a fragment whose fail-back waits for open transactions counts as in sync. */
   private static final Duration FAIL_BACK_PERIOD = Duration.ofSeconds(10);
@@ -54,25 +40,10 @@ final class Replica implements LogRecovery.Listener {
   private final NodeIdentity self;
   private final FragmentGroup group;
   private final CheckpointSource checkpointSource;
-  private FragmentConfiguration configuration;
-  private @Nullable Primary primary;
-  private @Nullable Follower follower;
-  private @Nullable LogRecovery recovery;
-  private @Nullable Rebuild rebuild;
-  private Session lastSession;
-
-  /** This replica takes no further part in the epochs up to this one. */
-  private long fencedEpoch = NO_EPOCH;
-
-  /** The log has all that was committed up to this epoch, which commits nothing more without it. */
-  private long verifiedEpoch = NO_EPOCH;
-
-  private long resignedEpoch = NO_EPOCH;
-  private NodeIdentity currentPeer;
-  private long nextTakeoverNanos;
-  private long epochStartNanos;
-  private boolean needsCheckpoint;
-  private String lastRecoveryFailure = "";
+  private final ReplicaState state;
+  private final StateMaintenance maintenance;
+  private final Takeover takeover;
+  private ShippingSession lastSession;
 
   Replica(ReplicaContext context) {
     this.context = context;
@@ -81,10 +52,10 @@ final class Replica implements LogRecovery.Listener {
     self = context.self();
     group = context.group();
     checkpointSource = new CheckpointSource(context);
-    configuration = FragmentConfiguration.createInitial(group);
-    lastSession = new Session(group.fragmentId(), 0, 0);
-    currentPeer = self;
-    nextTakeoverNanos = context.getNanos();
+    state = new ReplicaState(context);
+    maintenance = new StateMaintenance(context, state);
+    takeover = new Takeover(context, state, maintenance);
+    lastSession = new ShippingSession(group.fragmentId(), 0, 0);
   }
 
   ReplicaStore getStore() {
@@ -95,11 +66,16 @@ final class Replica implements LogRecovery.Listener {
     return checkpointSource;
   }
 
-  @Nullable Primary getPrimary() {
-    return primary;
+  @Nullable PrimaryReplica getPrimary() {
+    return state.getRole() instanceof PrimaryReplica primary ? primary : null;
+  }
+
+  Takeover getTakeover() {
+    return takeover;
   }
 
   boolean isPartner(int peerNodeId) {
+    FragmentConfiguration configuration = state.getConfiguration();
     return configuration.hasMemberOnNode(self.nodeId())
         && configuration.hasMemberOnNode(peerNodeId);
   }
@@ -110,7 +86,11 @@ final class Replica implements LogRecovery.Listener {
 
   /** Returns whether no change of this replica's role is under way, which ticks would advance. */
   boolean isSettled() {
-    return primary != null ? primary.isSettled() : follower != null || !isHolder();
+    return switch (state.getRole()) {
+      case PrimaryReplica primary -> primary.isSettled();
+      case Follower _ -> true;
+      case LogRecovery _, Unattached _ -> !state.isHolder();
+    };
   }
 
   boolean needsLongTimeout() {
@@ -119,6 +99,7 @@ final class Replica implements LogRecovery.Listener {
 
   /** Returns whether this node is a member that the other nodes are able to replace. */
   boolean isReplaceableMember() {
+    FragmentConfiguration configuration = state.getConfiguration();
     boolean isPrimary = configuration.primary().equals(self);
     NodeIdentity partner = isPrimary ? configuration.backup() : configuration.primary();
     return (isPrimary ? configuration.isBackupComplete() : configuration.backup().equals(self))
@@ -135,28 +116,22 @@ final class Replica implements LogRecovery.Listener {
 
   /** Adopts a chosen configuration that is later than every earlier one given. */
   void adoptConfiguration(FragmentConfiguration next) {
-    boolean isNewEpoch = next.epoch() > configuration.epoch();
+    boolean isNewEpoch = next.epoch() > state.getEpoch();
     boolean isPrimary = next.primary().equals(self);
-    configuration = next;
-    if (isNewEpoch) {
-      epochStartNanos = context.getNanos();
-      context.environment().admission().recordConfigurationChange();
-      currentPeer = isPrimary ? next.backup() : next.primary();
-      follower = null;
-      needsCheckpoint = false;
-      cancelRecovery();
-      context.register().withdrawProposal();
-      if (verifiedEpoch == next.epoch() - 1 && (isPrimary || next.backup().equals(self))) {
-        verifiedEpoch = next.epoch();
-      }
-    }
-    if (primary != null && isPrimary) {
-      primary.adoptConfiguration(next);
-    } else if (primary != null) {
+    if (!isPrimary) {
       stepDown("node %d took over".formatted(next.primary().nodeId()));
-    } else if (isNewEpoch && isPrimary && isVerified() && store.hasState()) {
-      cancelRebuild();
-      primary = new Primary(context, next);
+    }
+    state.adoptConfiguration(next);
+    if (isNewEpoch) {
+      context.environment().admission().recordConfigurationChange();
+      maintenance.setNeedsCheckpoint(false);
+      takeover.onNewEpoch();
+    }
+    if (state.getRole() instanceof PrimaryReplica primary) {
+      primary.adoptConfiguration(next);
+    } else if (isNewEpoch && isPrimary && state.isVerified() && store.hasState()) {
+      maintenance.cancelRebuild();
+      state.transitionToPrimary();
     }
     if (isNewEpoch && isPrimary) {
       LOGGER.info(
@@ -168,11 +143,11 @@ final class Replica implements LogRecovery.Listener {
   }
 
   void onTick() {
-    if (store.isStateStranded()) {
+    if (store.hasLogGap()) {
       stepDown("its log is damaged");
       store.closeState();
     }
-    if (primary != null) {
+    if (state.getRole() instanceof PrimaryReplica primary) {
       switch (primary.onTick(store.isStateDamaged())) {
         case CONTINUE -> {}
         case HAND_OVER -> handOver();
@@ -180,19 +155,19 @@ final class Replica implements LogRecovery.Listener {
           handOver();
           store.closeState();
         }
-        case GIVE_UP -> stepDown("no second disk is available");
+        case STEP_DOWN -> stepDown("no second disk is available");
       }
     }
-    if (primary == null) {
-      reviewTakeover();
-      reviewState();
+    if (getPrimary() == null) {
+      takeover.review();
+      maintenance.reviewState();
     }
     checkpointSource.onTick();
-    trimLog();
+    maintenance.trimLog(checkpointSource.getPinnedIndex());
   }
 
   void onSync() {
-    if (primary != null) {
+    if (state.getRole() instanceof PrimaryReplica primary) {
       primary.onLogProgress();
     } else {
       sendAcknowledgement(false);
@@ -200,35 +175,33 @@ final class Replica implements LogRecovery.Listener {
   }
 
   void onApplied(long index) {
-    if (primary != null) {
+    if (state.getRole() instanceof PrimaryReplica primary) {
       primary.onApplied(index);
     }
   }
 
   AttachResponse handleAttach(int sourceNodeId, AttachRequest request) {
-    Session session = request.session();
-    if (session.epoch() != configuration.epoch()
-        || session.epoch() <= fencedEpoch
+    ShippingSession session = request.session();
+    if (session.epoch() != state.getEpoch()
+        || state.isFenced()
         || session.epoch() < log.getLastPosition().epoch()
-        || request.isBackup() != configuration.backup().equals(self)) {
+        || request.isBackup() != state.getConfiguration().backup().equals(self)) {
       return new AttachResponse(AttachOutcome.FENCED, 0);
     }
     if (!lastSession.isBefore(session)) {
       return new AttachResponse(AttachOutcome.DEFERRED, 0);
     }
     lastSession = session;
-    follower = null;
-    cancelRecovery();
-    if (!alignLog(request)) {
-      boolean isTooOld = needsCheckpoint && store.hasState() && log.getLastPosition().index() > 0;
-      return new AttachResponse(isTooOld ? AttachOutcome.STATE_TOO_OLD : AttachOutcome.DEFERRED, 0);
+    state.transitionToUnattached();
+    AttachOutcome outcome = alignLog(request);
+    if (outcome == AttachOutcome.ATTACHED) {
+      state.transitionToFollower(new Follower(context, session, sourceNodeId, request.isBackup()));
     }
-    follower = new Follower(context, session, sourceNodeId, request.isBackup());
-    return new AttachResponse(AttachOutcome.ATTACHED, log.getLastPosition().index());
+    return new AttachResponse(outcome, log.getLastPosition().index());
   }
 
   void handleAppend(int sourceNodeId, Append append) {
-    if (follower == null || !follower.handleAppend(append)) {
+    if (!(state.getRole() instanceof Follower follower) || !follower.handleAppend(append)) {
       context
           .rpc()
           .sendMessage(sourceNodeId, ReplicaProtocol.DETACH, new Detachment(append.session()));
@@ -238,84 +211,64 @@ final class Replica implements LogRecovery.Listener {
   }
 
   void handleResignation(long epoch) {
-    resignedEpoch = Math.max(resignedEpoch, epoch);
-    if (primary == null) {
-      reviewTakeover();
+    state.recordResignation(epoch);
+    if (getPrimary() == null) {
+      takeover.review();
     }
   }
 
   /** Fences and reports, unless this replica sees no reason to end the prober's epoch. */
   ReplicaReport handleProbe(long epoch) {
+    FragmentConfiguration configuration = state.getConfiguration();
     boolean isWorkingBackup =
-        configuration.backup().equals(self) && fencedEpoch < epoch && !hasPrimaryFailed();
-    if (epoch != configuration.epoch() || primary != null || isWorkingBackup) {
+        configuration.backup().equals(self) && !state.isFenced() && !state.hasPrimaryFailed();
+    if (epoch != configuration.epoch() || getPrimary() != null || isWorkingBackup) {
       throw new DatabaseException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "fragment %d needs no recovery: epoch=%d, probedEpoch=%d"
               .formatted(group.fragmentId(), configuration.epoch(), epoch));
     }
     if (configuration.hasMemberOnNode(self.nodeId())) {
-      fenceEpoch();
+      state.fenceEpoch();
     }
-    boolean isDamaged = !store.hasState() && !store.isChangingState() && log.hasLostPrefix();
-    return new ReplicaReport(self, log.getOutline(), store.hasState(), verifiedEpoch, isDamaged);
+    return ReplicaReport.describeStore(self, store, state.isVerified());
   }
 
-  CompletableFuture<FetchResponse> fetchEntries(LogPosition previous) {
+  CompletableFuture<FetchResponse> fetchEntries(FetchRequest request) {
     CompletableFuture<FetchResponse> response = new CompletableFuture<>();
-    log.readEntries(
-        previous.index() + 1,
+    log.readRange(
+        request.previous(),
+        request.last(),
         ReplicaProtocol.BATCH_BYTES,
-        entries -> {
-          boolean isContinuation = log.getOutline().containsPosition(previous);
-          response.complete(new FetchResponse(isContinuation ? entries : List.of()));
-        });
+        entries -> response.complete(new FetchResponse(entries)));
     return response;
-  }
-
-  @Override
-  public void onEpochFenced() {
-    fenceEpoch();
-    cancelRebuild();
-  }
-
-  @Override
-  public void onLogRecovered(NodeIdentity peer) {
-    recovery = null;
-    verifiedEpoch = configuration.epoch();
-    currentPeer = peer;
-    lastRecoveryFailure = "";
-    reviewTakeover();
-  }
-
-  @Override
-  public void onRecoveryFailed(String reason) {
-    recovery = null;
-    nextTakeoverNanos = context.getNanos() + RECOVERY_RETRY_DELAY.toNanos();
-    if (!reason.equals(lastRecoveryFailure)) {
-      LOGGER.info("Not taking over fragment {}: {}", group.fragmentId(), reason);
-      lastRecoveryFailure = reason;
-    }
   }
 
   /** Returns the status, or nothing if this node has no part in the fragment at present. */
   Optional<ReplicaStatus> findStatus() {
-    if (!isHomeNode() && !isHolder()) {
+    if (!context.isHomeNode() && !state.isHolder()) {
       return Optional.empty();
     }
     boolean isPartnerInSync =
-        primary != null
-            ? primary.isInSync()
-            : follower != null && follower.isBackup() && store.hasState() && !hasPrimaryFailed();
+        switch (state.getRole()) {
+          case PrimaryReplica primary -> primary.isInSync();
+          case Follower follower ->
+              follower.isBackup() && store.hasState() && !state.hasPrimaryFailed();
+          case LogRecovery _, Unattached _ -> false;
+        };
     boolean areRolesSettled =
-        configuration.primary().nodeId() == group.getNodeId(0)
-            || context.hasElapsed(epochStartNanos, FAIL_BACK_PERIOD);
+        state.getConfiguration().primary().nodeId() == group.getNodeId(0)
+            || context.hasElapsed(state.getEpochStartNanos(), FAIL_BACK_PERIOD);
+    Rebuild rebuild = maintenance.getRebuild();
     return Optional.of(
         new ReplicaStatus(
             group.fragmentId(),
-            getRole(),
-            configuration.epoch(),
-            isAtHome() && areRolesSettled && isPartnerInSync && !store.isStateDamaged(),
+            describeRole(),
+            state.getEpoch(),
+            state.hasBothHomeCopies()
+                && areRolesSettled
+                && isPartnerInSync
+                && !store.isStateDamaged(),
             log.getLastPosition().index(),
             store.hasState() ? store.getAppliedIndex() : 0,
             rebuild == null ? 0 : rebuild.getCopiedBytes(),
@@ -323,66 +276,35 @@ final class Replica implements LogRecovery.Listener {
             log.getBytesAfter(log.getBaseIndex())));
   }
 
-  private Role getRole() {
-    if (primary != null) {
-      return primary.isServing() ? Role.PRIMARY : Role.RECOVERING;
-    }
-    if (follower != null && follower.isBackup() && !isHomeNode()) {
-      return Role.TEMPORARY_BACKUP;
-    }
-    if (rebuild != null) {
-      return Role.REBUILDING;
-    }
-    if (follower != null) {
-      return follower.isBackup() ? Role.BACKUP : Role.CATCHING_UP;
-    }
-    return isHomeNode() ? Role.RECOVERING : Role.STANDBY;
-  }
-
-  private boolean isHomeNode() {
-    return group.isHomeNode(self.nodeId());
-  }
-
-  private boolean isHolder() {
-    return configuration.hasMemberOnNode(self.nodeId())
-        || configuration.formerNodeIds().contains(self.nodeId());
-  }
-
-  /** Returns whether both copies are complete and on their home nodes. */
-  private boolean isAtHome() {
-    return configuration.isBackupComplete()
-        && group.isHomeNode(configuration.primary().nodeId())
-        && group.isHomeNode(configuration.backup().nodeId());
-  }
-
-  private boolean isVerified() {
-    return verifiedEpoch == configuration.epoch();
-  }
-
-  private boolean hasPrimaryFailed() {
-    return configuration.primary().nodeId() == self.nodeId()
-        || resignedEpoch >= configuration.epoch()
-        || !context.detector().isHealthy(configuration.primary());
-  }
-
-  private void fenceEpoch() {
-    fencedEpoch = configuration.epoch();
-    follower = null;
+  private Role describeRole() {
+    return switch (state.getRole()) {
+      case PrimaryReplica primary -> primary.isServing() ? Role.PRIMARY : Role.RECOVERING;
+      case Follower follower when follower.isBackup() && !context.isHomeNode() ->
+          Role.TEMPORARY_BACKUP;
+      case ReplicaRole _ when maintenance.getRebuild() != null -> Role.REBUILDING;
+      case Follower follower -> follower.isBackup() ? Role.BACKUP : Role.CATCHING_UP;
+      case LogRecovery _, Unattached _ -> context.isHomeNode() ? Role.RECOVERING : Role.STANDBY;
+    };
   }
 
   private void sendAcknowledgement(boolean isRequested) {
-    if (follower != null) {
-      if (!isVerified() && follower.isBackup() && follower.hasDurableMarker()) {
-        verifiedEpoch = configuration.epoch();
+    if (state.getRole() instanceof Follower follower) {
+      if (!state.isVerified() && follower.isBackup() && follower.hasDurableMarker()) {
+        state.markVerified();
       }
       follower.sendAcknowledgement(isRequested);
     }
   }
 
-  /** Makes the log a prefix of the primary's. Returns false if that takes a checkpoint, or time. */
-  private boolean alignLog(AttachRequest request) {
+  /** Makes the log a prefix of the primary's, unless that takes a checkpoint, or time. */
+  private AttachOutcome alignLog(AttachRequest request) {
+    FragmentConfiguration configuration = state.getConfiguration();
+    if (mayHoldAbandonedCommits(request)) {
+      maintenance.discardData();
+      return AttachOutcome.DEFERRED;
+    }
     boolean isFreshTemporaryBackup =
-        !isHomeNode()
+        !context.isHomeNode()
             && !configuration.formerNodeIds().contains(self.nodeId())
             && log.getLastPosition().epoch() < configuration.epoch();
     boolean isEmpty = log.getLastPosition().index() == 0;
@@ -394,14 +316,14 @@ final class Replica implements LogRecovery.Listener {
     boolean canSkipAhead =
         isFreshTemporaryBackup || (isEmpty && request.committedPosition().index() > 0);
     if (isAbandonedTail || (request.isBackup() && canSkipAhead)) {
-      cancelRebuild();
-      verifiedEpoch = NO_EPOCH;
+      maintenance.cancelRebuild();
+      state.markUnverified();
       store.restartLog(request.committedPosition());
     }
     Optional<LogPosition> common = log.getOutline().findCommonPosition(request.primaryLog());
-    needsCheckpoint = common.isEmpty();
+    maintenance.setNeedsCheckpoint(common.isEmpty());
     if (common.isEmpty()) {
-      return false;
+      return store.hasState() && !isEmpty ? AttachOutcome.STATE_TOO_OLD : AttachOutcome.DEFERRED;
     }
     if (common.get().index() < store.getCommitIndex()) {
       LOGGER.error(
@@ -409,134 +331,39 @@ final class Replica implements LogRecovery.Listener {
           group.fragmentId(),
           common.get(),
           store.getCommitIndex());
-      return false;
+      return AttachOutcome.DEFERRED;
     }
-    log.truncateAfter(common.get().index());
-    return true;
+    store.truncateLog(common.get().index());
+    return AttachOutcome.ATTACHED;
+  }
+
+  /**
+   * Returns whether this copy may count entries as committed that the fragment's history rightly
+   * lacks. Either an operator has accepted their loss, or damage has destroyed the segment that
+   * superseded them.
+   */
+  private boolean mayHoldAbandonedCommits(AttachRequest request) {
+    LogPosition last = log.getLastPosition();
+    LogPosition shared =
+        log.getOutline()
+            .findCommonPosition(request.primaryLog())
+            .orElse(request.committedPosition());
+    boolean hasConflict = shared.index() < store.getCommitIndex();
+    return last.epoch() < state.getConfiguration().lossEpoch()
+        ? hasConflict || store.hasClosedState()
+        : hasConflict && store.hasState() && last.isBefore(log.getLostPosition());
   }
 
   private void stepDown(String reason) {
-    Primary formerPrimary = primary;
-    if (formerPrimary != null) {
+    if (state.getRole() instanceof PrimaryReplica primary) {
       LOGGER.info("No longer the primary of fragment {}: {}", group.fragmentId(), reason);
-      primary = null;
-      formerPrimary.close(createRefusal());
+      state.transitionToUnattached();
+      primary.close(createRefusal());
     }
   }
 
   private void handOver() {
-    stepDown("handing over to node " + configuration.backup().nodeId());
-    sendResignation();
-    nextTakeoverNanos = context.getNanos() + HANDOVER_TIMEOUT.toNanos();
-  }
-
-  private void sendResignation() {
-    for (int nodeId : configuration.getHolderNodeIds()) {
-      context
-          .rpc()
-          .sendMessage(
-              nodeId,
-              ReplicaProtocol.RESIGN,
-              new Resignation(group.fragmentId(), configuration.epoch()));
-    }
-  }
-
-  private void reviewTakeover() {
-    if (recovery != null
-        || context.getNanos() - nextTakeoverNanos < 0
-        || !isHolder()
-        || !(hasPrimaryFailed() || fencedEpoch == configuration.epoch())
-        || context.register().hasViableProposal(context.detector())) {
-      return;
-    }
-    if (!store.hasState()) {
-      if (configuration.primary().equals(self)) {
-        nextTakeoverNanos = context.getNanos() + RECOVERY_RETRY_DELAY.toNanos();
-        sendResignation();
-      }
-    } else if (!isVerified()) {
-      recovery = new LogRecovery(context, configuration, this);
-      recovery.start();
-    } else if (context.detector().isHealthy(self)) {
-      BackupSelector.selectBackup(context, configuration, currentPeer)
-          .ifPresent(this::proposeTakeover);
-    }
-  }
-
-  private void proposeTakeover(NodeIdentity backup) {
-    onEpochFenced();
-    store.advanceCommitIndex(configuration.committedPosition().index());
-    // Only durable entries were ever acknowledged, so only they can be committed.
-    long startIndex = Math.max(log.getDurableIndex(), store.getCommitIndex());
-    context
-        .register()
-        .proposeConfiguration(
-            configuration.createNextEpoch(
-                self,
-                backup,
-                log.getOutline().getPosition(startIndex),
-                store.getCommittedPosition()));
-  }
-
-  /** Rebuilds state that is missing or damaged, and deletes data that nobody needs. */
-  private void reviewState() {
-    if (rebuild != null && rebuild.isFinished()) {
-      rebuild = null;
-    }
-    if (store.isStateDamaged() && follower != null && !hasPrimaryFailed()) {
-      store.closeState();
-    }
-    boolean isHistoryDue =
-        isHomeNode()
-            || log.hasLostPrefix()
-            || context.hasElapsed(epochStartNanos, context.options().historyCopyDelay());
-    boolean needsState = follower != null && !store.hasState() && isHistoryDue;
-    boolean isObsolete =
-        !isHomeNode() && !isHolder() && log.getLastPosition().epoch() <= configuration.epoch();
-    if (isObsolete || (follower != null && store.hasState())) {
-      cancelRebuild();
-    }
-    if (rebuild != null || store.isChangingState()) {
-      return;
-    }
-    if (isObsolete && log.getLastPosition().index() > 0) {
-      verifiedEpoch = NO_EPOCH;
-      store.discardData();
-    } else if ((needsState || needsCheckpoint)
-        && fencedEpoch < configuration.epoch()
-        && !hasPrimaryFailed()) {
-      needsCheckpoint = false;
-      rebuild = new Rebuild(context, configuration.primary().nodeId());
-      rebuild.start();
-    }
-  }
-
-  /** Checkpoints, and frees log that neither a restart nor another replica is expected to need. */
-  private void trimLog() {
-    long shippedIndex = primary == null ? Long.MAX_VALUE : primary.getShippedIndex();
-    log.evictThrough(Math.min(store.getAppliedIndex(), shippedIndex));
-    if (!store.hasState()) {
-      return;
-    }
-    StateMachineDriver driver = store.getDriver();
-    driver.checkpointIfDue(context.options().checkpointIntervalBytes());
-    if (isAtHome()
-        || log.getBytesAfter(log.getBaseIndex()) > context.options().retainedLogBytes()) {
-      long neededIndex = Math.min(shippedIndex, checkpointSource.getPinnedIndex());
-      log.discardThrough(Math.min(driver.getCheckpointIndex(), neededIndex));
-    }
-  }
-
-  private void cancelRecovery() {
-    if (recovery != null) {
-      recovery.cancel();
-      recovery = null;
-    }
-  }
-
-  private void cancelRebuild() {
-    if (rebuild != null) {
-      rebuild.cancel();
-    }
+    stepDown("handing over to node " + state.getConfiguration().backup().nodeId());
+    takeover.resign();
   }
 }

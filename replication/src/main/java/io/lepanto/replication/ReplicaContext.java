@@ -18,12 +18,22 @@ record ReplicaContext(
     ReplicationOptions options,
     NodeIdentity self,
     FailureDetector detector,
+    ClusterFormation formation,
     FragmentGroup group,
     ConfigurationRegister register,
     ReplicaStore store) {
 
   int getFragmentId() {
     return group.fragmentId();
+  }
+
+  boolean isHomeNode() {
+    return group.isHomeNode(self.nodeId());
+  }
+
+  /** See {@link ReplicaStore#reportViolation}. */
+  IllegalStateException reportViolation(String message) {
+    return store.reportViolation(message);
   }
 
   long getNanos() {

@@ -1,7 +1,6 @@
 package io.lepanto.replication;
 
 import io.lepanto.common.io.TrafficClass;
-import io.lepanto.replication.membership.NodeIdentity;
 import io.lepanto.replication.register.FragmentConfiguration;
 import io.lepanto.rpc.MessageType;
 import io.lepanto.rpc.RequestType;
@@ -51,15 +50,15 @@ final class ReplicaProtocol {
   static final int BATCH_BYTES = 256 << 10;
 
   /** One stream of entries from a primary to a follower. A later one replaces an earlier one. */
-  record Session(int fragmentId, long epoch, long number) {
-    boolean isBefore(Session other) {
+  record ShippingSession(int fragmentId, long epoch, long number) {
+    boolean isBefore(ShippingSession other) {
       return epoch != other.epoch ? epoch < other.epoch : number < other.number;
     }
   }
 
   /** Starts a session: the follower drops what the primary's log does not contain. */
   record AttachRequest(
-      Session session,
+      ShippingSession session,
       FragmentConfiguration configuration,
       boolean isBackup,
       LogOutline primaryLog,
@@ -85,39 +84,26 @@ final class ReplicaProtocol {
    * @param needsImmediateReply asks for an acknowledgement that does not wait for a sync
    */
   record Append(
-      Session session,
+      ShippingSession session,
       List<LogEntry> entries,
       long commitIndex,
       long confirmationRound,
       boolean needsImmediateReply) {}
 
   record Acknowledgement(
-      Session session,
+      ShippingSession session,
       long durableIndex,
       long appliedIndex,
       long confirmationRound,
       boolean hasState) {}
 
   /** Says that the follower is not in {@code session}, so the primary must attach again. */
-  record Detachment(Session session) {}
+  record Detachment(ShippingSession session) {}
 
   /** Says that the primary of {@code epoch} has stopped, and asks another copy to take over. */
   record Resignation(int fragmentId, long epoch) {}
 
-  /**
-   * A replica's answer to a probe. A member that answers has fenced the epoch for good.
-   *
-   * @param verifiedEpoch the log ends with or after every entry committed up to this epoch
-   * @param isDamaged whether it has lost the start of its data, and has only the end of its log
-   */
-  record ReplicaReport(
-      NodeIdentity identity,
-      LogOutline log,
-      boolean hasState,
-      long verifiedEpoch,
-      boolean isDamaged) {}
-
-  record FetchRequest(int fragmentId, LogPosition previous) {}
+  record FetchRequest(int fragmentId, LogPosition previous, LogPosition last) {}
 
   record FetchResponse(List<LogEntry> entries) {}
 

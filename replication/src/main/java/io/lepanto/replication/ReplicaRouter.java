@@ -50,7 +50,7 @@ record ReplicaRouter(
         (_, message) -> getReplica(message.fragmentId()).handleResignation(message.epoch()));
     registerBulkHandler(
         ReplicaProtocol.FETCH_ENTRIES,
-        request -> getReplica(request.fragmentId()).fetchEntries(request.previous()));
+        request -> getReplica(request.fragmentId()).fetchEntries(request));
     registerBulkHandler(
         ReplicaProtocol.LIST_CHECKPOINT,
         request -> getSource(request.fragmentId()).listCheckpoint(request.minimumIndex()));
@@ -90,8 +90,8 @@ record ReplicaRouter(
     runIfPrimary(fragmentId, primary -> primary.forEachShipper(action));
   }
 
-  private void runIfPrimary(int fragmentId, Consumer<Primary> action) {
-    Primary primary = getReplica(fragmentId).getPrimary();
+  private void runIfPrimary(int fragmentId, Consumer<PrimaryReplica> action) {
+    PrimaryReplica primary = getReplica(fragmentId).getPrimary();
     if (primary != null) {
       action.accept(primary);
     }

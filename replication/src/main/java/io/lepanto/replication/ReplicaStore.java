@@ -41,6 +41,8 @@ final class ReplicaStore {
   private CompletableFuture<?> stateClosure = CompletableFuture.completedFuture(true);
   private long commitIndex;
   private long resetCount;
+  private long detachedCheckpointIndex;
+  private boolean hasStateFiles;
   private boolean isChangingState;
 
   /** Opens the log, and the state if there is one. Blocks. */
@@ -53,13 +55,17 @@ final class ReplicaStore {
     this.factory = factory;
     fragmentId = group.fragmentId();
     directories = new StateDirectories(environment.disk(), group.fragmentId());
-    log =
-        WriteAheadLog.openLog(
-            environment, directories.getLogDirectory(), options.logSegmentBytes());
     Generation generation = directories.recoverGeneration();
-    if (generation.number() > 0 || group.isHomeNode(environment.nodeId())) {
+    hasStateFiles = generation.number() > 0 || group.isHomeNode(environment.nodeId());
+    if (hasStateFiles) {
       recoveredState = openState(generation);
     }
+    log =
+        WriteAheadLog.openLog(
+            environment,
+            directories.getLogDirectory(),
+            options.logSegmentBytes(),
+            recoveredState.map(opened -> opened.stateMachine().getRecoveredIndex()).orElse(-1L));
   }
 
   /** Starts the state machine. {@code owner} learns of each sync and of each applied index. */
@@ -86,6 +92,18 @@ final class ReplicaStore {
     return driver != null;
   }
 
+  /**
+   * Returns whether the directory may hold a state that is not open, but that a restart could open.
+   */
+  boolean hasClosedState() {
+    return hasStateFiles && driver == null;
+  }
+
+  /** Returns the index of an intact state that the log does not continue, or 0. */
+  long getDetachedCheckpointIndex() {
+    return detachedCheckpointIndex;
+  }
+
   /** Returns the driver of a replica that has state. */
   StateMachineDriver getDriver() {
     return Objects.requireNonNull(driver);
@@ -99,7 +117,7 @@ final class ReplicaStore {
   /**
    * Returns whether damage to the log has cut the state off from the entries that it needs next.
    */
-  boolean isStateStranded() {
+  boolean hasLogGap() {
     return driver != null && driver.getAppliedIndex() < log.getBaseIndex();
   }
 
@@ -128,8 +146,33 @@ final class ReplicaStore {
   }
 
   void advanceCommitIndex(long index) {
+    if (index > log.getLastPosition().index()) {
+      throw reportViolation("the log lacks a committed entry: index=" + index);
+    }
     commitIndex = Math.max(commitIndex, index);
+    log.recordCommitIndex(commitIndex);
     applyCommittedEntries();
+  }
+
+  /** Removes the entries after {@code index}, none of which may be committed. */
+  void truncateLog(long index) {
+    if (index < getCommitIndex()) {
+      throw reportViolation("truncation of committed entries: index=" + index);
+    }
+    log.truncateAfter(index);
+  }
+
+  /**
+   * Stops the node because an invariant is violated, and returns the exception to throw. Throwing
+   * alone would only fail the request in progress.
+   */
+  IllegalStateException reportViolation(String message) {
+    IllegalStateException violation =
+        new IllegalStateException(
+            "%s, fragmentId=%d, commitIndex=%d, log=%s"
+                .formatted(message, fragmentId, commitIndex, log.getOutline()));
+    environment.fatalErrorHandler().accept(violation);
+    return violation;
   }
 
   /** Drops the state, and continues the log after the committed position {@code base}. */
@@ -158,7 +201,15 @@ final class ReplicaStore {
           directories.deleteState();
           return true;
         },
-        _ -> {});
+        _ -> hasStateFiles = false);
+  }
+
+  /** Drops the log, and continues it in {@code epoch} after the detached checkpoint. */
+  void revertToDetachedCheckpoint(long epoch) {
+    resetLog(new LogPosition(epoch, detachedCheckpointIndex));
+    changeState(
+        () -> openState(directories.recoverGeneration()),
+        opened -> opened.ifPresent(this::adoptState));
   }
 
   /** Throws if a downloaded checkpoint is damaged. Blocks. */
@@ -188,6 +239,8 @@ final class ReplicaStore {
 
   private <T> void changeState(Supplier<T> work, Consumer<T> onSuccess) {
     closeState();
+    detachedCheckpointIndex = 0;
+    hasStateFiles = true;
     isChangingState = true;
     Runnable startWork =
         () ->
@@ -240,6 +293,7 @@ final class ReplicaStore {
           index,
           outline);
       stateClosure = stateMachine.close();
+      detachedCheckpointIndex = index;
       return;
     }
     Replica owner = Objects.requireNonNull(replica);

@@ -2,6 +2,7 @@ package io.lepanto.replication;
 
 import io.lepanto.common.io.BlockingTasks;
 import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.replication.PlacementTracker.Refusal;
 import io.lepanto.replication.membership.FailureDetector;
 import io.lepanto.replication.membership.Liveness;
 import io.lepanto.replication.membership.NodeIdentity;
@@ -11,6 +12,7 @@ import io.lepanto.replication.register.FragmentConfiguration;
 import io.lepanto.replication.register.FragmentGroup;
 import io.lepanto.rpc.Rpc;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -111,6 +113,20 @@ public final class ReplicationService {
     return completion;
   }
 
+  /**
+   * Lets this node recover a refused fragment from whatever the running nodes have, even if that
+   * loses commits. It applies for ten seconds. The future tells whether this node has a replica
+   * that has been failing to recover the fragment.
+   */
+  public CompletableFuture<Boolean> acceptLoss(int fragmentId) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          Replica replica = replicas.get(fragmentId);
+          return replica != null && replica.getTakeover().acceptLoss();
+        },
+        environment.eventLoop());
+  }
+
   /** Closes the logs, after the event loop and the executors have stopped. */
   public void close() {
     OpenedFiles files = openedFiles;
@@ -162,6 +178,8 @@ public final class ReplicationService {
     registers.putAll(
         ConfigurationRegister.startRegisters(
             environment, rpc, files.acceptors(), tracker::learnConfiguration));
+    ClusterFormation formation = new ClusterFormation(environment, rpc, files.acceptors(), tracker);
+    formation.start();
     for (int slot = 0; slot < groups.size(); slot++) {
       FragmentGroup group = groups.get(slot);
       ConfigurationRegister register = Objects.requireNonNull(registers.get(group.fragmentId()));
@@ -169,7 +187,7 @@ public final class ReplicationService {
       Replica replica =
           new Replica(
               new ReplicaContext(
-                  environment, rpc, options, self, detector, group, register, store));
+                  environment, rpc, options, self, detector, formation, group, register, store));
       replicas.put(group.fragmentId(), replica);
       store.start(replica);
     }
@@ -185,6 +203,14 @@ public final class ReplicationService {
       replica.adoptConfiguration(configuration);
       Objects.requireNonNull(detector).expediteTick();
     }
+  }
+
+  private List<Refusal> listRefusals() {
+    List<Refusal> refusals = new ArrayList<>();
+    for (Replica replica : replicas.values()) {
+      replica.getTakeover().findRefusal().ifPresent(refusals::add);
+    }
+    return refusals;
   }
 
   private boolean isClusterWhole() {
@@ -256,6 +282,7 @@ public final class ReplicationService {
     @Override
     public void onTick() {
       replicas.values().forEach(Replica::onTick);
+      tracker.setLocalRefusals(listRefusals());
       tracker.onTick();
       statuses = replicas.values().stream().flatMap(r -> r.findStatus().stream()).toList();
       if (!isReady) {

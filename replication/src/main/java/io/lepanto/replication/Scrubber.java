@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * Reads every file that a recovery of this node would need, one replica after another, so that
  * damage is found while the other copy can still repair it. Runs on the event loop.
  *
- * <p>A log gives up its damaged entries. A replica with state then takes a checkpoint that replaces
+ * <p>A log discards its damaged entries. A replica with state then takes a checkpoint that replaces
  * them, and one without copies the state. A damaged state is rebuilt. The small files are rewritten
  * from memory.
  */

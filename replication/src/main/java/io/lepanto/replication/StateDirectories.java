@@ -1,9 +1,9 @@
 package io.lepanto.replication;
 
 import io.lepanto.common.codec.BinaryReader;
+import io.lepanto.common.codec.ChecksummedRecord;
 import io.lepanto.common.io.Disk;
 import io.lepanto.common.io.IoPriority;
-import io.lepanto.replication.register.ChecksummedRecord;
 import io.lepanto.storage.wal.LogPosition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,8 +57,7 @@ final class StateDirectories {
     Generation generation =
         reader == null
             ? currentGeneration
-            : new Generation(
-                reader.readLong(), new LogPosition(reader.readLong(), reader.readLong()));
+            : new Generation(reader.readLong(), LogPosition.readFrom(reader));
     currentGeneration = generation;
     for (String name : disk.listDirectory(root)) {
       String path = root + "/" + name;
@@ -126,8 +125,7 @@ final class StateDirectories {
         CURRENT.encode(
             writer -> {
               writer.writeLong(generation.number());
-              writer.writeLong(generation.installedPosition().epoch());
-              writer.writeLong(generation.installedPosition().index());
+              generation.installedPosition().writeTo(writer);
             });
     disk.replaceFile(root + "/current", content, IoPriority.BACKGROUND);
   }

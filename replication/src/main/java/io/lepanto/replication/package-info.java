@@ -5,7 +5,8 @@
  * <ul>
  *   <li>The layer above implements {@link StateMachine}, and uses {@link ReplicatedLog} and {@link
  *       PlacementMap}.
- *   <li>A {@link Replica} is a {@link Primary} with a {@link LogShipper}, or a {@link Follower}.
+ *   <li>A {@link Replica} is a {@link PrimaryReplica} with a {@link LogShipper}, or a {@link
+ *       Follower}.
  *   <li>A replica catches up through {@link LogRecovery}, or through a {@link Rebuild}.
  * </ul>
  */

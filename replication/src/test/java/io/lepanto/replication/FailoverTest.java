@@ -224,9 +224,10 @@ class FailoverTest {
     cluster.waitUntilRecovered();
   }
 
-  @Test
-  void keepsRolesWhenAllDisksStallTogether() {
-    SimulatedCluster cluster = new SimulatedCluster(1, 5);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void keepsRolesWhenAllDisksStallTogether(int seed) {
+    SimulatedCluster cluster = new SimulatedCluster(seed, 5);
     for (SimulatedNode node : cluster.getSimulation().getNodes()) {
       node.stallDisk(Duration.ofMillis(100 + 15L * node.getNodeId()));
     }
@@ -296,7 +297,7 @@ class FailoverTest {
   }
 
   @Test
-  void givesUpRolesBeforeStopping() {
+  void handsOverRolesBeforeStopping() {
     SimulatedCluster cluster = new SimulatedCluster(1, 5);
     cluster.takeLongestOutage();
     cluster

@@ -1,6 +1,7 @@
 package io.lepanto.replication;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,10 @@ final class History {
   private final List<Long> values = new ArrayList<>();
   private final Map<Long, Integer> primaryNodeIdsByEpoch = new HashMap<>();
   private int acknowledgedCount;
+  private boolean isLossAccepted;
+
+  /** The sequence before an accepted loss, which an absent copy may still return with. */
+  private List<Long> abandonedValues = List.of();
 
   History(int fragmentId) {
     this.fragmentId = fragmentId;
@@ -39,6 +44,34 @@ final class History {
   /** Returns the length of the shortest prefix that has every acknowledged value. */
   int getAcknowledgedCount() {
     return acknowledgedCount;
+  }
+
+  /** Returns how many values every later primary must have. */
+  int getRequiredCount() {
+    return isLossAccepted ? 0 : acknowledgedCount;
+  }
+
+  List<Long> getAcknowledgedValues() {
+    return List.copyOf(values.subList(0, acknowledgedCount));
+  }
+
+  /** Lets the next primary continue any prefix of the sequence. */
+  void acceptLoss() {
+    isLossAccepted = true;
+  }
+
+  void recordCheckpoint(List<Long> checkpointValues) {
+    if (Collections.indexOfSubList(abandonedValues, checkpointValues) != 0) {
+      for (int position = 0; position < checkpointValues.size(); position++) {
+        recordValue(position, checkpointValues.get(position));
+      }
+    }
+  }
+
+  /** Checks the whole content of a copy that is in sync. */
+  void checkCopy(List<Long> copyValues) {
+    Invariant.AGREEMENT.check(
+        Collections.indexOfSubList(values, copyValues) == 0, "fragmentId=%d", fragmentId);
   }
 
   void recordValue(int position, long value) {
@@ -55,7 +88,13 @@ final class History {
     acknowledgedCount = Math.max(acknowledgedCount, position + 1);
   }
 
-  void recordPrimary(long epoch, int nodeId) {
+  void recordPrimary(long epoch, int nodeId, int valueCount) {
+    if (isLossAccepted) {
+      isLossAccepted = false;
+      abandonedValues = List.copyOf(values);
+      values.subList(valueCount, values.size()).clear();
+      acknowledgedCount = Math.min(acknowledgedCount, valueCount);
+    }
     Invariant.ONE_PRIMARY_PER_EPOCH.check(
         primaryNodeIdsByEpoch.put(epoch, nodeId) == null,
         "fragmentId=%d, epoch=%d",

@@ -19,7 +19,8 @@ class PlantedBugCheck {
 
   static Stream<PlantedBug> listBugs() {
     return Stream.of(
-        createBug("commit without the backup", "Primary", COMMIT_RULE, "log.getDurableIndex()"),
+        createBug(
+            "commit without the backup", "PrimaryReplica", COMMIT_RULE, "log.getDurableIndex()"),
         createBug(
             "acknowledge before the sync",
             "Follower",
@@ -27,31 +28,31 @@ class PlantedBugCheck {
             "acknowledgedIndex = log.getLastPosition().index();"),
         createBug(
             "read without confirmation",
-            "Primary",
+            "PrimaryReplica",
             "pending.addConfirmation(confirmationRound)",
             "CompletableFuture.completedFuture(null)"),
         createBug(
             "take over without fencing",
-            "Replica",
-            "fencedEpoch = configuration.epoch(); follower = null;",
-            ""),
+            "Takeover",
+            "(NodeIdentity backup) { onEpochFenced();",
+            "(NodeIdentity backup) {"),
         createBug(
             "trust the disk after a restart",
             "Replica",
-            "} else if (!isVerified()) {",
-            "} else if (!isVerified()) { verifiedEpoch = configuration.epoch(); } else if (false) {"),
+            "describeStore(self, store, state.isVerified())",
+            "describeStore(self, store, true)"),
         createBug(
-            "recover without the backup's log",
-            "LogRecovery",
-            "if (backup == null) { return false; }",
-            "if (backup == null) { return true; }"),
+            "recover from the local log alone",
+            "RecoveryPlan",
+            "return reports.keySet().containsAll(nodeIds) && laterReports.size() <= 1",
+            "return laterReports.size() <= 1"),
         createBug(
             "ignore the start position",
-            "LogRecovery",
-            "!latest.isBefore(configuration.startPosition())",
+            "RecoveryPlan",
+            "!last.isBefore(configuration.startPosition())",
             "true"),
         createBug(
-            "keep a divergent tail", "Replica", "log.truncateAfter(common.get().index());", ""),
+            "keep a divergent tail", "Replica", "store.truncateLog(common.get().index());", ""),
         createBug(
             "forget former members",
             "register.FragmentConfiguration",
@@ -64,10 +65,32 @@ class PlantedBugCheck {
             "true"));
   }
 
+  static Stream<PlantedBug> listDiskFaultBugs() {
+    return Stream.of(
+        createBug(
+            "treat damage as a torn write",
+            "ReplicaReport",
+            "log.getLastPosition().max(log.getLostPosition())",
+            "log.getLastPosition()"),
+        createBug("trust two damaged logs", "RecoveryPlan", "laterReports.size() <= 1", "true"),
+        createBug(
+            "ignore the records after damage",
+            "ReplicaReport",
+            "log.getDetachedRanges()",
+            "List.of()"));
+  }
+
   @ParameterizedTest
   @MethodSource("listBugs")
   void catchesPlantedBug(PlantedBug bug, @TempDir Path outputDirectory) throws Exception {
     assertThat(bug.findFailure(RandomFaultSimulation.class, 2_000, outputDirectory)).isPresent();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listDiskFaultBugs")
+  void catchesPlantedDiskFaultBug(PlantedBug bug, @TempDir Path outputDirectory) throws Exception {
+    assertThat(bug.findFailure(MultipleDiskFaultSimulation.class, 2_000, outputDirectory))
+        .isPresent();
   }
 
   private static PlantedBug createBug(

@@ -74,6 +74,31 @@ final class SimulatedCluster implements FaultInjector.Cluster {
     return processes.get(nodeId).copies().get(fragmentId);
   }
 
+  History getHistory(int fragmentId) {
+    return histories.get(fragmentId);
+  }
+
+  /** Returns the reason that node 0 gives its clients. */
+  String getRefusalReason(int fragmentId) {
+    return getService(0)
+        .getPlacementMap()
+        .getPlacement()
+        .fragments()
+        .get(fragmentId)
+        .refusalReason();
+  }
+
+  /** Does what the operator's command does: tells every running node. */
+  void acceptLoss(int fragmentId) {
+    getHistory(fragmentId).acceptLoss();
+    processes.forEach(
+        (nodeId, process) -> {
+          if (getNode(nodeId).isRunning()) {
+            simulation.runUntilComplete(process.service().acceptLoss(fragmentId), RECOVERY_TIMEOUT);
+          }
+        });
+  }
+
   int getNodeCount() {
     return histories.size();
   }
@@ -124,10 +149,11 @@ final class SimulatedCluster implements FaultInjector.Cluster {
       if (simulation.getNanos() > deadlineNanos) {
         throw new AssertionError("the cluster did not recover:\n" + describeReplicas());
       }
-      expectedCounts = histories.stream().map(History::getAcknowledgedCount).toList();
+      expectedCounts = histories.stream().map(History::getRequiredCount).toList();
     } while (findServingFragments(Duration.ofMillis(300)).size() < getNodeCount() || !isInSync());
     for (int fragmentId = 0; fragmentId < getNodeCount(); fragmentId++) {
       for (int nodeId : List.of(fragmentId, (fragmentId + 1) % getNodeCount())) {
+        getHistory(fragmentId).checkCopy(getCopy(nodeId, fragmentId).getValues());
         int valueCount = getCopy(nodeId, fragmentId).getValueCount();
         Invariant.DURABILITY.check(
             valueCount >= expectedCounts.get(fragmentId),
@@ -158,6 +184,7 @@ final class SimulatedCluster implements FaultInjector.Cluster {
             process.service().getReplicaStatuses().stream()
                 .filter(status -> !status.isInSync())
                 .forEach(status -> text.append("node %d: %s\n".formatted(nodeId, status))));
+    IntStream.range(0, getNodeCount()).mapToObj(this::getRefusalReason).forEach(text::append);
     return text.toString();
   }
 

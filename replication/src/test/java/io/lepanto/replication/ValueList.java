@@ -1,13 +1,13 @@
 package io.lepanto.replication;
 
 import io.lepanto.common.codec.BinaryReader;
+import io.lepanto.common.codec.ChecksummedRecord;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.BlockingTasks;
 import io.lepanto.common.io.Disk;
 import io.lepanto.common.io.IoPriority;
 import io.lepanto.common.io.NodeEnvironment;
-import io.lepanto.replication.register.ChecksummedRecord;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,6 +83,10 @@ final class ValueList implements StateMachine {
     return needsLongTimeout;
   }
 
+  List<Long> getValues() {
+    return values;
+  }
+
   int getValueCount() {
     return values.size();
   }
@@ -94,9 +98,7 @@ final class ValueList implements StateMachine {
 
   @Override
   public void start() {
-    for (int position = 0; position < values.size(); position++) {
-      history.recordValue(position, values.get(position));
-    }
+    history.recordCheckpoint(values);
     registry.put(log.getFragmentId(), this);
   }
 
@@ -114,7 +116,7 @@ final class ValueList implements StateMachine {
 
   @Override
   public void onBecomePrimary(long epoch) {
-    history.recordPrimary(epoch, environment.nodeId());
+    history.recordPrimary(epoch, environment.nodeId(), values.size());
   }
 
   @Override

@@ -318,6 +318,7 @@ public final class SimulatedDisk implements Disk {
         if (shouldFailNextSync) {
           shouldFailNextSync = false;
           hasFailedSync = true;
+          inode.failSync(random);
           throw new DatabaseException(SqlState.IO_ERROR, "could not sync: path=" + path);
         }
         inode.sync();

@@ -73,8 +73,16 @@ final class SimulatedInode {
     unsyncedChanges.clear();
   }
 
-  /** Keeps, loses or tears each unsynced change, independently of the others. */
   void losePower(RandomGenerator random) {
+    failSync(random);
+    visible.copyFrom(durable);
+  }
+
+  /**
+   * Keeps, loses or tears each unsynced change, independently of the others. As on Linux, readers
+   * still see them all, and no later sync writes them.
+   */
+  void failSync(RandomGenerator random) {
     for (Change change : unsyncedChanges) {
       int length = change.bytes().length;
       int outcome = random.nextInt(3);
@@ -88,7 +96,6 @@ final class SimulatedInode {
       }
     }
     unsyncedChanges.clear();
-    visible.copyFrom(durable);
   }
 
   boolean containsDurably(byte[] pattern) {

@@ -157,7 +157,7 @@ final class LogValueTest {
   }
 
   private WriteAheadLog openLog() {
-    WriteAheadLog opened = WriteAheadLog.openLog(fixture.environment, "log", SEGMENT_BYTES);
+    WriteAheadLog opened = WriteAheadLog.openLog(fixture.environment, "log", SEGMENT_BYTES, -1);
     opened.start(() -> {});
     return opened;
   }

@@ -24,6 +24,15 @@ public interface DiskFile extends AutoCloseable {
   /** Makes earlier writes and the size durable. A failure must never be retried. */
   void sync();
 
+  /**
+   * Makes {@code content} durable, which an earlier process wrote at {@code position}. A sync alone
+   * would not: after one has failed, Linux keeps the pages readable but never writes them.
+   */
+  default void rewriteAndSync(long position, ByteBuffer content) {
+    write(position, content, IoPriority.LOG);
+    sync();
+  }
+
   long getSize();
 
   /** Shortens the file to {@code size} bytes. */

@@ -32,7 +32,7 @@ final class SuspicionThresholds {
   private final SuspicionTimeout timeout;
   private boolean isHostIdle;
 
-  /** The longest recent stall of this node's own disk, which loses a tenth at each tick. */
+  /** The longest recent stall of this node's own disk, which loses a twentieth at each tick. */
   private long ownDiskStallNanos;
 
   SuspicionThresholds(SuspicionTimeout timeout) {
@@ -42,7 +42,7 @@ final class SuspicionThresholds {
   /** Records this node's own state during one {@link FailureDetector#TICK_INTERVAL}. */
   void recordTick(boolean isIdle, long diskStallNanos) {
     isHostIdle = isIdle;
-    ownDiskStallNanos = Math.max(diskStallNanos, ownDiskStallNanos * 9 / 10);
+    ownDiskStallNanos = Math.max(diskStallNanos, ownDiskStallNanos * 19 / 20);
   }
 
   /** Returns whether the sender of {@code heartbeat}, whose next one is late, loses its roles. */

@@ -2,6 +2,7 @@ package io.lepanto.replication.register;
 
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.codec.ChecksummedRecord;
 import io.lepanto.replication.membership.NodeIdentity;
 import io.lepanto.replication.register.RegisterProtocol.AcceptorState;
 import io.lepanto.replication.register.RegisterProtocol.RegisterValue;
@@ -12,9 +13,28 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One version of a node's acceptor file, and its format. */
-record AcceptorImage(long sequence, long diskId, List<AcceptorState> states) {
-  private static final ChecksummedRecord ENVELOPE = new ChecksummedRecord(0x4C455041, 1);
+/**
+ * One version of a node's acceptor file, and its format.
+ *
+ * @param isClusterFormed whether the node has seen a configuration of every fragment
+ */
+record AcceptorImage(
+    long sequence, long diskId, List<AcceptorState> states, boolean isClusterFormed) {
+  private static final ChecksummedRecord ENVELOPE = new ChecksummedRecord(0x4C455041, 2);
+
+  /** Returns this image, with acceptors that have never recovered. */
+  AcceptorImage withoutRecovery() {
+    return new AcceptorImage(
+        sequence,
+        diskId,
+        states.stream()
+            .map(
+                state ->
+                    new AcceptorState(
+                        state.promisedBallot(), state.acceptedBallot(), state.value(), false))
+            .toList(),
+        isClusterFormed);
+  }
 
   byte[] encode() {
     return ENVELOPE.encode(
@@ -22,16 +42,25 @@ record AcceptorImage(long sequence, long diskId, List<AcceptorState> states) {
           writer.writeLong(sequence);
           writer.writeLong(diskId);
           writeList(writer, states, state -> writeState(writer, state));
+          writer.writeBoolean(isClusterFormed);
         });
   }
 
   /** Returns null for a torn or damaged image. */
   static @Nullable AcceptorImage decode(byte[] bytes) {
     BinaryReader reader = ENVELOPE.decode(bytes);
-    return reader == null
-        ? null
-        : new AcceptorImage(
-            reader.readLong(), reader.readLong(), readList(reader, () -> readState(reader)));
+    if (reader == null) {
+      return null;
+    }
+    int version = ChecksummedRecord.readVersion(bytes);
+    long sequence = reader.readLong();
+    long diskId = reader.readLong();
+    List<AcceptorState> states = readList(reader, () -> readState(reader, version));
+    boolean isClusterFormed =
+        version == 1
+            ? states.stream().anyMatch(state -> state.value().configuration().epoch() > 0)
+            : reader.readBoolean();
+    return new AcceptorImage(sequence, diskId, states, isClusterFormed);
   }
 
   private static void writeState(BinaryWriter writer, AcceptorState state) {
@@ -42,11 +71,11 @@ record AcceptorImage(long sequence, long diskId, List<AcceptorState> states) {
     writer.writeBoolean(state.hasRecovered());
   }
 
-  private static AcceptorState readState(BinaryReader reader) {
+  private static AcceptorState readState(BinaryReader reader, int version) {
     return new AcceptorState(
         reader.readLong(),
         reader.readLong(),
-        new RegisterValue(readConfiguration(reader), readList(reader, reader::readLong)),
+        new RegisterValue(readConfiguration(reader, version), readList(reader, reader::readLong)),
         reader.readBoolean());
   }
 
@@ -60,15 +89,13 @@ record AcceptorImage(long sequence, long diskId, List<AcceptorState> states) {
       writer.writeLong(member.incarnation());
     }
     writeList(writer, configuration.formerNodeIds(), writer::writeInt);
-    for (LogPosition position :
-        List.of(configuration.startPosition(), configuration.committedPosition())) {
-      writer.writeLong(position.epoch());
-      writer.writeLong(position.index());
-    }
+    configuration.startPosition().writeTo(writer);
+    configuration.committedPosition().writeTo(writer);
     writer.writeBoolean(configuration.isBackupComplete());
+    writer.writeLong(configuration.lossEpoch());
   }
 
-  private static FragmentConfiguration readConfiguration(BinaryReader reader) {
+  private static FragmentConfiguration readConfiguration(BinaryReader reader, int version) {
     return new FragmentConfiguration(
         reader.readInt(),
         reader.readLong(),
@@ -76,9 +103,10 @@ record AcceptorImage(long sequence, long diskId, List<AcceptorState> states) {
         new NodeIdentity(reader.readInt(), reader.readLong(), reader.readLong()),
         new NodeIdentity(reader.readInt(), reader.readLong(), reader.readLong()),
         readList(reader, reader::readInt),
-        new LogPosition(reader.readLong(), reader.readLong()),
-        new LogPosition(reader.readLong(), reader.readLong()),
-        reader.readBoolean());
+        LogPosition.readFrom(reader),
+        LogPosition.readFrom(reader),
+        reader.readBoolean(),
+        version == 1 ? 0 : reader.readLong());
   }
 
   private static <T> void writeList(BinaryWriter writer, List<T> elements, Consumer<T> write) {

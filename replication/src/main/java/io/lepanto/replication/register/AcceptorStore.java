@@ -33,18 +33,20 @@ public final class AcceptorStore {
   private final List<AcceptorState> states;
 
   private long sequence;
+  private boolean isClusterFormed;
   private List<Runnable> waitingCallbacks = new ArrayList<>();
   private boolean isWriting;
 
   private AcceptorStore(NodeEnvironment environment, AcceptorImage image) {
     this.environment = environment;
     file = environment.disk().openFile(PATH);
-    // A killed process may have left the latest image in the page cache only.
-    file.sync();
+    // An earlier process may have left the latest image in the page cache only.
+    file.rewriteAndSync(0, ByteBuffer.wrap(environment.disk().readFile(PATH, IoPriority.LOG)));
     environment.disk().syncDirectory("");
     diskId = image.diskId();
     states = new ArrayList<>(image.states());
     sequence = image.sequence();
+    isClusterFormed = image.isClusterFormed();
   }
 
   /** Opens the file, or creates it with a new disk id if it is missing or unreadable. Blocks. */
@@ -69,6 +71,16 @@ public final class AcceptorStore {
 
   public long getDiskId() {
     return diskId;
+  }
+
+  /** Returns whether this disk's node has ever seen a configuration of every fragment. */
+  public boolean isClusterFormed() {
+    return isClusterFormed;
+  }
+
+  public void markClusterFormed() {
+    isClusterFormed = true;
+    rewriteSlots(() -> {});
   }
 
   /** Closes the file, after the event loop and the executors have stopped. */
@@ -102,7 +114,8 @@ public final class AcceptorStore {
   private void writeImage() {
     List<Runnable> callbacks = waitingCallbacks;
     waitingCallbacks = new ArrayList<>();
-    ByteBuffer image = ByteBuffer.wrap(new AcceptorImage(++sequence, diskId, states).encode());
+    ByteBuffer image =
+        ByteBuffer.wrap(new AcceptorImage(++sequence, diskId, states, isClusterFormed).encode());
     long position = sequence % SLOT_COUNT * SLOT_BYTES;
     BlockingTasks.createForLog(environment)
         .submitAction(
@@ -123,14 +136,17 @@ public final class AcceptorStore {
   private static @Nullable AcceptorImage readLatestImage(Disk disk) {
     byte[] content = disk.exists(PATH) ? disk.readFile(PATH, IoPriority.LOG) : new byte[0];
     AcceptorImage latest = null;
+    int validCount = 0;
     for (int start = 0; start < content.length; start += SLOT_BYTES) {
       AcceptorImage image =
           AcceptorImage.decode(Arrays.copyOfRange(content, start, start + SLOT_BYTES));
-      if (image != null && (latest == null || image.sequence() > latest.sequence())) {
-        latest = image;
+      if (image != null) {
+        validCount++;
+        latest = latest == null || image.sequence() > latest.sequence() ? image : latest;
       }
     }
-    return latest;
+    // An invalid slot may have held later votes, so the rest count no more than an empty disk's.
+    return latest == null || validCount == SLOT_COUNT ? latest : latest.withoutRecovery();
   }
 
   private static AcceptorImage createFile(NodeEnvironment environment, List<FragmentGroup> groups) {
@@ -142,7 +158,7 @@ public final class AcceptorStore {
                     new AcceptorState(
                         noBallot, noBallot, RegisterValue.createInitial(group), false))
             .toList();
-    AcceptorImage image = new AcceptorImage(0, environment.random().nextLong(), states);
+    AcceptorImage image = new AcceptorImage(0, environment.random().nextLong(), states, false);
     ByteBuffer content = ByteBuffer.allocate(SLOT_COUNT * SLOT_BYTES);
     for (int slot = 0; slot < SLOT_COUNT; slot++) {
       content.put(slot * SLOT_BYTES, image.encode());

@@ -15,6 +15,7 @@ import java.util.TreeSet;
  * @param startPosition a log that reaches it has every entry committed before this epoch
  * @param committedPosition an entry known to be committed before this epoch
  * @param isBackupComplete whether the backup has the state, and not only the end of the log
+ * @param lossEpoch the last epoch that began with a loss that an operator accepted, or 0
  */
 public record FragmentConfiguration(
     int fragmentId,
@@ -25,24 +26,39 @@ public record FragmentConfiguration(
     List<Integer> formerNodeIds,
     LogPosition startPosition,
     LogPosition committedPosition,
-    boolean isBackupComplete) {
+    boolean isBackupComplete,
+    long lossEpoch) {
 
   public FragmentConfiguration {
+    if (startPosition.isBefore(committedPosition) || startPosition.epoch() > epoch) {
+      throw new IllegalArgumentException(
+          "invalid configuration: epoch=%d, startPosition=%s, committedPosition=%s"
+              .formatted(epoch, startPosition, committedPosition));
+    }
     formerNodeIds = List.copyOf(formerNodeIds);
   }
 
   /** Returns epoch 0, in which the home nodes are members but no run of them ever serves. */
   public static FragmentConfiguration createInitial(FragmentGroup group) {
+    return createUnknown(group, 0);
+  }
+
+  /**
+   * Returns a substitute for a configuration that the register has lost. It names no real disk, so
+   * it proves no log complete, and any node may hold data.
+   */
+  public static FragmentConfiguration createUnknown(FragmentGroup group, long epoch) {
     return new FragmentConfiguration(
         group.fragmentId(),
-        0,
+        epoch,
         0,
         new NodeIdentity(group.getNodeId(0), 0, 0),
         new NodeIdentity(group.getNodeId(1), 0, 0),
-        List.of(),
+        epoch == 0 ? List.of() : group.getNodeIds(),
         LogPosition.ORIGIN,
         LogPosition.ORIGIN,
-        false);
+        false,
+        0);
   }
 
   public FragmentConfiguration createNextEpoch(
@@ -56,7 +72,23 @@ public record FragmentConfiguration(
         getHolderNodeIds(),
         start,
         committed,
-        false);
+        false,
+        lossEpoch);
+  }
+
+  /** Returns this proposal, marked as lacking entries that earlier epochs may have committed. */
+  public FragmentConfiguration withLoss() {
+    return new FragmentConfiguration(
+        fragmentId,
+        epoch,
+        revision,
+        primary,
+        backup,
+        formerNodeIds,
+        startPosition,
+        committedPosition,
+        isBackupComplete,
+        epoch);
   }
 
   /** Returns the next revision. Two complete copies no longer need the former members. */
@@ -70,7 +102,8 @@ public record FragmentConfiguration(
         isComplete ? List.of() : formerNodeIds,
         startPosition,
         committedPosition,
-        isComplete);
+        isComplete,
+        lossEpoch);
   }
 
   public boolean isBefore(FragmentConfiguration other) {

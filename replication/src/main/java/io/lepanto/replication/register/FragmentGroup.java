@@ -22,6 +22,11 @@ public record FragmentGroup(int fragmentId, int nodeCount) {
     return Math.min(MAX_SIZE, nodeCount);
   }
 
+  /** Returns how many disks overlap every majority in two, of which one may be old or empty. */
+  public int getRestartQuorumSize() {
+    return Math.min(getSize(), getSize() - getSize() / 2 + 1);
+  }
+
   public int getNodeId(int slot) {
     return (fragmentId + slot) % nodeCount;
   }

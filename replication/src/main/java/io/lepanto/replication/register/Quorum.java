@@ -42,7 +42,7 @@ final class Quorum {
     long emptyDiskCount = votes.stream().filter(vote -> !vote.state().hasRecovered()).count();
     long diskCount = votes.size() - Math.max(0, emptyDiskCount - 1);
     return recoveredCount >= majority
-        || diskCount >= group.getSize() - majority + 2
+        || diskCount >= group.getRestartQuorumSize()
         || votes.size() == group.getSize();
   }
 

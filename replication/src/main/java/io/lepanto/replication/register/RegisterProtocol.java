@@ -41,10 +41,18 @@ final class RegisterProtocol {
   /**
    * What an acceptor keeps on disk.
    *
-   * @param hasRecovered false on an empty disk, until the acceptor has recovered once
+   * @param hasRecovered false on an empty or damaged disk, until the acceptor has recovered once
    */
   record AcceptorState(
-      long promisedBallot, long acceptedBallot, RegisterValue value, boolean hasRecovered) {}
+      long promisedBallot, long acceptedBallot, RegisterValue value, boolean hasRecovered) {
+    AcceptorState {
+      if (acceptedBallot > promisedBallot) {
+        throw new IllegalArgumentException(
+            "invalid acceptor state: acceptedBallot=%d, promisedBallot=%d"
+                .formatted(acceptedBallot, promisedBallot));
+      }
+    }
+  }
 
   /** A prepare if it has no value, and otherwise an accept. */
   record VoteRequest(int fragmentId, long ballot, @Nullable RegisterValue value) {}

@@ -14,21 +14,29 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * segment = header record* garbage
  * header  = magic:4 version:4 sequence:8 salt:8 previousEpoch:8 previousIndex:8 isReset:1 checksum:4
- * record  = payloadLength:4 epoch:8 payload checksum:4
+ * record  = payloadLength:4 epoch:8 salt:8 slot:4 syncedCount:4 epochIncrease:4 payload checksum:4
  * </pre>
  *
- * <p>A record's CRC32C also covers the checksum just before it. The chain starts at a header with a
- * random salt, so it ends at a torn write and never continues into what a reused file held before.
+ * <p>A record can be found and verified without its neighbours, so damage costs only the records
+ * that it hits. The random salt tells it from what a reused file held before.
+ *
+ * <p>Version 1 lacks the four fields before the payload. There a record's CRC32C also covers the
+ * checksum just before it, so nothing after an invalid record can be read.
  */
 final class LogFormat {
+  static final int VERSION = 2;
   static final int CHECKSUM_BYTES = Integer.BYTES;
   static final int HEADER_BYTES = 2 * Integer.BYTES + 4 * Long.BYTES + 1 + CHECKSUM_BYTES;
 
-  static final int PAYLOAD_OFFSET = Integer.BYTES + Long.BYTES;
-  private static final int RECORD_OVERHEAD_BYTES = PAYLOAD_OFFSET + CHECKSUM_BYTES;
+  private static final int CHAINED_VERSION = 1;
+  private static final int EPOCH_OFFSET = Integer.BYTES;
+  private static final int SALT_OFFSET = EPOCH_OFFSET + Long.BYTES;
+  private static final int SLOT_OFFSET = SALT_OFFSET + Long.BYTES;
+  private static final int SYNCED_COUNT_OFFSET = SLOT_OFFSET + Integer.BYTES;
+  private static final int EPOCH_INCREASE_OFFSET = SYNCED_COUNT_OFFSET + Integer.BYTES;
+  private static final int PAYLOAD_OFFSET = EPOCH_INCREASE_OFFSET + Integer.BYTES;
   private static final int VERIFY_BUFFER_BYTES = 256 << 10;
   private static final int MAGIC = 0x4C45504C;
-  private static final int VERSION = 1;
 
   /**
    * The start of a segment.
@@ -37,17 +45,36 @@ final class LogFormat {
    *     with a lower {@code sequence} hold after that position.
    * @param isReset whether the log was told to start at {@code previous}
    */
-  record Header(long sequence, long salt, LogPosition previous, boolean isReset) {}
+  record Header(int version, long sequence, long salt, LogPosition previous, boolean isReset) {
+    boolean isChained() {
+      return version == CHAINED_VERSION;
+    }
+
+    /** Returns the distance from the start of a record to its payload. */
+    int getPayloadOffset() {
+      return isChained() ? SALT_OFFSET : PAYLOAD_OFFSET;
+    }
+  }
+
+  /**
+   * The fields of a valid record.
+   *
+   * @param slot the number of records before it in the segment
+   * @param syncedCount how many of those were synced before it was written
+   * @param previousEpoch the epoch of the entry before it
+   */
+  record RecordHeader(
+      int startOffset, int endOffset, int slot, int syncedCount, long previousEpoch, long epoch) {}
 
   private LogFormat() {}
 
   static int getRecordBytes(LogEntry entry) {
-    return RECORD_OVERHEAD_BYTES + entry.payload().length;
+    return PAYLOAD_OFFSET + entry.payload().length + CHECKSUM_BYTES;
   }
 
   static void writeHeader(ByteBuffer output, Header header) {
     int start = output.position();
-    output.putInt(MAGIC).putInt(VERSION).putLong(header.sequence()).putLong(header.salt());
+    output.putInt(MAGIC).putInt(header.version()).putLong(header.sequence()).putLong(header.salt());
     output.putLong(header.previous().epoch()).putLong(header.previous().index());
     output.put((byte) (header.isReset() ? 1 : 0));
     output.putInt(computeChecksum(output, start, output.position()));
@@ -61,13 +88,14 @@ final class LogFormat {
       return null;
     }
     int version = input.getInt();
-    if (version != VERSION) {
+    if (version < CHAINED_VERSION || version > VERSION) {
       throw new DatabaseException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "unsupported log format: version=%d, expectedVersion=%d".formatted(version, VERSION));
+          "unsupported log format: version=%d, latestVersion=%d".formatted(version, VERSION));
     }
     Header header =
         new Header(
+            version,
             input.getLong(),
             input.getLong(),
             new LogPosition(input.getLong(), input.getLong()),
@@ -76,29 +104,63 @@ final class LogFormat {
     return header;
   }
 
-  /** Writes a record. The previous checksum must be just before the position of {@code output}. */
-  static void writeRecord(ByteBuffer output, LogEntry entry) {
-    int start = output.position() - CHECKSUM_BYTES;
-    output.putInt(entry.payload().length).putLong(entry.epoch()).put(entry.payload());
+  static void writeRecord(
+      ByteBuffer output, Header header, LogEntry entry, long previousEpoch, int syncedCount) {
+    int start = output.position();
+    output.putInt(entry.payload().length).putLong(entry.epoch()).putLong(header.salt());
+    output.putInt((int) (entry.index() - header.previous().index() - 1)).putInt(syncedCount);
+    output.putInt(Math.toIntExact(entry.epoch() - previousEpoch)).put(entry.payload());
     output.putInt(computeChecksum(output, start, output.position()));
   }
 
-  /** Consumes the record that continues the chain, or returns null if there is none. */
-  static @Nullable LogEntry readRecord(ByteBuffer input, long index) {
-    if (!hasValidRecord(input)) {
+  /**
+   * Consumes the record of the entry at {@code index}, or returns null if it is not valid. The four
+   * bytes before the record must be in {@code input} too.
+   */
+  static @Nullable LogEntry readRecord(ByteBuffer input, Header header, long index) {
+    int start = input.position();
+    if (!hasValidRecord(input, header, start)
+        || !(header.isChained()
+            || input.getInt(start + SLOT_OFFSET) == index - header.previous().index() - 1)) {
       return null;
     }
-    byte[] payload = new byte[input.getInt()];
-    long epoch = input.getLong();
-    input.get(payload).position(input.position() + CHECKSUM_BYTES);
-    return new LogEntry(epoch, index, payload);
+    byte[] payload = new byte[input.getInt(start)];
+    input.get(start + header.getPayloadOffset(), payload);
+    input.position(start + (int) readRecordBytes(input, header, start));
+    return new LogEntry(input.getLong(start + EPOCH_OFFSET), index, payload);
   }
 
-  /** Reads {@code file[0, length)} a piece at a time, and checks that it is one chain. Blocks. */
-  static boolean isChainIntact(DiskFile file, long length) {
+  /** Returns the first valid record of a segment's {@code content} after {@code last}, or null. */
+  static @Nullable RecordHeader findNextRecord(
+      ByteBuffer content, Header header, @Nullable RecordHeader last) {
+    int start = last == null ? HEADER_BYTES : last.endOffset();
+    while (!hasValidRecord(content, header, start)) {
+      if (header.isChained() || ++start >= content.limit()) {
+        return null;
+      }
+    }
+    int end = start + (int) readRecordBytes(content, header, start);
+    long epoch = content.getLong(start + EPOCH_OFFSET);
+    if (header.isChained()) {
+      return last == null
+          ? new RecordHeader(start, end, 0, 0, header.previous().epoch(), epoch)
+          : new RecordHeader(start, end, last.slot() + 1, 0, last.epoch(), epoch);
+    }
+    return new RecordHeader(
+        start,
+        end,
+        content.getInt(start + SLOT_OFFSET),
+        content.getInt(start + SYNCED_COUNT_OFFSET),
+        epoch - content.getInt(start + EPOCH_INCREASE_OFFSET),
+        epoch);
+  }
+
+  /** Reads {@code file[0, length)} a piece at a time, and checks every record. Blocks. */
+  static boolean isSegmentIntact(DiskFile file, long length) {
     ByteBuffer buffer = ByteBuffer.allocate(VERIFY_BUFFER_BYTES);
     file.read(0, buffer.limit(HEADER_BYTES), IoPriority.BACKGROUND);
-    if (readHeader(buffer.flip()) == null) {
+    Header header = readHeader(buffer.flip());
+    if (header == null) {
       return false;
     }
     long offset = HEADER_BYTES;
@@ -106,37 +168,40 @@ final class LogFormat {
       long start = offset - CHECKSUM_BYTES;
       buffer.clear().limit((int) Math.min(buffer.capacity(), length - start));
       file.read(start, buffer, IoPriority.BACKGROUND);
-      buffer.position(CHECKSUM_BYTES);
-      while (hasValidRecord(buffer)) {
-        buffer.position(
-            buffer.position() + RECORD_OVERHEAD_BYTES + buffer.getInt(buffer.position()));
+      int position = CHECKSUM_BYTES;
+      while (hasValidRecord(buffer, header, position)) {
+        position += (int) readRecordBytes(buffer, header, position);
       }
-      if (buffer.position() == CHECKSUM_BYTES) {
+      if (position == CHECKSUM_BYTES) {
         // The first record is either damaged or larger than the buffer.
         long requiredBytes =
-            buffer.remaining() < RECORD_OVERHEAD_BYTES
+            buffer.limit() < position + Integer.BYTES
                 ? 0
-                : (long) CHECKSUM_BYTES + RECORD_OVERHEAD_BYTES + buffer.getInt(CHECKSUM_BYTES);
+                : position + readRecordBytes(buffer, header, position);
         if (requiredBytes <= buffer.capacity() || requiredBytes > length - start) {
           return false;
         }
         buffer = ByteBuffer.allocate((int) requiredBytes);
       } else {
-        offset = start + buffer.position();
+        offset = start + position;
       }
     }
     return true;
   }
 
-  private static boolean hasValidRecord(ByteBuffer input) {
-    if (input.remaining() < RECORD_OVERHEAD_BYTES) {
+  private static long readRecordBytes(ByteBuffer input, Header header, int start) {
+    return header.getPayloadOffset() + Integer.toUnsignedLong(input.getInt(start)) + CHECKSUM_BYTES;
+  }
+
+  private static boolean hasValidRecord(ByteBuffer input, Header header, int start) {
+    if (input.limit() - start < header.getPayloadOffset()
+        || (!header.isChained() && input.getLong(start + SALT_OFFSET) != header.salt())) {
       return false;
     }
-    int start = input.position();
-    int payloadLength = input.getInt(start);
-    return payloadLength >= 0
-        && payloadLength <= input.remaining() - RECORD_OVERHEAD_BYTES
-        && hasChecksum(input, start - CHECKSUM_BYTES, start + PAYLOAD_OFFSET + payloadLength);
+    long end = start + readRecordBytes(input, header, start);
+    return end <= input.limit()
+        && hasChecksum(
+            input, header.isChained() ? start - CHECKSUM_BYTES : start, (int) end - CHECKSUM_BYTES);
   }
 
   private static boolean hasChecksum(ByteBuffer buffer, int start, int end) {

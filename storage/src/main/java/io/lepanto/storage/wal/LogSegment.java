@@ -20,18 +20,22 @@ final class LogSegment {
   private final SharedLogFile sharedFile;
   private final LogFormat.Header header;
 
-  /** Element i is where the segment ends when it has i entries. */
+  /** Element i is where the segment ends when it has i entries, unless that is amid damage. */
   private int[] endOffsets = {LogFormat.HEADER_BYTES};
 
   private int entryCount;
 
-  /** Belongs to the write in progress, of which there is at most one. */
-  private int lastChecksum;
+  /** Whether a valid record follows an invalid one. No store may keep such a file. */
+  private boolean hasGap;
+
+  /** The epoch of the last entry whose write has been prepared. */
+  private long lastEpoch;
 
   LogSegment(SegmentFile file, LogFormat.Header header) {
     this.file = file;
     sharedFile = new SharedLogFile(file);
     this.header = header;
+    lastEpoch = header.previous().epoch();
   }
 
   SegmentFile getFile() {
@@ -44,12 +48,14 @@ final class LogSegment {
 
   EntryLocation locateEntry(long index) {
     int slot = (int) (index - header.previous().index() - 1);
-    return new EntryLocation(sharedFile, endOffsets[slot] + LogFormat.PAYLOAD_OFFSET);
+    return new EntryLocation(sharedFile, endOffsets[slot] + header.getPayloadOffset());
   }
 
   /** Records that every added entry is synced, and that no more will follow. */
   void finish() {
-    sharedFile.finish(endOffsets[entryCount]);
+    if (!hasGap) {
+      sharedFile.finish(endOffsets[entryCount]);
+    }
   }
 
   long getSequence() {
@@ -62,6 +68,10 @@ final class LogSegment {
 
   boolean isReset() {
     return header.isReset();
+  }
+
+  boolean isChained() {
+    return header.isChained();
   }
 
   long getLastIndex() {
@@ -78,11 +88,31 @@ final class LogSegment {
 
   /** Assigns the next offset to {@code entry}. */
   void addEntry(LogEntry entry) {
-    if (entryCount + 1 == endOffsets.length) {
-      endOffsets = Arrays.copyOf(endOffsets, 2 * endOffsets.length);
+    int startOffset = endOffsets[entryCount];
+    addRecord(entryCount, startOffset, startOffset + LogFormat.getRecordBytes(entry));
+  }
+
+  /** Registers the record in {@code slot}. The slots that this skips are damaged. */
+  void addRecord(int slot, int startOffset, int endOffset) {
+    hasGap |= slot > entryCount;
+    entryCount = slot + 1;
+    if (entryCount >= endOffsets.length) {
+      endOffsets = Arrays.copyOf(endOffsets, 2 * entryCount);
     }
-    endOffsets[entryCount + 1] = endOffsets[entryCount] + LogFormat.getRecordBytes(entry);
-    entryCount++;
+    endOffsets[slot] = startOffset;
+    endOffsets[entryCount] = endOffset;
+  }
+
+  /**
+   * Makes the recovered records after {@code syncedIndex} durable, and the header with the first.
+   * Blocks.
+   */
+  void rewriteRecordsAfter(long syncedIndex) {
+    int slot = Math.clamp(syncedIndex - header.previous().index(), 0, entryCount);
+    int start = slot == 0 ? 0 : endOffsets[slot];
+    ByteBuffer content = ByteBuffer.allocate(endOffsets[entryCount] - start);
+    file.getFile().read(start, content, IoPriority.LOG);
+    file.getFile().rewriteAndSync(start, content.rewind());
   }
 
   /**
@@ -90,26 +120,26 @@ final class LogSegment {
    * they are the first. It may be repeated after a failure.
    */
   Runnable prepareWrite(List<LogEntry> entries, boolean includesHeader, BinaryWriter scratch) {
-    int start = includesHeader ? 0 : endOffsets[entryCount - entries.size()];
+    int syncedCount = entryCount - entries.size();
+    int start = includesHeader ? 0 : endOffsets[syncedCount];
     int length = endOffsets[entryCount] - start;
+    long syncedEpoch = lastEpoch;
+    lastEpoch = entries.isEmpty() ? lastEpoch : entries.getLast().epoch();
     return () -> {
       scratch.clear();
-      scratch.reserveBytes(LogFormat.CHECKSUM_BYTES + length);
-      ByteBuffer buffer = ByteBuffer.wrap(scratch.getBuffer(), 0, scratch.getSize());
-      buffer.putInt(lastChecksum);
+      scratch.reserveBytes(length);
+      ByteBuffer buffer = ByteBuffer.wrap(scratch.getBuffer(), 0, length);
       if (includesHeader) {
         LogFormat.writeHeader(buffer, header);
       }
-      entries.forEach(entry -> LogFormat.writeRecord(buffer, entry));
-      DiskFile diskFile = file.getFile();
-      diskFile.write(start, buffer.position(LogFormat.CHECKSUM_BYTES), IoPriority.LOG);
-      try {
-        diskFile.sync();
-      } catch (DatabaseException failure) {
-        // The kernel may have dropped the pages, so not even a full disk makes this retryable.
-        throw new DatabaseException(SqlState.IO_ERROR, failure.getMessage(), failure);
+      long previousEpoch = syncedEpoch;
+      for (LogEntry entry : entries) {
+        LogFormat.writeRecord(buffer, header, entry, previousEpoch, syncedCount);
+        previousEpoch = entry.epoch();
       }
-      lastChecksum = buffer.getInt(length);
+      DiskFile diskFile = file.getFile();
+      diskFile.write(start, buffer.rewind(), IoPriority.LOG);
+      LogWrites.syncFile(diskFile);
     };
   }
 
@@ -147,7 +177,7 @@ final class LogSegment {
     List<LogEntry> entries = new ArrayList<>();
     while (buffer.hasRemaining()) {
       long index = firstIndex + entries.size();
-      LogEntry entry = LogFormat.readRecord(buffer, index);
+      LogEntry entry = LogFormat.readRecord(buffer, header, index);
       if (entry == null) {
         throw new DatabaseException(
             SqlState.DATA_CORRUPTED,

@@ -60,9 +60,9 @@ public final class SharedLogFile {
     return OptionalInt.of(finalBytes);
   }
 
-  /** Returns whether {@code content[0, length)} is a header and an unbroken chain of records. */
+  /** Returns whether {@code content[0, length)} is a header and valid records. */
   public static boolean isIntact(DiskFile content, long length) {
-    return LogFormat.isChainIntact(content, length);
+    return LogFormat.isSegmentIntact(content, length);
   }
 
   SegmentFile getFile() {

@@ -1,14 +1,13 @@
 package io.lepanto.storage.wal;
 
 import io.lepanto.common.codec.BinaryWriter;
-import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.BlockingTasks;
 import io.lepanto.common.io.NodeEnvironment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,19 +20,28 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A write to a full disk is repeated until it succeeds. Any other failure to write or sync stops
  * the node.
+ *
+ * <p>A log that was damaged while it was closed says so through {@link #getLostPosition}. It keeps
+ * the entries that the damage has cut off as <em>detached ranges</em>, from which a log can be
+ * repaired.
  */
 public final class WriteAheadLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
   private static final int MAX_GROUP_BYTES = 1 << 20;
   private static final long MAX_CACHED_BYTES = 32 << 20;
   private static final int VALUE_REPLAY_DISCOUNT = 4;
-  private static final Duration FULL_DISK_RETRY_DELAY = Duration.ofMillis(200);
 
   private final NodeEnvironment environment;
-  private final BlockingTasks logTasks;
+
   private final BlockingTasks backgroundTasks;
   private final SegmentPool pool;
+  private final LogEndFile endFile;
   private final List<LogSegment> segments;
+  private final List<LogRange> detachedRanges = new ArrayList<>();
+
+  /** No longer part of the log, and freed once no detached range has them. */
+  private final List<LogSegment> obsoleteSegments;
+
   private final EntryCache cache = new EntryCache();
   private final GroupCommitPacer pacer;
 
@@ -50,6 +58,7 @@ public final class WriteAheadLog {
 
   private LogPosition lastPosition;
   private long durableIndex;
+  private long commitIndex;
 
   /** The last index that is durable or part of the write in progress. */
   private long writtenIndex;
@@ -61,7 +70,11 @@ public final class WriteAheadLog {
   private boolean isTruncationPending;
 
   private long truncationCount;
+  private long lastSequence;
+
+  /** The sequence of the last element of {@code segments} whose header is durable. */
   private long durableSequence;
+
   private boolean isWriting;
   private boolean isPaced;
   private long writeStartNanos;
@@ -69,30 +82,63 @@ public final class WriteAheadLog {
   /** Cleared by the writing thread, so that a busy event loop does not pass for a slow disk. */
   private volatile boolean isWaitingForDisk;
 
-  private WriteAheadLog(NodeEnvironment environment, SegmentPool pool, RecoveredLog recovered) {
+  private WriteAheadLog(
+      NodeEnvironment environment,
+      SegmentPool pool,
+      LogEndFile endFile,
+      RecoveredLog recovered,
+      long checkpointIndex) {
     this.environment = environment;
     this.pool = pool;
+    this.endFile = endFile;
     pacer = new GroupCommitPacer(environment.clock().getNanos());
-    logTasks = BlockingTasks.createForLog(environment);
     backgroundTasks = BlockingTasks.createForBackground(environment);
-    segments = new ArrayList<>(recovered.segments());
-    outline = recovered.outline();
+    segments = new ArrayList<>(recovered.mainRange().segments());
+    obsoleteSegments = new ArrayList<>(recovered.segments());
+    obsoleteSegments.removeAll(segments);
+    outline = recovered.mainRange().outline();
     lastPosition = outline.getLastPosition();
     durableIndex = lastPosition.index();
     writtenIndex = durableIndex;
-    durableSequence = getLastSequence();
+    durableSequence = segments.isEmpty() ? 0 : segments.getLast().getSequence();
+    lastSequence =
+        Math.max(
+            recovered.end().sequence(),
+            recovered.segments().isEmpty() ? 0 : recovered.segments().getLast().getSequence());
     segments.stream()
         .filter(LogSegment::isReset)
         .forEach(segment -> resetPosition = segment.getPreviousPosition());
+    if (lastPosition.isBefore(getLostPosition())
+        || (hasLostPrefix() && !outline.containsIndex(checkpointIndex))) {
+      detachedRanges.addAll(recovered.otherRanges());
+    }
   }
 
-  /** Recovers the log in {@code directory}, which need not exist. Blocks. */
+  /**
+   * Recovers the log in {@code directory}, which need not exist. Blocks.
+   *
+   * @param checkpointIndex the last index that the log's reader has consumed, or -1 if it has no
+   *     state
+   */
   public static WriteAheadLog openLog(
-      NodeEnvironment environment, String directory, int maxSegmentBytes) {
+      NodeEnvironment environment, String directory, int maxSegmentBytes, long checkpointIndex) {
+    RecoveredLog recovered =
+        RecoveredLog.recoverLog(environment.disk(), directory, checkpointIndex);
+    LogPosition lost = recovered.end().lost();
+    if (!lost.equals(LogPosition.ORIGIN)
+        && !(lost.equals(LogPosition.UNKNOWN) && recovered.segments().isEmpty())) {
+      LOGGER.error(
+          "The log is damaged: directory={}, lastPosition={}, syncedPosition={}",
+          directory,
+          recovered.mainRange().outline().getLastPosition(),
+          lost);
+    }
     return new WriteAheadLog(
         environment,
         new SegmentPool(environment, directory, maxSegmentBytes),
-        RecoveredLog.recoverLog(environment.disk(), directory));
+        new LogEndFile(environment, directory, recovered.end()),
+        recovered,
+        checkpointIndex);
   }
 
   /** Prepares the first file. {@code listener} runs after each write starts or is synced. */
@@ -115,6 +161,40 @@ public final class WriteAheadLog {
     return getBaseIndex() > resetPosition.index();
   }
 
+  /**
+   * Returns the position up to which the log had synced entries when damage shortened it, or {@link
+   * LogPosition#ORIGIN}. It is {@link LogPosition#UNKNOWN} if the record of that is gone too, as in
+   * an empty directory. It survives restarts until {@link #clearLoss}.
+   */
+  public LogPosition getLostPosition() {
+    return endFile.getEnd().lost();
+  }
+
+  public List<LogOutline> getDetachedRanges() {
+    return detachedRanges.stream().map(LogRange::outline).toList();
+  }
+
+  /**
+   * Declares that no lost or detached entry is needed any longer. {@link #isSynced} tells when that
+   * is durable.
+   */
+  public void clearLoss() {
+    detachedRanges.clear();
+    endFile.clearLoss(lastPosition);
+    freeObsoleteSegments();
+  }
+
+  /** Notes that the entries up to {@code index} are committed. The next write records it. */
+  public void recordCommitIndex(long index) {
+    commitIndex = index;
+  }
+
+  /** Returns the latest position that was noted as committed, even if the log has lost it since. */
+  public LogPosition getCommittedPosition() {
+    LogPosition recorded = endFile.getEnd().committed();
+    return commitIndex < getBaseIndex() ? recorded : recorded.max(getPosition(commitIndex));
+  }
+
   public LogPosition getLastPosition() {
     return lastPosition;
   }
@@ -130,7 +210,7 @@ public final class WriteAheadLog {
 
   /** Returns whether every append and truncation is durable. */
   public boolean isSynced() {
-    return !isWriting;
+    return !isWriting && !endFile.isClearingLoss();
   }
 
   /** Returns how long the write in progress has taken, or 0. */
@@ -160,11 +240,7 @@ public final class WriteAheadLog {
     if (index <= getBaseIndex() || index > durableIndex) {
       return null;
     }
-    int slot = segments.size() - 1;
-    while (getPreviousIndex(slot) >= index) {
-      slot--;
-    }
-    return segments.get(slot).locateEntry(index);
+    return new LogRange(outline, segments).findExtent(index, index).segment().locateEntry(index);
   }
 
   /** Like {@link #appendEntry}, but the write may wait up to 2 ms for a larger group. */
@@ -208,6 +284,7 @@ public final class WriteAheadLog {
     outline = LogOutline.createEmpty(base);
     lastPosition = base;
     resetPosition = base;
+    commitIndex = 0;
     cache.truncateAfter(0);
     pool.shrinkFiles();
     restartWritingAfter(base.index());
@@ -224,10 +301,10 @@ public final class WriteAheadLog {
     if (slot > 0) {
       advanceBase(getPreviousIndex(slot));
       List<LogSegment> discarded = segments.subList(0, slot);
-      discarded.forEach(segment -> pool.discardFile(segment.getSharedFile()));
+      obsoleteSegments.addAll(discarded);
       discarded.clear();
     }
-    pool.reclaimFiles();
+    freeObsoleteSegments();
   }
 
   /**
@@ -255,7 +332,7 @@ public final class WriteAheadLog {
   /**
    * Passes entries from {@code firstIndex}, up to about {@code maxBytes}, to {@code callback} in a
    * later task. It receives none if the log does not hold that index, or was truncated meanwhile.
-   * Unreadable entries are given up, together with all before them: the base advances.
+   * Unreadable entries are discarded, together with all before them: the base advances.
    */
   public void readEntries(long firstIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
     long expectedTruncationCount = truncationCount;
@@ -275,19 +352,14 @@ public final class WriteAheadLog {
       environment.eventLoop().execute(() -> deliverIfCurrent.accept(entries));
       return;
     }
-    long lastIndex = durableIndex;
-    int slot = segments.size() - 1;
-    while (getPreviousIndex(slot) >= firstIndex) {
-      lastIndex = Math.min(lastIndex, getPreviousIndex(slot--));
-    }
-    long lastSegmentIndex = lastIndex;
+    LogRange.Extent extent = new LogRange(outline, segments).findExtent(firstIndex, durableIndex);
     backgroundTasks.submitTask(
-        segments.get(slot).prepareRead(firstIndex, lastIndex, maxBytes),
+        extent.segment().prepareRead(firstIndex, extent.lastIndex(), maxBytes),
         deliverIfCurrent,
         failure -> {
           if (truncationCount == expectedTruncationCount && firstIndex > getBaseIndex()) {
-            LOGGER.error("Giving up damaged log entries: {}", failure.getMessage());
-            advanceBase(lastSegmentIndex);
+            LOGGER.error("Discarding damaged log entries: {}", failure.getMessage());
+            advanceBase(extent.lastIndex());
             // A new segment records where the log continues, and lets the damaged one go.
             canContinueSegment = false;
             isTruncationPending = true;
@@ -297,9 +369,47 @@ public final class WriteAheadLog {
         });
   }
 
+  /**
+   * Like {@link #readEntries}, for the entries after {@code previous} and up to {@code last}, from
+   * the log or a detached range that has both positions.
+   */
+  public void readRange(
+      LogPosition previous, LogPosition last, int maxBytes, Consumer<List<LogEntry>> callback) {
+    long firstIndex = previous.index() + 1;
+    Predicate<LogOutline> hasRange =
+        range -> range.containsPosition(previous) && range.containsPosition(last);
+    LogRange detached =
+        detachedRanges.stream()
+            .filter(range -> hasRange.test(range.outline()))
+            .findFirst()
+            .orElse(null);
+    if (detached == null) {
+      readEntries(
+          firstIndex,
+          maxBytes,
+          entries ->
+              callback.accept(
+                  hasRange.test(getOutline())
+                      ? entries.stream().filter(entry -> entry.index() <= last.index()).toList()
+                      : List.of()));
+      return;
+    }
+    LogRange.Extent extent = detached.findExtent(firstIndex, last.index());
+    backgroundTasks.submitTask(
+        extent.segment().prepareRead(firstIndex, extent.lastIndex(), maxBytes),
+        callback,
+        failure -> {
+          LOGGER.error("Discarding a detached log range: {}", failure.getMessage());
+          detachedRanges.remove(detached);
+          callback.accept(List.of());
+        });
+  }
+
   /** Closes the files, after the event loop and the executors have stopped. */
   public void close() {
     segments.forEach(segment -> segment.getFile().close());
+    obsoleteSegments.forEach(segment -> segment.getFile().close());
+    endFile.close();
     pool.close();
   }
 
@@ -315,8 +425,29 @@ public final class WriteAheadLog {
     return segments.get(slot).getPreviousPosition().index();
   }
 
-  private long getLastSequence() {
-    return segments.isEmpty() ? 0 : segments.getLast().getSequence();
+  /** Returns the position at an index that the log contains. */
+  private LogPosition getPosition(long index) {
+    return index > outline.getLastPosition().index()
+        ? new LogPosition(lastPosition.epoch(), index)
+        : outline.getPosition(index);
+  }
+
+  /**
+   * Keeps the segments that are later than the log's last durable one, since a recovery would miss
+   * them.
+   */
+  private void freeObsoleteSegments() {
+    obsoleteSegments.removeIf(
+        segment -> {
+          boolean isFree =
+              segment.getSequence() < durableSequence
+                  && detachedRanges.stream().noneMatch(range -> range.segments().contains(segment));
+          if (isFree) {
+            pool.discardFile(segment.getSharedFile());
+          }
+          return isFree;
+        });
+    pool.reclaimFiles();
   }
 
   private void advanceBase(long index) {
@@ -362,10 +493,11 @@ public final class WriteAheadLog {
     boolean startsSegment =
         !canContinueSegment || !segments.getLast().hasCapacityFor(entries.getFirst());
     if (startsSegment) {
-      LogPosition previous = getOutline().getPosition(writtenIndex);
+      LogPosition previous = getPosition(writtenIndex);
       LogFormat.Header header =
           new LogFormat.Header(
-              getLastSequence() + 1,
+              LogFormat.VERSION,
+              ++lastSequence,
               environment.random().nextLong(),
               previous,
               previous.equals(resetPosition));
@@ -388,31 +520,27 @@ public final class WriteAheadLog {
     }
     writtenIndex = segment.getLastIndex();
     pacer.recordGroup(writeStartNanos, Math.max(1, entryCount), byteCount);
-    submitWrite(segment.prepareWrite(entries.subList(0, entryCount), startsSegment, writeBuffer));
-  }
-
-  private void submitWrite(Runnable write) {
-    logTasks.submitAction(
+    Runnable write =
+        segment.prepareWrite(entries.subList(0, entryCount), startsSegment, writeBuffer);
+    LogPosition written = getPosition(writtenIndex);
+    LogPosition committed = getCommittedPosition();
+    LogWrites.submitWrite(
+        environment,
         () -> {
           write.run();
+          endFile.recordSync(segment.getSequence(), written, committed);
           isWaitingForDisk = false;
         },
-        this::finishWrite,
-        failure -> {
-          if (DatabaseException.fromThrowable(failure).getSqlState() == SqlState.DISK_FULL) {
-            environment.eventLoop().schedule(FULL_DISK_RETRY_DELAY, () -> submitWrite(write));
-          } else {
-            environment.fatalErrorHandler().accept(failure);
-          }
-        });
+        this::finishWrite);
   }
 
   private void finishWrite() {
+    endFile.scheduleSync();
     // A truncation during the write has lowered writtenIndex to what is still part of the log.
     durableIndex = writtenIndex;
     cache.evictThrough(durableIndex, MAX_CACHED_BYTES);
-    if (durableSequence < getLastSequence()) {
-      durableSequence = getLastSequence();
+    if (durableSequence < lastSequence) {
+      durableSequence = lastSequence;
       discardThrough(getBaseIndex());
     }
     continueWriting();

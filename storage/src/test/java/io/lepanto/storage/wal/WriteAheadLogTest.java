@@ -1,7 +1,10 @@
 package io.lepanto.storage.wal;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lepanto.common.io.IoPriority;
+import io.lepanto.simulation.SimulatedDisk;
 import io.lepanto.simulation.SimulatedNode;
 import io.lepanto.simulation.Simulation;
 import java.time.Duration;
@@ -24,15 +27,19 @@ class WriteAheadLogTest {
     final SimulatedNode node;
     WriteAheadLog log;
     long epoch = 1;
+    long checkpointIndex = -1;
 
     Fixture(long seed) {
       simulation = new Simulation(seed, 1);
       node = simulation.getNode(0);
       log = openLog();
+      log.clearLoss();
+      waitUntilSynced();
     }
 
     WriteAheadLog openLog() {
-      WriteAheadLog opened = WriteAheadLog.openLog(node.start(_ -> {}), "log", 8_192);
+      WriteAheadLog opened =
+          WriteAheadLog.openLog(node.start(_ -> {}), "log", 8_192, checkpointIndex);
       opened.start(() -> {});
       return opened;
     }
@@ -50,11 +57,25 @@ class WriteAheadLogTest {
       }
     }
 
+    /** Inverts one bit of the payload at {@code index}, which must be in the first epoch. */
+    void damageEntry(long index) {
+      SimulatedDisk disk = node.getDisk();
+      String payload = new String(createPayload(new LogPosition(1, index)), ISO_8859_1);
+      for (String path : disk.listFiles()) {
+        byte[] content = disk.readFile(path, IoPriority.LOG);
+        int offset = new String(content, ISO_8859_1).indexOf(payload);
+        if (offset >= 0) {
+          content[offset] ^= 1;
+          disk.replaceFile(path, content, IoPriority.LOG);
+        }
+      }
+    }
+
     void waitUntilSynced() {
       simulation.runUntil(log::isSynced, TIMEOUT);
     }
 
-    /** Reads from the disk until the end, skipping what the log gives up. */
+    /** Reads from the disk until the end, skipping what the log discards. */
     List<LogEntry> readAllEntries() {
       log.evictThrough(Long.MAX_VALUE);
       List<LogEntry> entries = new ArrayList<>();
@@ -90,6 +111,9 @@ class WriteAheadLogTest {
       LogOutline expected = fixture.log.getOutline();
       long durableIndex = fixture.log.getDurableIndex();
       fixture.restartAfterPowerLoss();
+      assertThat(fixture.log.getLostPosition())
+          .as("a torn write is no damage")
+          .isEqualTo(LogPosition.ORIGIN);
       if (durableIndex > expected.base().index()) {
         LogOutline actual = fixture.log.getOutline();
         assertThat(actual.containsPosition(expected.base())).isTrue();
@@ -113,6 +137,58 @@ class WriteAheadLogTest {
       fixture.restartAfterPowerLoss();
     }
     assertThat(fixture.readAllEntries()).hasSizeLessThanOrEqualTo(100);
+  }
+
+  @Test
+  void keepsEntriesOnBothSidesOfDamageThatLaterRecordProves() {
+    Fixture fixture = new Fixture(1);
+    byte[] staleEnd = fixture.node.getDisk().readFile("log/end", IoPriority.LOG);
+    fixture.appendEntries(30);
+    fixture.waitUntilSynced();
+    fixture.appendEntries(1);
+    fixture.waitUntilSynced();
+    fixture.damageEntry(29);
+    fixture.node.getDisk().replaceFile("log/end", staleEnd, IoPriority.LOG);
+    fixture.checkpointIndex = 0;
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.log.getLastPosition()).isEqualTo(new LogPosition(1, 28));
+    assertThat(fixture.log.getLostPosition()).isEqualTo(new LogPosition(1, 31));
+    CompletableFuture<List<LogEntry>> entries = new CompletableFuture<>();
+    fixture.log.readRange(new LogPosition(1, 29), new LogPosition(1, 31), 1_000, entries::complete);
+    assertThat(fixture.simulation.runUntilComplete(entries, TIMEOUT))
+        .map(LogEntry::index)
+        .containsExactly(30L, 31L);
+  }
+
+  @Test
+  void remembersDamagedLastEntryUntilLossIsCleared() {
+    Fixture fixture = new Fixture(1);
+    fixture.appendEntries(30);
+    fixture.simulation.runFor(TIMEOUT);
+    fixture.damageEntry(30);
+    for (int restart = 0; restart < 2; restart++) {
+      fixture.restartAfterPowerLoss();
+      assertThat(fixture.log.getLostPosition()).isEqualTo(new LogPosition(1, 30));
+    }
+    fixture.log.clearLoss();
+    fixture.waitUntilSynced();
+    fixture.restartAfterPowerLoss();
+    assertThat(fixture.log.getLostPosition()).isEqualTo(LogPosition.ORIGIN);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void rewritesRecoveredEntriesWhoseSyncFailed(long seed) {
+    Fixture fixture = new Fixture(seed);
+    fixture.appendEntries((int) seed);
+    fixture.simulation.runFor(TIMEOUT);
+    fixture.node.getDisk().failNextSync();
+    fixture.appendEntries(3);
+    fixture.simulation.runUntil(() -> !fixture.node.isRunning(), TIMEOUT);
+    long expectedIndex = fixture.openLog().getDurableIndex();
+    fixture.restartAfterPowerLoss();
+    assertThat(fixture.log.getDurableIndex()).isEqualTo(expectedIndex).isGreaterThan(seed);
   }
 
   @Test

@@ -1,14 +1,15 @@
-package io.lepanto.replication.register;
+package io.lepanto.common.codec;
 
-import io.lepanto.common.codec.BinaryReader;
-import io.lepanto.common.codec.BinaryWriter;
-import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The envelope of a small piece of durable state: CRC32C, length, magic, version, body. */
+/**
+ * The envelope of a small piece of durable state: CRC32C, length, magic, version, body.
+ *
+ * @param version the version that is written. All earlier ones are read too.
+ */
 public record ChecksummedRecord(int magic, int version) {
   private static final int PREFIX_BYTES = 2 * Integer.BYTES;
 
@@ -39,12 +40,19 @@ public record ChecksummedRecord(int magic, int version) {
       return null;
     }
     int actualVersion = reader.readInt();
-    if (actualVersion != version) {
+    if (actualVersion < 1 || actualVersion > version) {
       throw new DatabaseException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "unsupported file format: magic=%08x, version=%d, expectedVersion=%d"
+          "unsupported file format: magic=%08x, version=%d, latestVersion=%d"
               .formatted(magic, actualVersion, version));
     }
     return reader;
+  }
+
+  /** Returns the version of the valid record at the start of {@code bytes}. */
+  public static int readVersion(byte[] bytes) {
+    BinaryReader reader = new BinaryReader(bytes);
+    reader.skipBytes(PREFIX_BYTES + Integer.BYTES);
+    return reader.readInt();
   }
 }

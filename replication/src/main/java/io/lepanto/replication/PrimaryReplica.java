@@ -26,19 +26,18 @@ import org.slf4j.LoggerFactory;
  * replace the backup, the primary stops committing and proposes the next epoch; appends continue
  * meanwhile. A missing home copy first follows as a learner, on which no commit waits.
  */
-final class Primary {
-
-  private static final Logger LOGGER = LoggerFactory.getLogger(Primary.class);
+final class PrimaryReplica implements ReplicaRole {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PrimaryReplica.class);
 
   /** What the replica must do after a tick. */
-  enum Verdict {
+  enum TickAction {
     CONTINUE,
     /** Step down, so that the backup takes over. */
     HAND_OVER,
     /** Step down and drop the damaged state, so that a former member recovers without it. */
     ABANDON_STATE,
     /** Step down, so that requests are refused until a second disk is found. */
-    GIVE_UP
+    STEP_DOWN
   }
 
   private final ReplicaContext context;
@@ -69,7 +68,7 @@ final class Primary {
 
   private long lastTickCommitIndex;
 
-  Primary(ReplicaContext context, FragmentConfiguration configuration) {
+  PrimaryReplica(ReplicaContext context, FragmentConfiguration configuration) {
     this.context = context;
     this.configuration = configuration;
     store = context.store();
@@ -124,6 +123,9 @@ final class Primary {
   }
 
   CompletableFuture<Long> appendEntry(byte[] payload) {
+    if (!isServing) {
+      throw context.reportViolation("append before the first commit: markerIndex=" + markerIndex);
+    }
     long index = appendToLog(payload);
     if (learner != null) {
       learner.recordAppendedBytes(payload.length);
@@ -181,21 +183,21 @@ final class Primary {
     pending.completeAppends(index);
   }
 
-  Verdict onTick(boolean isStateDamaged) {
+  TickAction onTick(boolean isStateDamaged) {
     long commitIndex = store.getCommitIndex();
     commitTimer.recordSample(commitIndex, isServing ? log.getLastPosition().index() : 0);
     confirmationTimer.recordSample(confirmedRound, confirmationRound);
     applyTimer.recordSample(store.getAppliedIndex(), commitIndex);
     backupApplyTimer.recordSample(backup.getProgress().appliedIndex(), commitIndex);
     if (commitTimer.isStalled() || confirmationTimer.isStalled()) {
-      return Verdict.GIVE_UP;
+      return TickAction.STEP_DOWN;
     }
-    Verdict verdict = reviewMembers(isStateDamaged);
+    TickAction action = reviewMembers(isStateDamaged);
     long overdueCommitIndex = recentCommitIndex;
     recentCommitIndex = lastTickCommitIndex;
     lastTickCommitIndex = commitIndex;
     if (!configuration.isBackupComplete()
-        || isUnfit(isStateDamaged)
+        || mustHandOver(isStateDamaged)
         || isHandOverPlanned()
         || learner != null) {
       forEachShipper(shipper -> shipper.requestReply(confirmationRound));
@@ -203,7 +205,7 @@ final class Primary {
     forEachShipper(LogShipper::onTick);
     // A commit index travels with the next append, unless none follows within two ticks.
     forEachShipper(shipper -> shipper.sendCommitIndex(overdueCommitIndex));
-    return verdict;
+    return action;
   }
 
   /** Ends the term. Entries already appended still go to the backup, which may commit them. */
@@ -260,10 +262,10 @@ final class Primary {
     learner = null;
   }
 
-  private Verdict reviewMembers(boolean isStateDamaged) {
+  private TickAction reviewMembers(boolean isStateDamaged) {
     FailureDetector detector = context.detector();
     if (!detector.isHealthy(context.self())) {
-      return Verdict.CONTINUE;
+      return TickAction.CONTINUE;
     }
     if (isFenced
         || backup.isFenced()
@@ -273,18 +275,19 @@ final class Primary {
           BackupSelector.selectBackup(context, configuration, configuration.backup());
       if (replacement.isEmpty() || !context.group().hasMajority(detector::isLive)) {
         return detector.isLive(configuration.backup().nodeId())
-            ? Verdict.CONTINUE
-            : Verdict.GIVE_UP;
+            ? TickAction.CONTINUE
+            : TickAction.STEP_DOWN;
       }
       if (!isFenced || !context.register().hasViableProposal(detector)) {
         proposeBackup(replacement.get());
       }
-      return Verdict.CONTINUE;
+      return TickAction.CONTINUE;
     }
     boolean isBackupComplete = hasCaughtUp(backup);
     if (isBackupComplete
-        && (isUnfit(isStateDamaged) || (isHandOverPlanned() && stateMachine.prepareHandOver()))) {
-      return Verdict.HAND_OVER;
+        && (mustHandOver(isStateDamaged)
+            || (isHandOverPlanned() && stateMachine.prepareHandOver()))) {
+      return TickAction.HAND_OVER;
     }
     boolean isBackupUnusable = !backup.getProgress().hasState() || backupApplyTimer.isStalled();
     if (configuration.isBackupComplete() ? isBackupUnusable : isBackupComplete) {
@@ -292,8 +295,8 @@ final class Primary {
     }
     reviewLearner();
     return isStateDamaged && (canRecoverAlone(backup) || canRecoverAlone(learner))
-        ? Verdict.ABANDON_STATE
-        : Verdict.CONTINUE;
+        ? TickAction.ABANDON_STATE
+        : TickAction.CONTINUE;
   }
 
   /** Returns whether the follower has an old state that former members' logs may continue. */
@@ -304,7 +307,7 @@ final class Primary {
   }
 
   /** Returns whether the backup must become the primary as soon as it is able to. */
-  private boolean isUnfit(boolean isStateDamaged) {
+  private boolean mustHandOver(boolean isStateDamaged) {
     return isStateDamaged || applyTimer.isStalled();
   }
 
