@@ -10,7 +10,6 @@ import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.codec.Codec;
 import io.lepanto.common.codec.RecordCodec;
-import io.lepanto.common.table.RowKeys;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.storage.KeyRange;
 import io.lepanto.transaction.LockMode;
@@ -29,8 +28,6 @@ public final class CatalogProcedures implements ProcedureHandler {
   private static final byte REQUEST_TAG = (byte) 0xff;
   private static final long TABLE_ID = CatalogTable.SCHEMA.tableId();
   private static final Codec<CatalogRequest> REQUEST_CODEC = RecordCodec.of(CatalogRequest.class);
-  private static final KeyRange ALL_ROWS =
-      KeyRange.createForPrefix(RowKeys.encodeKey(0, List.of()));
   private static final ProcedureResult SUCCESS = new ProcedureResult(new byte[0], false);
 
   /** The row that holds the next id as its version. No relation can have this name. */
@@ -77,6 +74,14 @@ public final class CatalogProcedures implements ProcedureHandler {
         definition.alteredTables().forEach(context::alterTable);
         yield SUCCESS;
       }
+      case CatalogRequest.LockFence(SessionFence fence) -> {
+        fence.lockRow(context);
+        yield SUCCESS;
+      }
+      case CatalogRequest.InsertFence(SessionFence fence) -> {
+        fence.insertRow(context);
+        yield SUCCESS;
+      }
       case CatalogRequest.DropTables(List<Long> tableIds) -> {
         tableIds.forEach(context::dropTable);
         yield SUCCESS;
@@ -92,7 +97,8 @@ public final class CatalogProcedures implements ProcedureHandler {
     // No name is before that of the counter, so the range never includes it.
     KeyRange range =
         new KeyRange(
-            KeyRange.computeSuccessor(CatalogTable.encodeKey(page.lastName())), ALL_ROWS.high());
+            KeyRange.computeSuccessor(CatalogTable.encodeKey(page.lastName())),
+            SessionFence.FIRST_KEY);
     return new Rows(
         context.getRows(TABLE_ID, range, LockMode.SHARED, page.maxCount()).stream()
             .map(CatalogProcedures::decodeRow)

@@ -33,6 +33,10 @@ public sealed interface CatalogRequest {
 
   record DropTables(List<Long> tableIds) implements CatalogRequest {}
 
+  record LockFence(SessionFence fence) implements CatalogRequest {}
+
+  record InsertFence(SessionFence fence) implements CatalogRequest {}
+
   /** A compare-and-set of one row. Null means that the row is absent. */
   record RowChange(String name, @Nullable Long expectedVersion, @Nullable Row newRow) {}
 

@@ -9,7 +9,8 @@ import java.util.List;
 
 /**
  * The layout of the catalog: a replicated table that every fragment holds from its creation, with
- * one row (name, version, definition) for each table, view, role and access list.
+ * one row (name, version, definition) for each table, view, role and access list. The rows of
+ * {@link SessionFence} follow them.
  */
 public final class CatalogTable {
   public static final int VERSION_COLUMN = 1;

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -58,6 +59,23 @@ public final class CatalogWriter {
       idLimit = nextId + ID_BLOCK_SIZE;
     }
     return nextId++;
+  }
+
+  /** Fails if the session is fenced, or delays that until the transaction ends. Does not block. */
+  public CompletableFuture<?> lockFence(Transaction transaction, SessionFence fence) {
+    byte[] request = CatalogProcedures.encodeRequest(new CatalogRequest.LockFence(fence));
+    return transaction.execute(List.of(new ProcedureCall(copies.selectFragment(), request)));
+  }
+
+  /**
+   * Fences a session, with a transaction for each fragment so that none is in doubt. Does not
+   * block.
+   */
+  public CompletableFuture<Void> insertFence(SessionFence fence) {
+    return CompletableFuture.allOf(
+        createCalls(new CatalogRequest.InsertFence(fence)).stream()
+            .map(call -> transactions.executeAndCommit(List.of(call)))
+            .toArray(CompletableFuture[]::new));
   }
 
   /** Keeps {@code relations} unchanged until the transaction ends. */

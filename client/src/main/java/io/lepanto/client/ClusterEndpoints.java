@@ -1,5 +1,8 @@
 package io.lepanto.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -87,13 +90,34 @@ public final class ClusterEndpoints {
    */
   public Connection openConnection(int nodeIndex, Duration connectTimeout, Duration responseTimeout)
       throws SQLException {
+    return connectToUrl(nodeUrls.get(nodeIndex), connectTimeout, responseTimeout);
+  }
+
+  /** Also applies {@code setting}, of the form name=value, whatever options the URL has. */
+  Connection openConnection(
+      int nodeIndex, Duration connectTimeout, Duration responseTimeout, String setting)
+      throws SQLException {
+    String url = nodeUrls.get(nodeIndex);
+    Properties parameters =
+        Objects.requireNonNullElseGet(Driver.parseURL(url, null), Properties::new);
+    String options =
+        parameters.getProperty("options", properties.getOrDefault("options", ""))
+            + " -c "
+            + setting;
+    // Of two parameters with one name, pgjdbc uses the last.
+    String suffix =
+        (url.contains("?") ? "&" : "?") + "options=" + URLEncoder.encode(options.strip(), UTF_8);
+    return connectToUrl(url + suffix, connectTimeout, responseTimeout);
+  }
+
+  private Connection connectToUrl(String url, Duration connectTimeout, Duration responseTimeout)
+      throws SQLException {
     String connectSeconds = Long.toString(Math.ceilDiv(connectTimeout.toMillis(), 1000));
     Properties driverProperties = new Properties();
     driverProperties.setProperty("connectTimeout", connectSeconds);
     driverProperties.setProperty("socketTimeout", connectSeconds);
     properties.forEach(driverProperties::setProperty);
-    Connection connection =
-        Objects.requireNonNull(DRIVER.connect(nodeUrls.get(nodeIndex), driverProperties));
+    Connection connection = Objects.requireNonNull(DRIVER.connect(url, driverProperties));
     connection.setNetworkTimeout(Runnable::run, Math.toIntExact(responseTimeout.toMillis()));
     return connection;
   }

@@ -3,6 +3,7 @@ package io.lepanto.client;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -22,6 +23,7 @@ final class ConnectionSlot {
   private final AtomicBoolean isAcquired = new AtomicBoolean();
   private volatile int nodeIndex;
   private volatile @Nullable Connection connection;
+  private volatile String fenceToken = "";
   private volatile boolean isClosed;
   private volatile long lastActivityNanos;
 
@@ -68,6 +70,11 @@ final class ConnectionSlot {
     return nodeIndex;
   }
 
+  /** Returns the token by which another connection can fence the current one. */
+  String getFenceToken() {
+    return fenceToken;
+  }
+
   boolean isConnected() {
     return connection != null;
   }
@@ -79,8 +86,9 @@ final class ConnectionSlot {
   Connection getOrOpenConnection() throws SQLException {
     Connection current = connection;
     if (current == null) {
-      current = openConnection(nodeIndex);
-      adoptConnection(current);
+      String token = UUID.randomUUID().toString();
+      current = openConnection(nodeIndex, token);
+      adoptConnection(current, token);
     }
     return current;
   }
@@ -90,9 +98,10 @@ final class ConnectionSlot {
    * either fails, the slot stays as it is. The caller must not have acquired the slot.
    */
   void switchToNode(int newNodeIndex) {
+    String token = UUID.randomUUID().toString();
     Connection newConnection;
     try {
-      newConnection = openConnection(newNodeIndex);
+      newConnection = openConnection(newNodeIndex, token);
     } catch (SQLException _) {
       return;
     }
@@ -106,7 +115,7 @@ final class ConnectionSlot {
     }
     Connections.abortConnection(connection);
     nodeIndex = newNodeIndex;
-    adoptConnection(newConnection);
+    adoptConnection(newConnection, token);
     releaseSlot();
   }
 
@@ -132,14 +141,18 @@ final class ConnectionSlot {
     Connections.abortConnection(current);
   }
 
-  private Connection openConnection(int targetIndex) throws SQLException {
+  private Connection openConnection(int targetIndex, String token) throws SQLException {
     Duration connectTimeout =
         attemptTimeout.compareTo(MAX_CONNECT_TIMEOUT) < 0 ? attemptTimeout : MAX_CONNECT_TIMEOUT;
     return ScopedValue.where(MonitoredSocketFactory.READ_LISTENER, this::recordActivity)
-        .call(() -> endpoints.openConnection(targetIndex, connectTimeout, attemptTimeout));
+        .call(
+            () ->
+                endpoints.openConnection(
+                    targetIndex, connectTimeout, attemptTimeout, "lepanto.fence_token=" + token));
   }
 
-  private void adoptConnection(Connection newConnection) {
+  private void adoptConnection(Connection newConnection, String token) {
+    fenceToken = token;
     connection = newConnection;
     if (isClosed) {
       Connections.abortConnection(newConnection);

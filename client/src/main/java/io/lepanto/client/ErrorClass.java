@@ -1,8 +1,10 @@
 package io.lepanto.client;
 
+import java.sql.BatchUpdateException;
 import java.sql.SQLException;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 
 /** What a SQLSTATE says about the transaction that failed with it. */
 public enum ErrorClass {
@@ -15,23 +17,30 @@ public enum ErrorClass {
   /** Not applied, and a retry would fail in the same way. */
   REJECTION;
 
-  private static final Pattern OVERLOAD = Pattern.compile("(fragment|node) \\d+ is overloaded");
-  private static final Pattern NODE_OVERLOAD = Pattern.compile("node \\d+ is overloaded");
-
   /** Returns whether {@code error} refuses load, so that a prompt retry would add to the cause. */
   static boolean isOverload(@Nullable SQLException error) {
-    return isRefusal(error, OVERLOAD);
+    return isNodeOverload(error) || hasRoutine(error, "RefuseFragmentOverload");
   }
 
   /** Returns whether {@code error} refuses load that another gateway might accept. */
   static boolean isNodeOverload(@Nullable SQLException error) {
-    return isRefusal(error, NODE_OVERLOAD);
+    return hasRoutine(error, "RefuseNodeOverload");
   }
 
-  private static boolean isRefusal(@Nullable SQLException error, Pattern messagePattern) {
-    return error != null
-        && classifyError(error) == UNAVAILABLE
-        && messagePattern.matcher(String.valueOf(error.getMessage())).find();
+  /** Returns false for an error that the driver or the application raised. */
+  static boolean isFromServer(@Nullable SQLException error) {
+    return findServerMessage(error) != null;
+  }
+
+  private static boolean hasRoutine(@Nullable SQLException error, String routine) {
+    ServerErrorMessage message = findServerMessage(error);
+    return message != null && routine.equals(message.getRoutine());
+  }
+
+  private static @Nullable ServerErrorMessage findServerMessage(@Nullable SQLException error) {
+    // A failed batch wraps the server's error.
+    SQLException cause = error instanceof BatchUpdateException ? error.getNextException() : error;
+    return cause instanceof PSQLException driverError ? driverError.getServerErrorMessage() : null;
   }
 
   public static ErrorClass classifyError(SQLException error) {

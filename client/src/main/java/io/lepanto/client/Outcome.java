@@ -14,11 +14,11 @@ public record Outcome(Status status, @Nullable SQLException error, int attemptCo
   public enum Status {
     /** It committed, exactly once. */
     COMMITTED,
-    /** The database refused it, or its condition matched no row. Nothing changed. */
+    /** The database refused it, or its condition matched no row. No attempt ever commits. */
     REJECTED,
     /** No node could serve it before the timeout. Nothing changed. */
     UNAVAILABLE,
-    /** The timeout passed with an attempt unanswered. It may have committed, or may still. */
+    /** An attempt is neither answered nor fenced. It may have committed, or may still. */
     UNKNOWN
   }
 }

@@ -26,6 +26,10 @@ public final class FaultyProxy implements AutoCloseable {
     return listener.getLocalPort();
   }
 
+  public boolean hasClosedConnection() {
+    return sockets.stream().anyMatch(Socket::isClosed);
+  }
+
   /** Holds all bytes in both directions, as a paused process does. */
   public void pauseTraffic() {
     resumption = new CountDownLatch(1);

@@ -8,14 +8,20 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 
 class TerminalClientTest extends ProxiedServerTest {
   private static final Duration LONG_TIME = Duration.ofSeconds(50);
@@ -29,7 +35,9 @@ class TerminalClientTest extends ProxiedServerTest {
   private static final String VALID_INSERT = "INSERT INTO orders VALUES (1, 5)";
   private static final String INVALID_INSERT = "INSERT INTO orders VALUES (1, -5)";
 
-  /** Runs the statement that {@code statements} gives for each attempt, counted from 1. */
+  /**
+   * Runs and commits the statement that {@code statements} gives for each attempt, counted from 1.
+   */
   private static final class Order implements IdempotentTransaction {
     final CountDownLatch twoAttemptsEnded = new CountDownLatch(2);
     private final IntFunction<String> statements;
@@ -42,6 +50,7 @@ class TerminalClientTest extends ProxiedServerTest {
     @Override
     public boolean applyChanges(Connection connection) throws SQLException {
       try (Statement statement = connection.createStatement()) {
+        connection.setAutoCommit(true);
         return statement.executeUpdate(statements.apply(attemptCount.incrementAndGet())) > 0;
       } finally {
         twoAttemptsEnded.countDown();
@@ -57,11 +66,11 @@ class TerminalClientTest extends ProxiedServerTest {
   @Test
   void retriesDenselyThroughAFailoverAndSparselyThroughAnOutage() {
     long millisecondNanos = Duration.ofMillis(1).toNanos();
-    assertThat(TerminalClient.computeBackoffLimitNanos(10, 100 * millisecondNanos))
+    assertThat(HedgedCall.computeBackoffLimitNanos(10, 100 * millisecondNanos))
         .isEqualTo(20 * millisecondNanos);
-    assertThat(TerminalClient.computeBackoffLimitNanos(50, 2_000 * millisecondNanos))
+    assertThat(HedgedCall.computeBackoffLimitNanos(50, 2_000 * millisecondNanos))
         .isEqualTo(500 * millisecondNanos);
-    assertThat(TerminalClient.computeBackoffLimitNanos(70, 25_000 * millisecondNanos))
+    assertThat(HedgedCall.computeBackoffLimitNanos(70, 25_000 * millisecondNanos))
         .isEqualTo(4_000 * millisecondNanos);
   }
 
@@ -75,15 +84,25 @@ class TerminalClientTest extends ProxiedServerTest {
 
   @Test
   void retriesOnTheSameConnectionAfterOverload() throws Exception {
-    String refusal = "DO $$ BEGIN RAISE 'fragment 3 is overloaded' USING ERRCODE = '57P03'; END $$";
+    SQLException refusal =
+        new PSQLException(
+            new ServerErrorMessage("SERROR\0C57P03\0Many text\0RRefuseFragmentOverload\0"));
+    AtomicInteger attemptCount = new AtomicInteger();
     ConnectionTask<Long> readPid =
         connection -> PostgresServer.queryLong(connection, "SELECT pg_backend_pid()");
     try (TerminalClient client =
         TerminalClient.openClient(endpoints, 0, RetryPolicy.createUnhedged(LONG_TIME))) {
       long expectedPid = client.runQuery(readPid);
-      assertThat(client.runTransaction(new Order(attempt -> attempt < 3 ? refusal : VALID_INSERT)))
-          .isEqualTo(new Outcome(Status.COMMITTED, null, 3));
-      assertThat(client.runQuery(readPid)).isEqualTo(expectedPid);
+      long actualPid =
+          client.runQuery(
+              connection -> {
+                if (attemptCount.incrementAndGet() < 3) {
+                  throw refusal;
+                }
+                return readPid.runTask(connection);
+              });
+      assertThat(attemptCount).hasValue(3);
+      assertThat(actualPid).isEqualTo(expectedPid);
     }
   }
 
@@ -124,20 +143,24 @@ class TerminalClientTest extends ProxiedServerTest {
   }
 
   @Test
-  void resolvesLostRejectionAsRejected() throws Exception {
+  void reportsUnknownAfterLostAttemptIfServerHasNoFence() throws Exception {
     try (TerminalClient client = TerminalClient.openClient(endpoints, 0, NEVER_HEDGING)) {
       firstNode.loseResponses();
+
       Outcome outcome = client.runTransaction(new Order(_ -> INVALID_INSERT));
-      assertThat(outcome.status()).isEqualTo(Status.REJECTED);
-      assertThat(outcome.error().getSQLState()).isEqualTo("23514");
+
+      assertThat(outcome.status()).isEqualTo(Status.UNKNOWN);
     }
   }
 
   @Test
   void reportsUnknownWhenOneNodeFailsWhileAnAttemptIsPending() throws Exception {
-    try (TerminalClient client = TerminalClient.openClient(endpoints, 0, HEDGING)) {
+    RetryPolicy policy = new RetryPolicy(true, SHORT_TIME, LONG_TIME, Duration.ofSeconds(1));
+    try (TerminalClient client = TerminalClient.openClient(endpoints, 0, policy)) {
       firstNode.pauseTraffic();
+
       Outcome outcome = client.runTransaction(new Order(_ -> raiseError("53200")));
+
       assertThat(outcome.status()).isEqualTo(Status.UNKNOWN);
     }
   }
@@ -148,6 +171,26 @@ class TerminalClientTest extends ProxiedServerTest {
     try (TerminalClient client = TerminalClient.openClient(endpoints, 0, NEVER_HEDGING)) {
       Order order = new Order(attempt -> attempt <= 3 ? raiseError(sqlState) : VALID_INSERT);
       assertThat(client.runTransaction(order)).isEqualTo(new Outcome(Status.COMMITTED, null, 4));
+    }
+  }
+
+  @Test
+  void commitsLaterTransactionWhileRefusedOneIsRetried() throws Exception {
+    AtomicBoolean isAvailable = new AtomicBoolean();
+    try (TerminalClient client = TerminalClient.openClient(endpoints, 0, NEVER_HEDGING)) {
+      List<CompletableFuture<Outcome>> refused = new ArrayList<>();
+      for (String insert : List.of(VALID_INSERT, "INSERT INTO orders VALUES (2, 5)")) {
+        refused.add(
+            client.submitTransaction(
+                new Order(_ -> isAvailable.get() ? insert : raiseError("57P03"))));
+      }
+
+      assertThat(client.submitTransaction(new Order(_ -> "INSERT INTO orders VALUES (3, 5)")))
+          .isCompletedWithValue(new Outcome(Status.COMMITTED, null, 1));
+      assertThat(refused).noneMatch(CompletableFuture::isDone);
+
+      isAvailable.set(true);
+      assertThat(refused).allMatch(outcome -> outcome.join().status() == Status.COMMITTED);
     }
   }
 

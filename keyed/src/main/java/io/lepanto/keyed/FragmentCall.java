@@ -1,5 +1,6 @@
 package io.lepanto.keyed;
 
+import io.lepanto.catalog.SessionFence;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
@@ -61,6 +62,7 @@ final class FragmentCall {
       KeyedStatement statement = part.statement().getStatement();
       statement.writeProgram(writer, attached != null && attached.add(statement));
     }
+    writeFence(writer);
     for (Part part : parts) {
       Invocation invocation = part.statement().invocation();
       invocation.statement().writeArguments(writer, invocation.context(), part.rows());
@@ -92,5 +94,17 @@ final class FragmentCall {
     return status == Messages.Status.FAILED
         ? new DatabaseException(Messages.ERROR_CODEC.read(response))
         : null;
+  }
+
+  private void writeFence(BinaryWriter writer) {
+    for (Part part : parts) {
+      SessionFence fence = part.statement().invocation().fence();
+      if (fence != null) {
+        writer.writeBoolean(true);
+        writer.writeBytes(fence.rowName().getBytes());
+        return;
+      }
+    }
+    writer.writeBoolean(false);
   }
 }

@@ -1,10 +1,12 @@
 package io.lepanto.keyed;
 
+import io.lepanto.catalog.SessionFence;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.WorkMeter;
+import io.lepanto.common.type.ByteString;
 import io.lepanto.transaction.ProcedureContext;
 import io.lepanto.transaction.ProcedureHandler;
 import io.lepanto.transaction.ProcedureResult;
@@ -52,6 +54,9 @@ public final class KeyedProcedures implements ProcedureHandler {
     FragmentRun run = new FragmentRun(fragment);
     int index = 0;
     try (var _ = WorkMeter.openBudget(computeBudget(mode, statements.size()))) {
+      if (request.readBoolean()) {
+        new SessionFence(ByteString.wrap(request.readBytes())).lockRow(fragment);
+      }
       for (; index < Math.min(statements.size(), declinedIndex); index++) {
         CompiledProgram program = statements.get(index);
         if (index == 0 || !program.equals(statements.get(index - 1))) {

@@ -79,7 +79,7 @@ final class LoadShedder {
     outstandingBytes -= permit.byteCount();
   }
 
-  /** Clients recognize the start of the message, and back off instead of changing nodes. */
+  /** Clients recognize the routine, and back off instead of changing nodes. */
   DatabaseException createRefusal(int fragmentId) {
     String message =
         "fragment "
@@ -90,7 +90,13 @@ final class LoadShedder {
             + outstandingBytes;
     return new DatabaseException(
         new ErrorReport(
-            SqlState.CANNOT_CONNECT_NOW, message, Map.of(ErrorField.HINT, "Retry after a delay.")));
+            SqlState.CANNOT_CONNECT_NOW,
+            message,
+            Map.of(
+                ErrorField.HINT,
+                "Retry after a delay.",
+                ErrorField.ROUTINE,
+                "RefuseFragmentOverload")));
   }
 
   private boolean isBehind(Backlog backlog, long nanos) {

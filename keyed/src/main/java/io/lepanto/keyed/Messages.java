@@ -9,7 +9,7 @@ import java.util.List;
  * The format of the requests and responses of keyed procedures.
  *
  * <pre>
- * request  = mode:u8 count (programId hasProgram program?)* arguments*
+ * request  = mode:u8 count (programId hasProgram program?)* hasFence fence? arguments*
  * response = status:u8 resultCount:i32 result* error?
  * result   = rowCount (ordinal value*)*, without the rows if the statement has no outputs
  * </pre>

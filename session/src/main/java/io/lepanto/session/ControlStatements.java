@@ -1,5 +1,6 @@
 package io.lepanto.session;
 
+import io.lepanto.catalog.SessionFence;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.ByteString;
@@ -10,6 +11,7 @@ import io.lepanto.session.response.RowChunkBuilder;
 import io.lepanto.session.setting.Setting;
 import io.lepanto.session.setting.Settings;
 import io.lepanto.sql.ast.SessionStatement;
+import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.ast.TransactionStatement;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.transaction.Transaction;
@@ -89,6 +91,24 @@ final class ControlStatements {
         yield "DISCARD ALL";
       }
     };
+  }
+
+  static boolean isFence(Statement.Call call) {
+    return call.name().equals("lepanto_fence") && call.arguments().size() == 1;
+  }
+
+  /** Ends the writes of this role's sessions with the given token. A rollback does not undo it. */
+  CompletableFuture<String> runFence(Statement.Call call) {
+    state.getTransaction().beginStatement("CALL", true);
+    Setting setting = Setting.LEPANTO_FENCE_TOKEN;
+    String token =
+        state.getSettings().withValue(setting, call.arguments().getFirst()).getValue(setting);
+    if (token.isEmpty()) {
+      throw new DatabaseException(
+          SqlState.INVALID_PARAMETER_VALUE, "the token of lepanto_fence must not be empty");
+    }
+    SessionFence fence = SessionFence.createForToken(state.getTransaction().getRole().id(), token);
+    return state.services.catalogWriter().insertFence(fence).thenApply(_ -> "CALL");
   }
 
   /** Runs a query that consists of calls of set_config, and returns the new values as its row. */

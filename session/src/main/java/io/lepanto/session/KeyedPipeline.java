@@ -52,7 +52,10 @@ final class KeyedPipeline {
   void addStatement(Portal portal) {
     state.services.metrics().countEvent(SessionMetrics.Event.KEYED_STATEMENTS);
     Invocation invocation =
-        new Invocation(requireNonNull(portal.getQuery().keyed()), state.createContext(portal));
+        new Invocation(
+            requireNonNull(portal.getQuery().keyed()),
+            state.createContext(portal),
+            portal.getQuery().isWrite() ? state.findFence() : null);
     entries.add(new Entry(portal, invocation, state.responses.createMark()));
     parameterBytes += portal.parameterBytes();
   }

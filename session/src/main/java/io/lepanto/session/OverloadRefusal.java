@@ -12,12 +12,13 @@ public final class OverloadRefusal {
 
   public OverloadRefusal(int nodeId, SessionMetrics metrics) {
     this.metrics = metrics;
-    // Clients recognize the start of the message, and back off instead of reconnecting.
+    // Clients recognize the routine, and back off instead of reconnecting.
     report =
         new ErrorReport(
             SqlState.CANNOT_CONNECT_NOW,
             "node %d is overloaded, and the transaction was not applied".formatted(nodeId),
-            Map.of(ErrorField.HINT, "Retry after a delay."));
+            Map.of(
+                ErrorField.HINT, "Retry after a delay.", ErrorField.ROUTINE, "RefuseNodeOverload"));
   }
 
   /** Counts one refusal, and returns its error. */

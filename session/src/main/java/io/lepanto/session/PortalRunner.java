@@ -1,5 +1,6 @@
 package io.lepanto.session;
 
+import io.lepanto.catalog.SessionFence;
 import io.lepanto.session.backup.BackupProcedure;
 import io.lepanto.session.response.Response;
 import io.lepanto.sql.ast.AccessStatement;
@@ -127,6 +128,8 @@ final class PortalRunner {
         state.getTransaction().beginStatement("DDL", true);
         yield startWorker(portal, true, statement -> statement.runAccessChange(access));
       }
+      case Statement.Call call when ControlStatements.isFence(call) ->
+          new ControlStatements(state).runFence(call).thenAccept(output::finishOutput);
       case Statement.Call call -> {
         boolean isWrite = BackupProcedure.resolveCall(call).isWrite();
         state.getTransaction().beginStatement("CALL", isWrite);
@@ -139,7 +142,7 @@ final class PortalRunner {
 
   private CompletableFuture<Void> startWorker(
       Portal portal, boolean isWrite, Function<WorkerStatement, String> task) {
-    return (isWrite ? prepareWrite() : Session.DONE)
+    return (isWrite ? prepareWrite().thenCompose(_ -> lockFence()) : Session.DONE)
         .thenRun(
             () -> {
               WorkerStatement.Inputs inputs = WorkerStatement.captureInputs(state, portal);
@@ -163,5 +166,12 @@ final class PortalRunner {
   private CompletableFuture<Void> prepareWrite() {
     state.getTransaction().markWritten();
     return state.portals.materializePortals();
+  }
+
+  private CompletableFuture<?> lockFence() {
+    SessionFence fence = state.findFence();
+    return fence == null
+        ? Session.DONE
+        : state.services.catalogWriter().lockFence(state.getTransaction().openTransaction(), fence);
   }
 }

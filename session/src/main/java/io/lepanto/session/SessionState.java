@@ -1,5 +1,6 @@
 package io.lepanto.session;
 
+import io.lepanto.catalog.SessionFence;
 import io.lepanto.catalog.security.ErrorFilter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorReport;
@@ -7,6 +8,7 @@ import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.type.DateTimes;
 import io.lepanto.operator.function.StatementContext;
 import io.lepanto.session.response.CancelKey;
+import io.lepanto.session.setting.Setting;
 import io.lepanto.session.setting.Settings;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -47,6 +49,8 @@ final class SessionState {
   private boolean isCountingClientWait;
   private long clientWaitStartNanos;
   private SessionTransaction transaction;
+  private String fenceToken = "";
+  private @Nullable SessionFence fence;
   private @Nullable CopyInput copyInput;
   private @Nullable CompletableFuture<?> cancellableTask;
 
@@ -86,6 +90,17 @@ final class SessionState {
       refusesNextTransaction = false;
       throw new DatabaseException(services.overloadRefusal().recordRefusal());
     }
+  }
+
+  /** Returns the fence that the session's writes must lock, or null if it has no token. */
+  @Nullable SessionFence findFence() {
+    String token = getSettings().getValue(Setting.LEPANTO_FENCE_TOKEN);
+    if (!token.equals(fenceToken)) {
+      fenceToken = token;
+      fence =
+          token.isEmpty() ? null : SessionFence.createForToken(transaction.getRole().id(), token);
+    }
+    return fence;
   }
 
   /** Returns what the session's role may see of {@code error}. */

@@ -184,7 +184,7 @@ final class StatementBinder {
           ? StatementShape.createText(parameterTypes, "name", "setting")
           : StatementShape.createText(parameterTypes, Setting.getByName(name).getDisplayName());
     }
-    if (statement.getSyntax() instanceof Statement.Call call) {
+    if (statement.getSyntax() instanceof Statement.Call call && !ControlStatements.isFence(call)) {
       return StatementShape.createText(
           parameterTypes, BackupProcedure.resolveCall(call).getColumnNames());
     }

@@ -11,6 +11,6 @@ public enum ErrorField {
   TABLE,
   COLUMN,
   CONSTRAINT,
-  /** The name of a PostgreSQL routine, for the errors that drivers recognize by it. */
+  /** The name of a routine, for the errors that clients recognize by it. */
   ROUTINE
 }

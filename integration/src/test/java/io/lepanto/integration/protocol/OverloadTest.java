@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.integration.Clusters;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -68,11 +67,11 @@ final class OverloadTest {
       WireClient client, AtomicLong lastId, AtomicInteger refusalCount) throws IOException {
     long idSum = 0;
     try (client) {
-      sendLines(client, "Parse s INSERT INTO entries VALUES ($1, md5(repeat($2, 100000)))", "Sync");
+      client.sendLines("Parse s INSERT INTO entries VALUES ($1, md5(repeat($2, 100000)))", "Sync");
       assertThat(client.readUntilReady()).containsExactly("1", "Z I");
       while (refusalCount.get() < REFUSAL_COUNT) {
         long id = lastId.incrementAndGet();
-        sendLines(client, "Bind - s %d %010d".formatted(id, id), "Execute -", "Sync");
+        client.sendLines("Bind - s %d %010d".formatted(id, id), "Execute -", "Sync");
         List<String> replies = client.readUntilReady();
         if (replies.contains("C INSERT 0 1")) {
           idSum += id;
@@ -83,12 +82,6 @@ final class OverloadTest {
       }
     }
     return idSum;
-  }
-
-  private static void sendLines(WireClient client, String... lines) throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    new Conversation("", List.of(lines)).encodeMessages().forEach(bytes::writeBytes);
-    client.sendBytes(bytes.toByteArray());
   }
 
   /** A held lock stands in for a fragment that does not keep up. */

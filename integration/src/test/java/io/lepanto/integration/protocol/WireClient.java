@@ -7,6 +7,7 @@ import com.ongres.scram.common.StringPreparation;
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.client.PostgresServer;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -102,6 +103,13 @@ final class WireClient implements AutoCloseable {
 
   void sendMessage(Message message) throws IOException {
     sendBytes(message.encode());
+  }
+
+  /** Sends the lines of a {@link Conversation} in one write. */
+  void sendLines(String... lines) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    new Conversation("", List.of(lines)).encodeMessages().forEach(bytes::writeBytes);
+    sendBytes(bytes.toByteArray());
   }
 
   void sendBytes(byte[] bytes) throws IOException {

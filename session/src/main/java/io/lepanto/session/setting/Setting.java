@@ -40,6 +40,10 @@ public enum Setting {
   LC_COLLATE("C", null),
   LC_CTYPE("C", null),
   /**
+   * The name under which {@code CALL lepanto_fence} can end the session's writes; empty for none.
+   */
+  LEPANTO_FENCE_TOKEN("", SettingValues::normalizeLabel),
+  /**
    * Off by default, since only a client that hedges has a use for the messages. It spares such a
    * client the hedges that would slow a failover (journal/failover-latency.md).
    */

@@ -1,6 +1,5 @@
 package io.lepanto.workload.load;
 
-import io.lepanto.client.IdempotentTransaction;
 import io.lepanto.workload.data.BlockRange;
 import io.lepanto.workload.data.Dataset;
 import io.lepanto.workload.data.Draws;
@@ -13,7 +12,6 @@ import io.lepanto.workload.sql.Dialect;
 import io.lepanto.workload.sql.QueryResult;
 import io.lepanto.workload.sql.Settlement;
 import io.lepanto.workload.sql.SqlTemplate;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -32,6 +30,7 @@ public record Loader(Database database, Dataset dataset, LoadOptions options) {
   private static final String MARKER_TABLE = "draw_night_parameters";
   private static final String SCRATCH_TABLE = "draw_night_bulk_load";
   private static final String UNDEFINED_TABLE = "42P01";
+  private static final String UNIQUE_VIOLATION = "23505";
   private static final String DUPLICATE_TABLE = "42P07";
   private static final int TICKET_BYTES_WITHOUT_RECEIPT = 52;
   private static final int MAX_TRANSACTION_BYTES = 128 << 20;
@@ -203,21 +202,23 @@ public record Loader(Database database, Dataset dataset, LoadOptions options) {
     SqlTemplate outcome =
         SqlTemplate.parseStatement(
             "SELECT 1 FROM %s %s".formatted(destination.tableName(), outcomeClause));
-    session.runTransaction(
-        new IdempotentTransaction() {
-          @Override
-          public boolean applyChanges(Connection connection) throws SQLException {
+    // In autocommit mode, since COPY with FRAGMENT in a block would involve all fragments.
+    session.runTask(
+        connection -> {
+          try {
             // A peer has no index during the load.
-            if (database.getDialect() != Dialect.LEPANTO || !isCommitted(connection)) {
+            if (database.getDialect() != Dialect.LEPANTO
+                || !outcome.hasRows(connection, Map.of())) {
               database.appendRows(connection, destination, rows);
             }
-            return true;
+          } catch (SQLException error) {
+            // An earlier attempt may have committed during this one.
+            if (!UNIQUE_VIOLATION.equals(error.getSQLState())
+                || !outcome.hasRows(connection, Map.of())) {
+              throw error;
+            }
           }
-
-          @Override
-          public boolean isCommitted(Connection connection) throws SQLException {
-            return outcome.hasRows(connection, Map.of());
-          }
+          return true;
         });
   }
 

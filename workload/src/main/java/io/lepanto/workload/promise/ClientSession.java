@@ -3,13 +3,14 @@ package io.lepanto.workload.promise;
 import io.lepanto.client.ClusterEndpoints;
 import io.lepanto.client.ConnectionTask;
 import io.lepanto.client.ErrorClass;
-import io.lepanto.client.IdempotentTransaction;
 import io.lepanto.client.Outcome;
+import io.lepanto.client.PipelinedTransaction;
 import io.lepanto.client.RetryPolicy;
 import io.lepanto.client.TerminalClient;
 import io.lepanto.workload.promise.Attempt.Status;
 import java.io.IOException;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -129,7 +130,7 @@ final class ClientSession implements AutoCloseable {
       if (terminal == null) {
         terminal = TerminalClient.openClient(endpoints, nodeIndex, RetryPolicy.DEFAULT);
       }
-      outcome = terminal.runTransaction(new PipelinedTransaction(calls, commitQuery));
+      outcome = terminal.runTransaction(new HedgedPipeline(calls, commitQuery));
     } catch (SQLException error) {
       selectRandomNode();
       Thread.sleep(FAILURE_DELAY);
@@ -222,12 +223,16 @@ final class ClientSession implements AutoCloseable {
     }
   }
 
-  private record PipelinedTransaction(List<SqlCall> calls, SqlCall commitQuery)
-      implements IdempotentTransaction {
+  private record HedgedPipeline(List<SqlCall> calls, SqlCall commitQuery)
+      implements PipelinedTransaction {
     @Override
-    public boolean applyChanges(Connection connection) throws SQLException {
-      SqlCall.executePipeline(connection, calls);
-      return true;
+    public String getSql() {
+      return SqlCall.joinTexts(calls);
+    }
+
+    @Override
+    public void bindParameters(PreparedStatement statement) throws SQLException {
+      SqlCall.bindParameters(statement, calls);
     }
 
     @Override

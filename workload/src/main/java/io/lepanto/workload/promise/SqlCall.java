@@ -28,14 +28,8 @@ record SqlCall(String text, List<Object> parameters) {
   /** Sends the calls with one Sync, so that in autocommit mode they form one transaction. */
   static List<List<Row>> executePipeline(Connection connection, List<SqlCall> calls)
       throws SQLException {
-    String text = calls.stream().map(SqlCall::text).collect(Collectors.joining(";"));
-    try (PreparedStatement statement = connection.prepareStatement(text)) {
-      int parameterIndex = 1;
-      for (SqlCall call : calls) {
-        for (Object parameter : call.parameters) {
-          statement.setObject(parameterIndex++, parameter);
-        }
-      }
+    try (PreparedStatement statement = connection.prepareStatement(joinTexts(calls))) {
+      bindParameters(statement, calls);
       List<List<Row>> results = new ArrayList<>();
       for (boolean hasRows = statement.execute();
           results.size() < calls.size();
@@ -48,6 +42,19 @@ record SqlCall(String text, List<Object> parameters) {
                 : List.of(new Row(List.of((long) statement.getUpdateCount()))));
       }
       return results;
+    }
+  }
+
+  static String joinTexts(List<SqlCall> calls) {
+    return calls.stream().map(SqlCall::text).collect(Collectors.joining(";"));
+  }
+
+  static void bindParameters(PreparedStatement statement, List<SqlCall> calls) throws SQLException {
+    int parameterIndex = 1;
+    for (SqlCall call : calls) {
+      for (Object parameter : call.parameters) {
+        statement.setObject(parameterIndex++, parameter);
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import io.lepanto.workload.data.Timestamps;
 import io.lepanto.workload.sales.Ledger.Sale;
 import io.lepanto.workload.sales.Request.ClaimRequest;
 import io.lepanto.workload.sales.Request.PurchaseRequest;
+import io.lepanto.workload.sql.Database;
 import io.lepanto.workload.sql.ServerDatabase;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -180,7 +181,7 @@ final class PooledSales {
     return new Sale(purchase, result, request.scheduledMicros(), Timestamps.getCurrentMicros(), 1);
   }
 
-  private static void runTransaction(Connection connection, IdempotentTransaction transaction)
+  private void runTransaction(Connection connection, IdempotentTransaction transaction)
       throws SQLException {
     long deadlineNanos = System.nanoTime() + RESPONSE_TIMEOUT.toNanos();
     for (long backoffMicros = 0; ; backoffMicros += 500) {
@@ -188,6 +189,9 @@ final class PooledSales {
         transaction.applyChanges(connection);
         return;
       } catch (SQLException error) {
+        if (database.getDialect().usesTransactionBlocks() && !connection.isClosed()) {
+          Database.executeStatements(connection, List.of("ROLLBACK"));
+        }
         if (ErrorClass.classifyError(error) != ErrorClass.CONFLICT
             || System.nanoTime() - deadlineNanos > 0) {
           throw error;

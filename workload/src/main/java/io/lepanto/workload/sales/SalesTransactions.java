@@ -1,16 +1,17 @@
 package io.lepanto.workload.sales;
 
 import io.lepanto.client.IdempotentTransaction;
+import io.lepanto.client.PipelinedTransaction;
 import io.lepanto.workload.data.Dataset;
 import io.lepanto.workload.data.Players;
 import io.lepanto.workload.data.PurchaseBatch;
 import io.lepanto.workload.data.Timestamps;
-import io.lepanto.workload.sql.Database;
 import io.lepanto.workload.sql.Dialect;
 import io.lepanto.workload.sql.SqlTemplate;
 import io.lepanto.workload.sql.WorkloadSql;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,12 +54,25 @@ final class SalesTransactions {
             "purchase_id", claim.ticket().purchaseId(),
             "line_number", (short) claim.ticket().lineNumber(),
             "claimed_at", Timestamps.convertToDateTime(claim.claimedAtMicros()));
-    return new IdempotentTransaction() {
+    return new PipelinedTransaction() {
       @Override
-      public boolean applyChanges(Connection connection) throws SQLException {
-        List<List<Object>> rows = CLAIM_PRIZE.executeQuery(connection, values).rows();
-        rows.forEach(row -> payment.accept((Long) row.getFirst()));
-        return !rows.isEmpty();
+      public String getSql() {
+        return CLAIM_PRIZE.text();
+      }
+
+      @Override
+      public void bindParameters(PreparedStatement statement) throws SQLException {
+        CLAIM_PRIZE.bindValues(statement, values);
+      }
+
+      @Override
+      public boolean readResults(PreparedStatement statement) throws SQLException {
+        ResultSet rows = statement.getResultSet();
+        boolean isPaid = rows.next();
+        if (isPaid) {
+          payment.accept(rows.getLong(1));
+        }
+        return isPaid;
       }
 
       @Override
@@ -85,7 +99,7 @@ final class SalesTransactions {
 
   private record Shape(int ticketCount, boolean usesAccount, boolean isRaffle) {}
 
-  private final class PurchaseTransaction implements IdempotentTransaction {
+  private final class PurchaseTransaction implements PipelinedTransaction {
     private final Purchase purchase;
     private final PurchaseBatch rows;
 
@@ -95,27 +109,22 @@ final class SalesTransactions {
     }
 
     @Override
-    public boolean applyChanges(Connection connection) throws SQLException {
+    public String getSql() {
       Shape shape = new Shape(rows.getTicketCount(), purchase.usesAccount(), purchase.isRaffle());
-      String text = purchaseTexts.computeIfAbsent(shape, SalesTransactions.this::buildPurchaseText);
-      try (PreparedStatement statement = connection.prepareStatement(text)) {
-        int index = INSERT_PURCHASE.bindParameters(statement, 1, this::getPurchaseValue);
-        for (int ticket = 0; ticket < shape.ticketCount(); ticket++) {
-          index = bindTicket(statement, index, ticket);
-        }
-        if (shape.usesAccount()) {
-          index = DEBIT_ACCOUNT.bindParameters(statement, index, this::getPurchaseValue);
-        }
-        if (shape.isRaffle()) {
-          INSERT_RAFFLE.bindParameters(statement, index, this::getPurchaseValue);
-        }
-        statement.execute();
-        return true;
-      } catch (SQLException error) {
-        if (dialect.usesTransactionBlocks() && !connection.isClosed()) {
-          Database.executeStatements(connection, List.of("ROLLBACK"));
-        }
-        throw error;
+      return purchaseTexts.computeIfAbsent(shape, SalesTransactions.this::buildPurchaseText);
+    }
+
+    @Override
+    public void bindParameters(PreparedStatement statement) throws SQLException {
+      int index = INSERT_PURCHASE.bindParameters(statement, 1, this::getPurchaseValue);
+      for (int ticket = 0; ticket < rows.getTicketCount(); ticket++) {
+        index = bindTicket(statement, index, ticket);
+      }
+      if (purchase.usesAccount()) {
+        index = DEBIT_ACCOUNT.bindParameters(statement, index, this::getPurchaseValue);
+      }
+      if (purchase.isRaffle()) {
+        INSERT_RAFFLE.bindParameters(statement, index, this::getPurchaseValue);
       }
     }
 

@@ -1,5 +1,6 @@
 package io.lepanto.workload.sales;
 
+import io.lepanto.client.IdempotentTransaction;
 import io.lepanto.client.Outcome;
 import io.lepanto.client.TerminalClient;
 import io.lepanto.workload.data.Draws;
@@ -18,13 +19,15 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
 /**
  * One terminal: it serves its requests one at a time, on a virtual thread, and records each end. A
- * request that waits behind a slow one keeps its scheduled time, so the wait counts as latency.
+ * request that waits behind a slow one keeps its scheduled time, so the wait counts as latency. A
+ * request for an unavailable fragment continues in the background, and later ones overtake it.
  */
 final class Terminal {
   private static final int MAX_BACKLOG = 4096;
@@ -34,7 +37,7 @@ final class Terminal {
   private final SalesTransactions transactions;
   private final PurchaseIds purchaseIds;
   private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
-  private boolean sellsClosingDraw;
+  private volatile boolean sellsClosingDraw;
   private volatile @Nullable TerminalClient client;
   private volatile boolean isAborted;
 
@@ -79,9 +82,7 @@ final class Terminal {
     synchronized (this) {
       isConnected = false;
       try {
-        while (unfinishedCount > 0) {
-          wait();
-        }
+        awaitRequests();
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
       }
@@ -94,7 +95,9 @@ final class Terminal {
    * far behind.
    */
   synchronized boolean submitRequest(Request request) {
-    if (request instanceof EndOfSales || (isConnected && unfinishedCount < MAX_BACKLOG)) {
+    if (request instanceof EndOfSales) {
+      requests.add(request);
+    } else if (isConnected && requests.size() < MAX_BACKLOG) {
       unfinishedCount++;
       requests.add(request);
     } else if (isConnected) {
@@ -109,13 +112,16 @@ final class Terminal {
       while (true) {
         switch (requests.take()) {
           case EndOfSales _ -> {
+            awaitRequests();
             return takeLedger();
           }
-          case Request request when isAborted -> dropRequest(request);
+          case Request request when isAborted -> {
+            dropRequest(request);
+            finishRequest();
+          }
           case PurchaseRequest request -> sellPurchase(request);
           case ClaimRequest request -> claimPrize(request);
         }
-        finishRequest();
       }
     } finally {
       closeClient();
@@ -147,8 +153,14 @@ final class Terminal {
     }
   }
 
+  private synchronized void awaitRequests() throws InterruptedException {
+    while (unfinishedCount > 0) {
+      wait();
+    }
+  }
+
   private synchronized void finishRequest() {
-    if (--unfinishedCount == 0 && !isConnected) {
+    if (--unfinishedCount == 0) {
       notifyAll();
     }
   }
@@ -169,28 +181,40 @@ final class Terminal {
             isForClosingDraw ? Draws.CLOSING_DRAW : Draws.OPEN_DRAW,
             request.usesAccount(),
             request.serialNumber());
-    Outcome outcome =
-        Objects.requireNonNull(client).runTransaction(transactions.createPurchase(purchase));
+    submitTransaction(
+        transactions.createPurchase(purchase),
+        outcome -> recordSale(purchase, request.scheduledMicros(), outcome));
+  }
+
+  private synchronized void recordSale(Purchase purchase, long scheduledMicros, Outcome outcome) {
     long answeredMicros = Timestamps.getCurrentMicros();
     Result result = recordResult(outcome, classifyRejection(purchase, outcome.error()));
-    sellsClosingDraw &= result != Result.DRAW_CLOSED;
-    synchronized (this) {
-      sales.add(
-          new Sale(
-              purchase, result, request.scheduledMicros(), answeredMicros, outcome.attemptCount()));
+    if (result == Result.DRAW_CLOSED) {
+      sellsClosingDraw = false;
     }
+    sales.add(new Sale(purchase, result, scheduledMicros, answeredMicros, outcome.attemptCount()));
   }
 
   private void claimPrize(ClaimRequest request) throws InterruptedException {
     AtomicLong paidCents = new AtomicLong(request.ticket().prizeCents());
-    Outcome outcome =
-        Objects.requireNonNull(client)
-            .runTransaction(SalesTransactions.createClaim(request, paidCents::set));
+    submitTransaction(
+        SalesTransactions.createClaim(request, paidCents::set),
+        outcome -> recordClaim(request, paidCents.get(), outcome));
+  }
+
+  private synchronized void recordClaim(ClaimRequest request, long paidCents, Outcome outcome) {
     Result result =
         recordResult(outcome, outcome.error() == null ? Result.ALREADY_CLAIMED : Result.FAILED);
-    synchronized (this) {
-      claims.add(new Claim(request.ticket(), request.claimedAtMicros(), result, paidCents.get()));
-    }
+    claims.add(new Claim(request.ticket(), request.claimedAtMicros(), result, paidCents));
+  }
+
+  private void submitTransaction(IdempotentTransaction transaction, Consumer<Outcome> recorder)
+      throws InterruptedException {
+    Objects.requireNonNull(client)
+        .submitTransaction(transaction)
+        .exceptionally(failure -> new Outcome(Outcome.Status.UNKNOWN, new SQLException(failure), 0))
+        .thenAccept(recorder)
+        .whenComplete((_, _) -> finishRequest());
   }
 
   private synchronized Result recordResult(Outcome outcome, Result resultIfRejected) {

@@ -1,9 +1,11 @@
 package io.lepanto.workload.sql;
 
 import io.lepanto.client.IdempotentTransaction;
+import io.lepanto.client.PipelinedTransaction;
 import io.lepanto.workload.data.Draws;
 import io.lepanto.workload.sql.Database.Session;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Map;
 
@@ -41,10 +43,21 @@ public record Settlement(Session session, Draws draws, int drawId) {
             "draw", drawId,
             "winning_numbers", draws.getWinningNumbers(drawId),
             "bonus_number", draws.getBonusNumber(drawId));
-    return new IdempotentTransaction() {
+    SqlTemplate update = WorkloadSql.getStatement(updateName);
+    return new PipelinedTransaction() {
       @Override
-      public boolean applyChanges(Connection connection) throws SQLException {
-        return WorkloadSql.getStatement(updateName).executeUpdate(connection, values) > 0;
+      public String getSql() {
+        return update.text();
+      }
+
+      @Override
+      public void bindParameters(PreparedStatement statement) throws SQLException {
+        update.bindValues(statement, values);
+      }
+
+      @Override
+      public boolean readResults(PreparedStatement statement) throws SQLException {
+        return statement.getLargeUpdateCount() > 0;
       }
 
       @Override

@@ -84,7 +84,7 @@ public record SqlTemplate(String text, List<String> parameterNames) {
     }
   }
 
-  private void bindValues(PreparedStatement statement, Map<String, ?> values) throws SQLException {
+  public void bindValues(PreparedStatement statement, Map<String, ?> values) throws SQLException {
     bindParameters(statement, 1, name -> Objects.requireNonNull(values.get(name), name));
   }
 }
