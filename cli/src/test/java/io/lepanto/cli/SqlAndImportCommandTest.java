@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SqlAndImportCommandTest {
   private static final String EXPECTED_ROWS =
@@ -73,6 +74,28 @@ class SqlAndImportCommandTest {
     assertThat(listRows()).isEqualTo(EXPECTED_ROWS);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Thu 01/02/2024",
+        "Thursday, 1.2.24",
+        "09:30 01-02-2024",
+        "01 02 2024",
+        "1/2/2024 9:30"
+      })
+  void appliesTheDateOrderWhereverTheDateStands(String cell) throws IOException {
+    importText("id;opened_on\n1;" + cell + "\n", UTF_8, "--date-order", "dmy");
+    assertThat(listRows()).endsWith("\n1,,2024-02-01,\n");
+  }
+
+  @Test
+  void readsAnAmbiguousNumberLikeTheOthersOfItsColumn() throws IOException {
+    String text = "id,fee\n1,3.750\n2,\"0,5\"\n";
+    assertThat(importText(text + "3,0.5\n", UTF_8).messages()).contains("\"3.750\" is ambiguous");
+    importText(text, UTF_8);
+    assertThat(listRows()).endsWith("\n1,,,3750.00\n2,,,0.50\n");
+  }
+
   @Test
   void importsAnotherEncodingOnlyWhenItIsNamed() throws IOException {
     String text = EXPECTED_ROWS.replace(',', '\t');
@@ -90,6 +113,7 @@ class SqlAndImportCommandTest {
           """
           2;b;01/02/2024;1    | line 4, column opened_on: the date "01/02/2024" is ambiguous
           2;b;2024-02-01;1,234 | line 4, column fee: the number "1,234" is ambiguous
+          2;b;45323.125;1     | line 4, column opened_on: the date "45323.125" has no known format
           2;b;2024-02-30;1    | line 4, column opened_on: date/time field value out of range
           2,5;b;2024-02-01;1  | line 4, column id: invalid input syntax for type integer
           2;b\0c;;            | line 4, column shop_name: the text is not valid UTF-8

@@ -10,6 +10,7 @@ import io.lepanto.workload.load.Progress;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -130,7 +131,8 @@ public final class TableImport {
 
   private void writeRows(CsvReader<CsvRecord> reader, SheetLayout layout, OutputStream copy)
       throws IOException {
-    CellConverter converter = new CellConverter(options, layout.delimiter());
+    CellConverter converter =
+        new CellConverter(options, layout.delimiter(), () -> readSeparatorEvidence(layout));
     long copyLine = 0;
     for (CsvRecord row : reader) {
       long line = row.getStartingLineNumber();
@@ -146,6 +148,26 @@ public final class TableImport {
         copy.write(convertRow(cells, converter, line).getBytes(UTF_8));
       }
     }
+  }
+
+  private SeparatorEvidence readSeparatorEvidence(SheetLayout layout) {
+    SeparatorEvidence evidence = new SeparatorEvidence();
+    try (CsvReader<CsvRecord> reader =
+        SheetLayout.createReader(layout.delimiter()).ofCsvRecord(file, options.encoding())) {
+      for (CsvRecord row : reader) {
+        columnsByCell.forEach(
+            (cellIndex, columnIndex) -> {
+              if (row.getStartingLineNumber() > layout.headerLine()
+                  && cellIndex < row.getFieldCount()
+                  && CellConverter.isNumberType(columnTypes.get(columnIndex))) {
+                evidence.addNumber(cellIndex, CellConverter.stripSpaces(row.getField(cellIndex)));
+              }
+            });
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return evidence;
   }
 
   private void checkCellCount(List<String> cells, SheetLayout layout, long line) {
@@ -175,7 +197,8 @@ public final class TableImport {
             text.add(
                 cell.isEmpty()
                     ? "\\N"
-                    : escapeValue(converter.convertCell(cell, columnTypes.get(columnIndex))));
+                    : escapeValue(
+                        converter.convertCell(cell, cellIndex, columnTypes.get(columnIndex))));
           } catch (ImportException failure) {
             throw new ImportException(
                 "line %d, column %s: %s"

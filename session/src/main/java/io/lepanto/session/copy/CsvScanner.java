@@ -77,6 +77,12 @@ final class CsvScanner extends LineScanner {
     return offset;
   }
 
+  /** The marker is a value in CSV, except as the last line, which psql before 18 appends. */
+  @Override
+  boolean acceptsEndMarker(int lineLength) {
+    return !input.requestBytes(lineLength + 1);
+  }
+
   @Override
   DatabaseException createLineBreakError(String character) {
     return createFormatError("unquoted %s found in data".formatted(character));

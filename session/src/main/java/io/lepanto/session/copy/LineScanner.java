@@ -50,6 +50,11 @@ abstract sealed class LineScanner extends RecordScanner permits CsvScanner, Text
    */
   abstract int scanField(byte[] bytes, int fieldIndex, int start, int end);
 
+  /**
+   * Returns whether the line {@code \.}, which is the next {@code lineLength} bytes, ends the data.
+   */
+  abstract boolean acceptsEndMarker(int lineLength);
+
   /** Returns the error for a line break, named {@code character}, that differs from the first. */
   abstract DatabaseException createLineBreakError(String character);
 
@@ -78,13 +83,16 @@ abstract sealed class LineScanner extends RecordScanner permits CsvScanner, Text
     }
     int length = findLineLength();
     int terminatorLength = input.requestBytes(length + 1) ? scanTerminator(length) : 0;
-    recordStart = input.position;
-    recordEnd = recordStart + length;
-    input.position = recordEnd + terminatorLength;
-    if (length == 2 && input.bytes[recordStart] == '\\' && input.bytes[recordStart + 1] == '.') {
+    if (length == 2
+        && input.bytes[input.position] == '\\'
+        && input.bytes[input.position + 1] == '.'
+        && acceptsEndMarker(length + terminatorLength)) {
       input.skipToEnd();
       return false;
     }
+    recordStart = input.position;
+    recordEnd = recordStart + length;
+    input.position = recordEnd + terminatorLength;
     return true;
   }
 

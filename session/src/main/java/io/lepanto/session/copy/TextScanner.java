@@ -53,6 +53,11 @@ final class TextScanner extends LineScanner {
   }
 
   @Override
+  boolean acceptsEndMarker(int lineLength) {
+    return true;
+  }
+
+  @Override
   DatabaseException createLineBreakError(String character) {
     return createFormatError("literal %s found in data".formatted(character));
   }

@@ -75,6 +75,15 @@ final class CopyFormatTest {
   }
 
   @Test
+  void endsCsvOnlyAtAMarkerOnTheLastLine() {
+    byte[] data = "1,,\n\\.\n2,,\n".getBytes(StandardCharsets.UTF_8);
+    assertThat(readRows(createFormat("CSV"), splitData(Arrays.copyOf(data, 7), 1, new Random(1))))
+        .hasSize(1);
+    assertThatThrownBy(() -> readRows(createFormat("CSV"), splitData(data, 1, new Random(1))))
+        .hasMessageContaining("invalid input syntax for type bigint: \"\\.\"");
+  }
+
+  @Test
   void countsLinesInsideQuotedValues() {
     byte[] data = "id,label,content\n1,\"a\nb\",\nx,,\n".getBytes(StandardCharsets.UTF_8);
     assertThatThrownBy(
