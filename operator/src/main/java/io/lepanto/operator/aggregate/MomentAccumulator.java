@@ -11,17 +11,23 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The count, means and sums of squared deviations of one or two floating-point arguments. Rows and
- * states are combined by Chan's pairwise update, which does not cancel catastrophically.
+ * The count, sums and sums of squared deviations of one or two floating-point arguments. Rows and
+ * states are combined by Youngs and Cramer's update, which keeps sums instead of rounded means, and
+ * so computes exact deviations of integers. The deviations of a constant argument are exactly zero.
  */
 final class MomentAccumulator implements Accumulator {
   private static final int COUNT = 0;
-  private static final int MEAN_Y = 1;
-  private static final int MEAN_X = 2;
+  private static final int SUM_Y = 1;
+  private static final int SUM_X = 2;
   private static final int SQUARES_Y = 3;
   private static final int SQUARES_X = 4;
   private static final int PRODUCTS = 5;
-  private static final int FIELD_COUNT = 6;
+
+  /** The value that an argument has in all rows, or NaN. */
+  private static final int CONSTANT_Y = 6;
+
+  private static final int CONSTANT_X = 7;
+  private static final int FIELD_COUNT = 8;
 
   private final Formula formula;
   private final double[] incoming = new double[FIELD_COUNT];
@@ -72,8 +78,10 @@ final class MomentAccumulator implements Accumulator {
       double y = readDouble(arguments, 0, row);
       double x = readDouble(arguments, arguments.getColumnCount() - 1, row);
       incoming[COUNT] = 1;
-      incoming[MEAN_Y] = y;
-      incoming[MEAN_X] = x;
+      incoming[SUM_Y] = y;
+      incoming[SUM_X] = x;
+      incoming[CONSTANT_Y] = y;
+      incoming[CONSTANT_X] = x;
       // An infinite or NaN argument makes its sums NaN.
       incoming[SQUARES_Y] = y * 0;
       incoming[SQUARES_X] = x * 0;
@@ -113,8 +121,8 @@ final class MomentAccumulator implements Accumulator {
       Moments moments =
           new Moments(
               fields[base + COUNT],
-              fields[base + MEAN_Y],
-              fields[base + MEAN_X],
+              fields[base + SUM_Y] / fields[base + COUNT],
+              fields[base + SUM_X] / fields[base + COUNT],
               fields[base + SQUARES_Y],
               fields[base + SQUARES_X],
               fields[base + PRODUCTS]);
@@ -134,20 +142,29 @@ final class MomentAccumulator implements Accumulator {
       System.arraycopy(incoming, 0, fields, base, FIELD_COUNT);
       return;
     }
-    double incomingShare = incoming[COUNT] / (previousCount + incoming[COUNT]);
-    double weight = previousCount * incomingShare;
-    double deltaY = incoming[MEAN_Y] - fields[base + MEAN_Y];
-    double deltaX = incoming[MEAN_X] - fields[base + MEAN_X];
+    double divisor = previousCount * incoming[COUNT] * (previousCount + incoming[COUNT]);
+    double deltaY = mergeSum(base, SUM_Y, CONSTANT_Y);
+    double deltaX = mergeSum(base, SUM_X, CONSTANT_X);
     fields[base + COUNT] += incoming[COUNT];
-    fields[base + MEAN_Y] += deltaY * incomingShare;
-    fields[base + MEAN_X] += deltaX * incomingShare;
-    fields[base + SQUARES_Y] += incoming[SQUARES_Y] + deltaY * deltaY * weight;
-    fields[base + SQUARES_X] += incoming[SQUARES_X] + deltaX * deltaX * weight;
-    fields[base + PRODUCTS] += incoming[PRODUCTS] + deltaY * deltaX * weight;
+    fields[base + SQUARES_Y] += incoming[SQUARES_Y] + deltaY * deltaY / divisor;
+    fields[base + SQUARES_X] += incoming[SQUARES_X] + deltaX * deltaX / divisor;
+    fields[base + PRODUCTS] += incoming[PRODUCTS] + deltaY * deltaX / divisor;
     if (Double.isInfinite(fields[base + SQUARES_Y])
         || Double.isInfinite(fields[base + SQUARES_X])) {
       throw LongFold.createFloatOverflowError();
     }
+  }
+
+  /** Adds an argument's incoming sum. Returns the difference of the means, times both counts. */
+  private double mergeSum(int base, int sumField, int constantField) {
+    double delta = 0;
+    double sum = fields[base + sumField] + incoming[sumField];
+    if (fields[base + constantField] != incoming[constantField]) {
+      fields[base + constantField] = Double.NaN;
+      delta = incoming[sumField] * (fields[base + COUNT] + incoming[COUNT]) - sum * incoming[COUNT];
+    }
+    fields[base + sumField] = sum;
+    return delta;
   }
 
   private static double readDouble(RowBatch batch, int column, int row) {
