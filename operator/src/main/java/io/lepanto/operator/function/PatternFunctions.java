@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.operator.regex.SimilarPatterns;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -21,13 +22,15 @@ final class PatternFunctions {
     for (String arguments : List.of("(text) text", "(text, text) text")) {
       functions.define(
           "similar_to_escape" + arguments,
-          call ->
-              RegularExpression.convertSimilarPattern(
-                  call.getText(0), checkEscape(call.getText(1, "\\"))));
+          call -> convertSimilarPattern(call.getText(0), call.getText(1, "\\")));
     }
     functions.define(
         "like_escape(text, text) text",
         call -> replaceEscape(call.getText(0), checkEscape(call.getText(1))));
+  }
+
+  static String convertSimilarPattern(String pattern, String escape) {
+    return SimilarPatterns.convertPattern(pattern, checkEscape(escape));
   }
 
   /** Defines an operator and its negation. */

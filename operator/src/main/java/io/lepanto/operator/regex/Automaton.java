@@ -1,0 +1,188 @@
+package io.lepanto.operator.regex;
+
+import io.lepanto.common.io.WorkMeter;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** A deterministic automaton whose states are built from a {@link Program} as a scan needs them. */
+final class Automaton {
+  enum Direction {
+    FORWARD,
+    BACKWARD
+  }
+
+  /**
+   * The distances from the origin of a scan at which a match may begin, and the largest of them.
+   */
+  record Entries(IntPredicate distances, int maxDistance) {
+    static Entries of(BitSet distances) {
+      return new Entries(distances::get, distances.length() - 1);
+    }
+  }
+
+  static final Entries AT_ORIGIN = new Entries(distance -> distance == 0, 0);
+  static final Entries ANYWHERE = new Entries(_ -> true, Integer.MAX_VALUE);
+
+  private static final BitSet NO_TARGETS = new BitSet();
+  private static final int ASCII_COUNT = 128;
+  private static final int STATE_BYTES = 800;
+  private static final int TRANSITION_BYTES = 64;
+  private static final int STEPS_PER_REPORT = 4096;
+
+  /** The instructions that are reached by consuming a character. */
+  private static final class State {
+    final BitSet targets;
+
+    /** The closures for each set of constraints that hold, except the empty set. */
+    final Map<Long, Closure> constrainedClosures = new HashMap<>();
+
+    @Nullable Closure plainClosure;
+
+    /** This state, with the entry of the program added. */
+    @Nullable State entered;
+
+    State(BitSet targets) {
+      this.targets = targets;
+    }
+  }
+
+  /** The instructions that are reached from a state without consuming a character. */
+  private static final class Closure {
+    final BitSet reached;
+    final boolean isAccepting;
+    final @Nullable State[] asciiSuccessors = new State[ASCII_COUNT];
+    final Map<Integer, State> otherSuccessors = new HashMap<>();
+
+    Closure(BitSet reached) {
+      this.reached = reached;
+      isAccepting = reached.get(Program.ACCEPT);
+    }
+  }
+
+  private final Program program;
+  private final boolean isBackward;
+
+  private final AutomatonCache cache;
+
+  private final Map<BitSet, State> states = new HashMap<>();
+
+  Automaton(Term term, Direction direction, AutomatonCache cache) {
+    this.cache = cache;
+    isBackward = direction == Direction.BACKWARD;
+    program = new Program(term, isBackward);
+    reserveBytes((long) TRANSITION_BYTES * program.instructions.size());
+  }
+
+  /**
+   * Scans from {@code origin} to {@code limit}, and gives {@code listener} each position at which a
+   * match is complete. Returns true as soon as the listener does.
+   */
+  boolean scanText(Subject subject, int origin, int limit, Entries entries, IntPredicate listener) {
+    String text = subject.text;
+    State state = states.computeIfAbsent(NO_TARGETS, State::new);
+    int position = origin;
+    int stepCount = 0;
+    boolean isStopped = false;
+    for (int distance = 0;
+        distance <= entries.maxDistance() || !state.targets.isEmpty();
+        distance = Math.abs(position - origin)) {
+      if (distance <= entries.maxDistance() && entries.distances().test(distance)) {
+        state = enterProgram(state);
+      }
+      Closure closure = getClosure(state, subject.testConstraints(program.constraints, position));
+      isStopped = closure.isAccepting && listener.test(position);
+      if (isStopped || position == limit) {
+        break;
+      }
+      int character = isBackward ? text.codePointBefore(position) : text.codePointAt(position);
+      position += isBackward ? -Character.charCount(character) : Character.charCount(character);
+      State successor =
+          character < ASCII_COUNT
+              ? closure.asciiSuccessors[character]
+              : closure.otherSuccessors.get(character);
+      state = successor == null ? addSuccessor(closure, character) : successor;
+      if (++stepCount % STEPS_PER_REPORT == 0) {
+        reportSteps(STEPS_PER_REPORT);
+      }
+    }
+    reportSteps(stepCount % STEPS_PER_REPORT + 10);
+    return isStopped;
+  }
+
+  private State enterProgram(State state) {
+    if (state.entered == null) {
+      BitSet targets = (BitSet) state.targets.clone();
+      targets.set(program.entry);
+      state.entered = states.computeIfAbsent(targets, State::new);
+    }
+    return state.entered;
+  }
+
+  private void reportSteps(long stepCount) {
+    WorkMeter.addWork(stepCount * (1 + program.constraints.size()));
+  }
+
+  private Closure getClosure(State state, long trueConstraints) {
+    if (trueConstraints != 0) {
+      return state.constrainedClosures.computeIfAbsent(
+          trueConstraints, mask -> computeClosure(state, mask));
+    } else if (state.plainClosure == null) {
+      state.plainClosure = computeClosure(state, 0);
+    }
+    return state.plainClosure;
+  }
+
+  private Closure computeClosure(State state, long trueConstraints) {
+    BitSet reached = new BitSet();
+    Deque<Integer> pending = new ArrayDeque<>();
+    state.targets.stream().forEach(pending::add);
+    while (!pending.isEmpty()) {
+      int index = pending.remove();
+      if (!reached.get(index)) {
+        reached.set(index);
+        switch (program.instructions.get(index)) {
+          case Program.Fork fork -> pending.addAll(fork.targets());
+          case Program.Check check when (trueConstraints & (1L << check.constraintIndex())) != 0 ->
+              pending.add(check.next());
+          default -> {}
+        }
+      }
+    }
+    WorkMeter.addWork(20 + 4L * reached.cardinality());
+    reserveBytes(STATE_BYTES + 2L * reached.size() / Byte.SIZE);
+    return new Closure(reached);
+  }
+
+  private State addSuccessor(Closure closure, int character) {
+    BitSet targets = new BitSet();
+
+    BitSet reached = closure.reached;
+    for (int index = reached.nextSetBit(0); index >= 0; index = reached.nextSetBit(index + 1)) {
+      if (program.instructions.get(index) instanceof Program.Consume consume
+          && consume.members().test(character)) {
+        targets.set(consume.next());
+      }
+    }
+    WorkMeter.addWork(10L + reached.cardinality() + reached.size() / Long.SIZE);
+    reserveBytes(TRANSITION_BYTES);
+    State successor = states.computeIfAbsent(targets, State::new);
+    if (character < ASCII_COUNT) {
+      closure.asciiSuccessors[character] = successor;
+    } else {
+      closure.otherSuccessors.put(character, successor);
+    }
+    return successor;
+  }
+
+  /** Forgets all states if the cache is full. A running scan continues on new ones. */
+  private void reserveBytes(long byteCount) {
+    if (!cache.tryReserveBytes(byteCount)) {
+      states.clear();
+    }
+  }
+}

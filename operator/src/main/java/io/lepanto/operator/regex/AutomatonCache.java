@@ -1,0 +1,36 @@
+package io.lepanto.operator.regex;
+
+import java.util.EnumMap;
+import java.util.IdentityHashMap;
+import java.util.Map;
+
+/** The automata of the terms of one regular expression, within a bound on their total size. */
+final class AutomatonCache {
+  private static final long MAX_BYTES = 2 << 20;
+
+  private final IdentityHashMap<Term, Map<Automaton.Direction, Automaton>> automata =
+      new IdentityHashMap<>();
+  private long reservedBytes;
+
+  Automaton getAutomaton(Term term, Automaton.Direction direction) {
+    Automaton automaton = automata.getOrDefault(term, Map.of()).get(direction);
+    if (automaton == null) {
+      automaton = new Automaton(term, direction, this);
+      automata
+          .computeIfAbsent(term, _ -> new EnumMap<>(Automaton.Direction.class))
+          .put(direction, automaton);
+    }
+    return automaton;
+  }
+
+  /** Accounts for new states. If they exceed the bound, evicts all automata and returns false. */
+  boolean tryReserveBytes(long byteCount) {
+    reservedBytes += byteCount;
+    if (reservedBytes <= MAX_BYTES) {
+      return true;
+    }
+    automata.clear();
+    reservedBytes = 0;
+    return false;
+  }
+}
