@@ -9,6 +9,14 @@
   <artifactId>lepanto-common</artifactId>
   <description>Types, column vectors, errors, and the injected clock, disk and network.</description>
 
+  <dependencies>
+    <!-- Only for the abbreviations of time zones, which the JDK's database omits. -->
+    <dependency>
+      <groupId>joda-time</groupId>
+      <artifactId>joda-time</artifactId>
+    </dependency>
+  </dependencies>
+
   <!-- SimdKernels uses the Vector API, which is optional at run time. -->
   <build>
     <plugins>

@@ -1,6 +1,6 @@
 package io.lepanto.dataflow;
 
-import io.lepanto.common.type.DateTimes;
+import io.lepanto.common.type.TimeZones;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.dataflow.Distribution.Fixed;
 import io.lepanto.operator.Columns;
@@ -125,7 +125,7 @@ final class ExpressionOperators {
   }
 
   private ZoneId getTimeZone() {
-    return DateTimes.parseTimeZone(task.getStatementContext().timeZone());
+    return TimeZones.parseZone(task.getStatementContext().timeZone());
   }
 
   /** Returns a reservation that lasts until the query ends. */

@@ -1,18 +1,15 @@
 package io.lepanto.common.format;
 
 import io.lepanto.common.codec.BinaryWriter;
-import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.DateTimes;
 import io.lepanto.common.type.Numerics;
+import io.lepanto.common.type.TimeZones;
 import io.lepanto.common.type.TypeKind;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.Locale;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The formats of date, timestamp and timestamptz, with DateStyle {@code ISO, MDY}. */
@@ -44,27 +41,34 @@ final class DateTimeCodec extends LongCodec {
           : finishTimestamp(local, zone == null ? timeZone : zone);
     }
     String text = Formats.decodeText(source, offset, length);
-    return switch (text.trim().toLowerCase(Locale.ROOT)) {
-      case "infinity", "+infinity" -> infinity;
-      case "-infinity" -> ~infinity;
-      case "epoch" -> isDate ? -DateTimes.EPOCH_DAY : DateTimes.convertUnixMicros(0);
-      case "now", "today", "tomorrow", "yesterday" ->
-          throw DatabaseException.createUnsupported("the date and time input \"" + text + "\"")
-              .withField(ErrorField.HINT, "Use now() or current_date.");
-      default -> parseFields(text);
-    };
+    try {
+      return convertFields(new DateTimeParser(text, timeZone));
+    } catch (DateTimeSyntaxException _) {
+      throw createSyntaxError(text);
+    } catch (ArithmeticException | DateTimeException _) {
+      throw DateTimes.createFieldRangeError(text);
+    }
   }
 
-  private long parseFields(String text) {
-    DateTimeParser.Fields fields = DateTimeParser.parse(text);
-    if (fields == null) {
-      throw createSyntaxError(text);
+  private long convertFields(DateTimeParser fields) {
+    String constant = fields.getConstant();
+    if (constant != null) {
+      return switch (constant) {
+        case "epoch" -> isDate ? -DateTimes.EPOCH_DAY : DateTimes.convertUnixMicros(0);
+        case "-infinity" -> ~infinity;
+        default -> infinity;
+      };
     }
-    return isDate
-        ? DateTimes.checkDate(fields.date())
-        : finishTimestamp(
-            DateTimes.createTimestamp(fields.date(), fields.microseconds()),
-            Objects.requireNonNullElse(fields.zone(), timeZone));
+    long timeMicros = fields.getTimeMicros();
+    if (isDate) {
+      return DateTimes.checkDate(fields.getDate());
+    }
+    long local = DateTimes.createLocalTimestamp(fields.getDate(), timeMicros);
+    return DateTimes.applyPrecision(
+        type.kind() == TypeKind.TIMESTAMPTZ
+            ? fields.getZone().convertToInstant(local)
+            : DateTimes.checkTimestamp(local),
+        type);
   }
 
   private long finishTimestamp(long local, ZoneId zone) {
@@ -80,7 +84,7 @@ final class DateTimeCodec extends LongCodec {
     }
     byte sign = source[offset + length - HOUR_OFFSET_LENGTH];
     int hours = Formats.readDigits(source, offset + length - 2, 2);
-    return (sign == '+' || sign == '-') && hours >= 0 && hours <= DateTimeParser.MAX_OFFSET_HOURS
+    return (sign == '+' || sign == '-') && hours >= 0 && hours <= TimeZones.MAX_OFFSET_HOURS
         ? ZoneOffset.ofHours(sign == '+' ? hours : -hours)
         : null;
   }

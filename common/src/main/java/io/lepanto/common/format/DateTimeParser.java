@@ -1,149 +1,370 @@
 package io.lepanto.common.format;
 
+import static io.lepanto.common.format.DateTimeSyntaxException.checkSyntax;
+
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DateTimes;
+import io.lepanto.common.type.TimeZones;
+import io.lepanto.common.type.ZoneReference;
 import java.time.DateTimeException;
 import java.time.LocalDate;
-import java.time.Month;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.Locale;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses a date with an optional time, zone and era. The date is year-month-day, month-day-year,
- * eight digits, or has a month name.
+ * Parses one date with an optional time, zone and era, by the rules in the appendix "Date/Time
+ * Input Interpretation" of PostgreSQL's manual. The meaning of a number depends on the parts that
+ * precede it, and no part may occur twice.
  */
-final class DateTimeParser {
-  /** A parsed value. {@code microseconds} counts from midnight and may be a whole day. */
-  record Fields(long date, long microseconds, @Nullable ZoneId zone) {}
-
-  private static final int MAX_TEXT_LENGTH = 128;
-  static final int MAX_OFFSET_HOURS = 15;
-
-  private static final Pattern SYNTAX =
-      Pattern.compile(
-          """
-          (?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,?\\s+)?
-          (?<date> \\d{1,7}[-/.]\\d{1,2}[-/.]\\d{1,7} | \\d{8}
-            | \\d{1,7}[-/\\s]+[a-z]{3,9}[-/,\\s]+\\d{1,7}
-            | [a-z]{3,9}[-/.\\s]+\\d{1,2}[-/,\\s]+\\d{1,7} )(?!\\d)
-          (?<earlyEra>\\s+(?:bc|ad))?
-          (?:(?:t|,?\\s+)(?<hour>\\d{1,2})(?::|(?=\\d{4}))(?<minute>\\d{1,2})
-            (?::?(?<second>\\d{1,2})(?<fraction>\\.\\d*)?)?\\s*(?<meridiem>[ap]m\\b)?)?
-          \\s*(?:(?<sign>[+-])(?<offsetHour>\\d{1,2}?)
-            (?::?(?<offsetMinute>\\d\\d)(?::(?<offsetSecond>\\d\\d))?)?
-            | (?!(?:bc|ad)$)(?<zone>[a-z][-+/:\\w]*))?
-          (?<era>\\s*(?:bc|ad))?
-          """,
-          Pattern.COMMENTS);
-
-  private static final Pattern DATE_SEPARATOR = Pattern.compile("[-/.,\\s]+");
-
-  private DateTimeParser() {}
-
-  /** Returns null for a syntax error, and fails with 22008 for a field that is out of range. */
-  static @Nullable Fields parse(String text) {
-    Matcher match = SYNTAX.matcher(text.trim().toLowerCase(Locale.ROOT));
-    if (text.length() > MAX_TEXT_LENGTH || !match.matches()) {
-      return null;
-    }
-    try {
-      String era = match.group(match.group("era") == null ? "earlyEra" : "era");
-      LocalDate date = parseDate(match.group("date"), era != null && era.endsWith("bc"));
-      return date == null
-          ? null
-          : new Fields(DateTimes.encodeDate(date), parseTime(match), parseZone(match, text));
-    } catch (DateTimeException _) {
-      throw new DatabaseException(
-          SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"" + text + "\"");
-    } catch (DatabaseException failure) {
-      boolean isUnknownWord = match.group("zone") != null && !match.group("zone").contains("/");
-      if (isUnknownWord) {
-        return null;
-      }
-      throw failure;
-    }
+public final class DateTimeParser {
+  private enum Part {
+    YEAR,
+    MONTH,
+    DAY,
+    TIME,
+    ZONE,
+    WEEKDAY,
+    MERIDIEM,
+    ERA
   }
 
-  private static @Nullable LocalDate parseDate(String text, boolean isBeforeChrist) {
-    String[] parts = DATE_SEPARATOR.split(text, -1);
-    if (parts.length == 1) {
-      parts = new String[] {text.substring(0, 4), text.substring(4, 6), text.substring(6)};
-    }
-    boolean isYearFirst = Formats.isDigit(parts[0].charAt(0)) && parts[0].length() > 2;
-    int monthIndex = isYearFirst || !Formats.isDigit(parts[1].charAt(0)) ? 1 : 0;
-    int month = parseMonth(parts[monthIndex]);
-    if (month < 0) {
-      return null;
-    }
-    String yearText = parts[isYearFirst ? 0 : 2];
-    int year = Integer.parseInt(yearText);
-    if (yearText.length() <= 2 && !isBeforeChrist) {
-      year += year < 70 ? 2000 : 1900;
-    } else if (year == 0) {
-      throw new DateTimeException("there is no year 0");
-    }
-    int day = Integer.parseInt(parts[isYearFirst ? 2 : 1 - monthIndex]);
-    return LocalDate.of(isBeforeChrist ? 1 - year : year, month, day);
-  }
+  private static final Set<Part> DATE_PARTS = Set.of(Part.YEAR, Part.MONTH, Part.DAY);
+  private static final Pattern DATE_FIELD = Pattern.compile("\\G[^a-z\\d]*(\\d+|[a-z]+).?");
+  private static final Pattern OFFSET = Pattern.compile("([+-])(\\d+)(?::(\\d*)(?::(\\d*))?)?");
+  private static final Pattern ABBREVIATION = Pattern.compile("[a-z]{2,4}t|wi(b|ta)");
 
-  /** Returns the number of a month, or -1 for an unknown name. */
-  private static int parseMonth(String text) {
-    if (Formats.isDigit(text.charAt(0))) {
-      return Integer.parseInt(text);
-    }
-    for (Month month : Month.values()) {
-      String name = month.name().toLowerCase(Locale.ROOT);
-      if (name.equals(text)
-          || ((text.length() == 3 || text.equals("sept")) && name.startsWith(text))) {
-        return month.getValue();
+  private final ZoneId sessionZone;
+  private final Set<Part> parts = EnumSet.noneOf(Part.class);
+  private int year;
+  private int month;
+  private int day;
+  private int dayOfYear;
+  private long timeMicros;
+  private ZoneReference zone;
+  private boolean hasShortYear;
+  private boolean hasMonthName;
+  private boolean isAfternoon;
+  private boolean isBeforeChrist;
+  private @Nullable Long julianDay;
+  private @Nullable String constant;
+
+  /** The keyword that gives the next numeric token its meaning. */
+  private @Nullable DateTimeWord prefix;
+
+  /**
+   * Parses {@code text}. This and the getters throw {@link DateTimeSyntaxException}, and {@link
+   * ArithmeticException} or {@link DateTimeException} for a field that is out of range.
+   */
+  DateTimeParser(String text, ZoneId sessionZone) {
+    this.sessionZone = sessionZone;
+    zone = ZoneReference.of(sessionZone);
+    for (DateTimeToken token : DateTimeToken.splitText(text)) {
+      switch (token.kind()) {
+        case TIME -> readTime(token.text());
+        case COMPOUND -> readCompound(token.text());
+        case NUMBER -> readNumber(token.text());
+        case WORD -> readWord(token.text());
+        case SIGNED -> readOffset(token.text());
       }
     }
-    return -1;
+    checkSyntax(prefix == null);
   }
 
-  private static long parseTime(Matcher match) {
-    int hour = getNumber(match, "hour");
-    int minute = getNumber(match, "minute");
-    int second = getNumber(match, "second");
-    String meridiem = match.group("meridiem");
-    boolean isValid = minute < 60 && second <= 60 && (meridiem == null || hour <= 12);
-    if (meridiem != null) {
-      hour = hour % 12 + (meridiem.equals("pm") ? 12 : 0);
+  /**
+   * Returns the ISO 8601 offset {@code text}, or null for another syntax. One that is out of range
+   * fails with {@code rangeError}.
+   */
+  public static @Nullable ZoneOffset parseOffset(String text, SqlState rangeError) {
+    Matcher offset = OFFSET.matcher(text);
+    if (!offset.lookingAt()) {
+      return null;
     }
-    long microseconds = ((hour * 60L + minute) * 60 + second) * DateTimes.MICROS_PER_SECOND;
-    if (match.group("fraction") != null) {
-      microseconds += (long) Math.rint(Double.parseDouble("0" + match.group("fraction")) * 1e6);
+    boolean isComplete = offset.end() == text.length();
+    double[] fields =
+        IntStream.rangeClosed(2, 4)
+            .mapToDouble(
+                group ->
+                    Double.parseDouble("0" + Objects.requireNonNullElse(offset.group(group), "")))
+            .toArray();
+    if (isComplete && offset.group(3) == null && text.length() > "+hh".length()) {
+      fields = new double[] {Math.floor(fields[0] / 100), fields[0] % 100, 0};
     }
-    if (!isValid || microseconds > DateTimes.MICROS_PER_DAY) {
-      throw new DateTimeException("the time of day is out of range");
-    }
-    return microseconds;
-  }
-
-  private static @Nullable ZoneId parseZone(Matcher match, String text) {
-    if (match.group("sign") == null) {
-      return match.group("zone") == null ? null : DateTimes.parseTimeZone(match.group("zone"));
-    }
-    int hours = getNumber(match, "offsetHour");
-    int minutes = getNumber(match, "offsetMinute");
-    int seconds = getNumber(match, "offsetSecond");
-    if (hours > MAX_OFFSET_HOURS || minutes > 59 || seconds > 59) {
+    if (fields[0] > TimeZones.MAX_OFFSET_HOURS || fields[1] > 59 || fields[2] > 59) {
       throw new DatabaseException(
-          SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
-          "time zone displacement out of range: \"" + text + "\"");
+          rangeError, "time zone displacement out of range: \"" + text + "\"");
     }
-    int totalSeconds = (hours * 60 + minutes) * 60 + seconds;
-    return ZoneOffset.ofTotalSeconds(
-        match.group("sign").equals("-") ? -totalSeconds : totalSeconds);
+    int seconds = (int) ((fields[0] * 60 + fields[1]) * 60 + fields[2]);
+    return isComplete ? ZoneOffset.ofTotalSeconds(text.startsWith("-") ? -seconds : seconds) : null;
   }
 
-  private static int getNumber(Matcher match, String groupName) {
-    String digits = match.group(groupName);
-    return digits == null ? 0 : Integer.parseInt(digits);
+  /** Returns the keyword that stands for the whole value, such as {@code epoch}, or null. */
+  @Nullable String getConstant() {
+    return constant;
+  }
+
+  long getDate() {
+    if (julianDay != null) {
+      return julianDay - DateTimes.JULIAN_DAY_OF_EPOCH;
+    }
+    boolean addsCentury = hasShortYear && !isBeforeChrist;
+    if ((parts.contains(Part.YEAR) && year == 0 && !addsCentury)
+        || (parts.contains(Part.MONTH) && (month < 1 || month > 12))
+        || (parts.contains(Part.DAY) && (day < 1 || day > 31))) {
+      throw new DateTimeException("year=%d, month=%d, day=%d".formatted(year, month, day));
+    }
+    checkSyntax(hasDate());
+    int century = year < 70 ? 2000 : 1900;
+    int isoYear = isBeforeChrist ? 1 - year : year + (addsCentury ? century : 0);
+    return DateTimes.encodeDate(LocalDate.of(isoYear, month, day)) + Math.max(0, dayOfYear - 1);
+  }
+
+  /** Returns the microseconds since midnight, which may be a whole day or more. */
+  long getTimeMicros() {
+    if (!parts.contains(Part.MERIDIEM)) {
+      return timeMicros;
+    } else if (timeMicros >= 13 * DateTimes.MICROS_PER_HOUR) {
+      throw new DateTimeException("the hour exceeds 12");
+    }
+    long halfDay = DateTimes.MICROS_PER_DAY / 2;
+    return timeMicros % halfDay + (isAfternoon ? halfDay : 0);
+  }
+
+  /** Returns the zone that the text names, or else the session's. */
+  ZoneReference getZone() {
+    return zone;
+  }
+
+  private boolean hasDate() {
+    return parts.containsAll(DATE_PARTS);
+  }
+
+  private void addParts(Part... newParts) {
+    for (Part part : newParts) {
+      checkSyntax(parts.add(part));
+    }
+  }
+
+  private void setZone(ZoneReference newZone) {
+    addParts(Part.ZONE);
+    zone = newZone;
+  }
+
+  private void setTime(long microseconds) {
+    addParts(Part.TIME);
+    timeMicros = microseconds;
+  }
+
+  private @Nullable DateTimeWord takePrefix() {
+    DateTimeWord word = prefix;
+    prefix = null;
+    return word;
+  }
+
+  private void readTime(String text) {
+    checkSyntax(takePrefix() != DateTimeWord.JULIAN_PREFIX);
+    long microseconds = DateTimeToken.parseTime(text);
+    if (microseconds > DateTimes.MICROS_PER_DAY) {
+      throw new DateTimeException("the time exceeds 24 hours: time=" + text);
+    }
+    setTime(microseconds);
+  }
+
+  private void readOffset(String text) {
+    ZoneOffset offset = parseOffset(text, SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE);
+    if (offset == null) {
+      throw new DateTimeSyntaxException();
+    }
+    setZone(ZoneReference.of(offset));
+  }
+
+  /** Reads a date; or after one, the name of a zone or digits with a negative offset. */
+  private void readCompound(String text) {
+    DateTimeWord label = takePrefix();
+    if (label == null && !(parts.contains(Part.MONTH) && parts.contains(Part.DAY))) {
+      readDelimitedDate(text);
+    } else if (label == null && !Formats.isDigit(text.charAt(0))) {
+      setZone(ZoneReference.of(TimeZones.parseZone(text)));
+    } else {
+      String digits = text.substring(0, Math.max(0, text.indexOf('-')));
+      checkSyntax(!parts.contains(Part.TIME) && digits.matches("\\d+"));
+      readOffset(text.substring(digits.length()));
+      if (label == DateTimeWord.JULIAN_PREFIX) {
+        readJulianDay(digits, ".0");
+      } else {
+        readConcatenatedFields(digits, null, false);
+      }
+    }
+  }
+
+  private void readDelimitedDate(String text) {
+    List<String> numbers = new ArrayList<>();
+    boolean containsMonthName = false;
+    Matcher field = DATE_FIELD.matcher(text);
+    do {
+      checkSyntax(field.find());
+      if (Formats.isDigit(field.group(1).charAt(0))) {
+        numbers.add(field.group(1));
+      } else {
+        checkSyntax(DateTimeWord.findWord(field.group(1)) == DateTimeWord.MONTH);
+        addParts(Part.MONTH);
+        month = DateTimeWord.getMonthNumber(field.group(1));
+        containsMonthName = true;
+      }
+    } while (field.end() < text.length());
+    for (String digits : numbers) {
+      readDateField(digits, containsMonthName);
+    }
+    checkSyntax(
+        hasDate() && parts.size() == DATE_PARTS.size() + (parts.contains(Part.ZONE) ? 1 : 0));
+  }
+
+  private void readNumber(String text) {
+    int pointIndex = text.indexOf('.');
+    String digits = pointIndex < 0 ? text : text.substring(0, pointIndex);
+    String fraction = pointIndex < 0 ? null : text.substring(pointIndex);
+    boolean startsDate = Collections.disjoint(parts, DATE_PARTS);
+    DateTimeWord label = takePrefix();
+    if (label == DateTimeWord.JULIAN_PREFIX) {
+      readJulianDay(digits, fraction);
+    } else if (label == null && fraction != null && startsDate) {
+      readDelimitedDate(text);
+    } else if (label != null || fraction != null) {
+      readConcatenatedFields(digits, fraction, true);
+    } else if (digits.length() >= "yymmdd".length() && (startsDate || !parts.contains(Part.TIME))) {
+      readConcatenatedFields(digits, null, false);
+    } else {
+      readDateField(digits, hasMonthName);
+    }
+  }
+
+  private void readJulianDay(String digits, @Nullable String fraction) {
+    julianDay = (long) parseField(digits);
+    addParts(Part.YEAR, Part.MONTH, Part.DAY);
+    if (fraction != null) {
+      setTime((long) (DateTimeToken.parseFraction(fraction) * (double) DateTimes.MICROS_PER_DAY));
+    }
+  }
+
+  /** Reads {@code [yy]yymmdd} or {@code hhmm[ss]}. */
+  private void readConcatenatedFields(String digits, @Nullable String fraction, boolean isTime) {
+    int length = digits.length();
+    if (!isTime && !hasDate() && length >= "yymmdd".length()) {
+      setYear(digits.substring(0, length - 4));
+      addParts(Part.MONTH, Part.DAY);
+      month = parseField(digits.substring(length - 4, length - 2));
+      day = parseField(digits.substring(length - 2));
+      return;
+    }
+    checkSyntax(length == "hhmm".length() || length == "hhmmss".length());
+    long fields = parseField(length == "hhmm".length() ? digits + "00" : digits);
+    long seconds = (fields / 10_000 * 60 + fields / 100 % 100) * 60 + fields % 100;
+    setTime(seconds * DateTimes.MICROS_PER_SECOND + DateTimeToken.parseMicroseconds(fraction));
+  }
+
+  /** Reads the next field of year-month-day or month-day-year. A year that is first is long. */
+  private void readDateField(String digits, boolean followsMonthName) {
+    int value = parseField(digits);
+    boolean hasYear = parts.contains(Part.YEAR);
+    boolean hasMonth = parts.contains(Part.MONTH);
+    if (hasDate()) {
+      readConcatenatedFields(digits, null, true);
+    } else if (hasYear && !hasMonth && digits.length() == 3 && value >= 1 && value <= 366) {
+      addParts(Part.MONTH, Part.DAY);
+      month = 1;
+      day = 1;
+      dayOfYear = value;
+    } else if (parts.contains(Part.DAY)
+        || (!hasYear && digits.length() > 2 && (!hasMonth || followsMonthName))) {
+      setYear(digits);
+    } else if (hasMonth) {
+      addParts(Part.DAY);
+      day = value;
+    } else {
+      addParts(Part.MONTH);
+      month = value;
+    }
+  }
+
+  private void setYear(String digits) {
+    addParts(Part.YEAR);
+    year = parseField(digits);
+    hasShortYear = digits.length() <= 2;
+  }
+
+  private static int parseField(String digits) {
+    return Math.toIntExact(DateTimeToken.parseDigits(digits));
+  }
+
+  private void readWord(String text) {
+    DateTimeWord word = DateTimeWord.findWord(text);
+    switch (word) {
+      case null -> readZoneWord(text);
+      case MONTH -> readMonthName(text);
+      case WEEKDAY -> addParts(Part.WEEKDAY);
+      case MERIDIEM -> {
+        addParts(Part.MERIDIEM);
+        isAfternoon = text.equals("pm");
+      }
+      case ERA -> {
+        addParts(Part.ERA);
+        isBeforeChrist = text.equals("bc");
+      }
+      case IGNORED -> {}
+      case DAYLIGHT -> throw DatabaseException.createUnsupported("the time zone modifier DST");
+      case TIME_PREFIX, JULIAN_PREFIX -> {
+        checkSyntax(prefix == null && (word == DateTimeWord.JULIAN_PREFIX || hasDate()));
+        prefix = word;
+      }
+      case MIDNIGHT -> {
+        setTime(0);
+        setZone(ZoneReference.of(ZoneOffset.UTC));
+      }
+      case CONSTANT -> {
+        addParts(Part.YEAR, Part.MONTH, Part.DAY, Part.TIME, Part.ZONE);
+        constant = text;
+      }
+      case RELATIVE ->
+          throw DatabaseException.createUnsupported("the date and time input \"" + text + "\"")
+              .withField(ErrorField.HINT, "Use now() or current_date.");
+      case UNIT -> throw new DateTimeSyntaxException();
+    }
+  }
+
+  /** Reads the name of a month. A number that was taken for the month becomes the day. */
+  private void readMonthName(String text) {
+    if (parts.contains(Part.MONTH) && !hasMonthName && month >= 1 && month <= 31) {
+      addParts(Part.DAY);
+      day = month;
+    } else {
+      addParts(Part.MONTH);
+    }
+    month = DateTimeWord.getMonthNumber(text);
+    hasMonthName = true;
+  }
+
+  private void readZoneWord(String text) {
+    ZoneReference abbreviation = ZoneReference.findAbbreviation(text, sessionZone);
+    if (abbreviation != null) {
+      setZone(abbreviation);
+      return;
+    }
+    ZoneId region = TimeZones.findZone(text);
+    // The session that evaluates a literal may have an abbreviation that others lack.
+    checkSyntax(
+        region != null
+            || (sessionZone.equals(TimeZones.UNKNOWN) && ABBREVIATION.matcher(text).matches()));
+    setZone(ZoneReference.of(Objects.requireNonNullElse(region, sessionZone)));
   }
 }

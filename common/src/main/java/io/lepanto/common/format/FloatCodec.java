@@ -8,6 +8,7 @@ import io.lepanto.common.type.TypeKind;
 import io.lepanto.common.type.Values;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -65,6 +66,9 @@ final class FloatCodec extends LongCodec {
       BigDecimal digit = decimal.round(new MathContext(1));
       decimal = (isReal ? digit.floatValue() : digit.doubleValue()) == value ? digit : decimal;
     }
+    if (Math.abs(value) >= (isReal ? 0x1p24 : 0x1p53)) {
+      decimal = avoidMidpoints(decimal, value);
+    }
     int exponent = decimal.precision() - decimal.scale() - 1;
     if (exponent >= MIN_FIXED_EXPONENT && exponent < (isReal ? 6 : 15)) {
       Formats.writeAscii(decimal.toPlainString(), output);
@@ -73,6 +77,28 @@ final class FloatCodec extends LongCodec {
       Formats.writeAscii(exponent < 0 ? "e-" : "e+", output);
       Formats.writeDigits(exponent, 2, output);
     }
+  }
+
+  /**
+   * Adds digits while {@code decimal} is halfway to a neighbor of {@code value}. The JDK accepts
+   * such a text if rounding to even reads it back, and PostgreSQL does not.
+   */
+  private BigDecimal avoidMidpoints(BigDecimal decimal, double value) {
+    BigDecimal exact = new BigDecimal(value);
+    BigDecimal result = decimal;
+    for (int digitCount = decimal.precision() + 1; isMidpoint(result, exact); digitCount++) {
+      result =
+          exact.round(new MathContext(digitCount, RoundingMode.HALF_EVEN)).stripTrailingZeros();
+    }
+    return result;
+  }
+
+  private boolean isMidpoint(BigDecimal decimal, BigDecimal exact) {
+    BigDecimal mirrored = decimal.add(decimal).subtract(exact);
+    double neighbor = isReal ? mirrored.floatValue() : mirrored.doubleValue();
+    return decimal.compareTo(exact) != 0
+        && Double.isFinite(neighbor)
+        && new BigDecimal(neighbor).compareTo(mirrored) == 0;
   }
 
   @Override

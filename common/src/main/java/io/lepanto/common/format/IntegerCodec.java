@@ -39,9 +39,17 @@ final class IntegerCodec extends LongCodec {
               .formatted(Formats.decodeText(source, offset, length), type));
     }
     if (index == firstDigitIndex || Formats.skipSpaces(source, index, end) != end) {
-      throw createSyntaxError(source, offset, length);
+      return parseOtherNotation(Formats.decodeText(source, offset, length));
     }
     return isNegative ? negatedValue : -negatedValue;
+  }
+
+  private long parseOtherNotation(String text) {
+    String decimalText = NumberSyntax.convertToDecimal(text.trim());
+    if (decimalText.equals(text.trim())) {
+      throw createSyntaxError(text);
+    }
+    return (Long) parseText(decimalText);
   }
 
   @Override

@@ -33,7 +33,7 @@ final class NumericCodec extends TypeCodec {
 
   @Override
   public Object parseText(byte[] source, int offset, int length) {
-    String text = Formats.decodeText(source, offset, length).trim();
+    String text = NumberSyntax.convertToDecimal(Formats.decodeText(source, offset, length).trim());
     if (!FloatCodec.NUMBER.matcher(text).matches()) {
       throw FloatCodec.SPECIAL_VALUE.matcher(text).matches()
           ? DatabaseException.createUnsupported("numeric value " + text)
@@ -76,7 +76,7 @@ final class NumericCodec extends TypeCodec {
     }
     int scale = pointIndex < 0 ? 0 : end - pointIndex - 1;
     boolean isConstrained = type.precision() != DataType.UNSPECIFIED;
-    int padding = isConstrained ? Math.max(type.scale(), 0) - scale : 0;
+    int padding = isConstrained ? type.scale() - scale : 0;
     int maxDigits =
         Math.min(Numerics.MAX_LONG_DIGITS, isConstrained ? type.precision() : Integer.MAX_VALUE);
     if (digitCount == 0 || padding < 0 || digitCount + padding > maxDigits) {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * A SQL type with its modifiers.
  *
  * @param precision the digits of a numeric or the length of a string, or {@link #UNSPECIFIED}
- * @param scale the fractional digits of a numeric, or {@link #UNSPECIFIED}
+ * @param scale the fractional digits of a numeric that has a precision, which may be negative
  * @param elementType the element type of an array, and otherwise null
  */
 public record DataType(TypeKind kind, int precision, int scale, @Nullable DataType elementType) {
@@ -28,6 +28,12 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
   public static final DataType TIMESTAMPTZ = of(TypeKind.TIMESTAMPTZ);
   public static final DataType INTERVAL = of(TypeKind.INTERVAL);
 
+  /**
+   * The type of an expression whose values are of char(n) for several n. Such a value contains its
+   * padding, whereas one of any other char type is trimmed. The scale marks this type.
+   */
+  public static final DataType PADDED_CHAR = new DataType(TypeKind.CHAR, UNSPECIFIED, 0, null);
+
   /** Returns the type of {@code kind} without modifiers. */
   public static DataType of(TypeKind kind) {
     return new DataType(kind, UNSPECIFIED, UNSPECIFIED, null);
@@ -46,6 +52,16 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
     return new DataType(TypeKind.ARRAY, UNSPECIFIED, UNSPECIFIED, elementType);
   }
 
+  /** Returns whether this is {@link #PADDED_CHAR} or an array of it. */
+  public boolean containsPadding() {
+    return getScalarType().equals(PADDED_CHAR);
+  }
+
+  /** Returns the element type of an array, and otherwise this type. */
+  public DataType getScalarType() {
+    return elementType == null ? this : elementType;
+  }
+
   public Representation getRepresentation() {
     return kind.getRepresentation();
   }
@@ -59,7 +75,7 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
     if (precision == UNSPECIFIED) {
       return kind.getSqlName();
     }
-    String modifiers = "(" + precision + (scale == UNSPECIFIED ? "" : "," + scale) + ")";
+    String modifiers = "(" + precision + (kind == TypeKind.NUMERIC ? "," + scale : "") + ")";
     return kind.getSqlName().replaceFirst("(?= with)|$", modifiers);
   }
 }

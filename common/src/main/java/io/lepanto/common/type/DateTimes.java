@@ -9,11 +9,6 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
-import java.util.Locale;
-import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** The ranges of dates and timestamps, and their conversions to and from {@code java.time}. */
 public final class DateTimes {
@@ -28,6 +23,9 @@ public final class DateTimes {
 
   public static final long EPOCH_SECOND = EPOCH_DAY * SECONDS_PER_DAY;
 
+  /** The Julian day number of 2000-01-01. */
+  public static final long JULIAN_DAY_OF_EPOCH = 2_451_545;
+
   /** The date {@code infinity}. Its complement is {@code -infinity}. */
   public static final long INFINITE_DATE = Integer.MAX_VALUE;
 
@@ -38,63 +36,7 @@ public final class DateTimes {
   private static final long MAX_DATE = encodeDate(LocalDate.of(5_874_897, 12, 31));
   private static final long END_TIMESTAMP_DATE = encodeDate(LocalDate.of(294_277, 1, 1));
 
-  private static final Pattern POSIX_ZONE =
-      Pattern.compile("(?:[A-Za-z]{3,}|<[^>]*>)?([+-]?)(\\d{1,2})(?::(\\d\\d))?");
-
-  private static final Map<String, Integer> ABBREVIATION_HOURS =
-      Map.ofEntries(
-          Map.entry("z", 0),
-          Map.entry("utc", 0),
-          Map.entry("gmt", 0),
-          Map.entry("bst", 1),
-          Map.entry("cet", 1),
-          Map.entry("cest", 2),
-          Map.entry("eet", 2),
-          Map.entry("eest", 3),
-          Map.entry("jst", 9),
-          Map.entry("est", -5),
-          Map.entry("edt", -4),
-          Map.entry("cst", -6),
-          Map.entry("cdt", -5),
-          Map.entry("mst", -7),
-          Map.entry("mdt", -6),
-          Map.entry("pst", -8),
-          Map.entry("pdt", -7));
-
-  /** Defers loading the time zone database until a region is named. */
-  private static final class Regions {
-    static final Map<String, String> IDS_BY_LOWER_CASE =
-        ZoneId.getAvailableZoneIds().stream()
-            .collect(Collectors.toUnmodifiableMap(id -> id.toLowerCase(Locale.ROOT), id -> id));
-  }
-
   private DateTimes() {}
-
-  /**
-   * Resolves a region, an abbreviation or a POSIX offset, in which {@code UTC+3} is three hours
-   * west of Greenwich. Fails with 22023 for anything else.
-   */
-  public static ZoneId parseTimeZone(String name) {
-    String lowerCaseName = name.toLowerCase(Locale.ROOT);
-    Integer hours = ABBREVIATION_HOURS.get(lowerCaseName);
-    if (hours != null) {
-      return ZoneOffset.ofHours(hours);
-    }
-    String regionId = Regions.IDS_BY_LOWER_CASE.get(lowerCaseName);
-    if (regionId != null) {
-      return ZoneId.of(regionId);
-    }
-    Matcher offset = POSIX_ZONE.matcher(name);
-    if (offset.matches()) {
-      int minutes = offset.group(3) == null ? 0 : Integer.parseInt(offset.group(3));
-      int seconds = (Integer.parseInt(offset.group(2)) * 60 + minutes) * 60;
-      if (seconds <= ZoneOffset.MAX.getTotalSeconds()) {
-        return ZoneOffset.ofTotalSeconds(offset.group(1).equals("-") ? seconds : -seconds);
-      }
-    }
-    throw new DatabaseException(
-        SqlState.INVALID_PARAMETER_VALUE, "time zone \"" + name + "\" not recognized");
-  }
 
   public static boolean isFiniteDate(long date) {
     return date != INFINITE_DATE && date != ~INFINITE_DATE;
@@ -126,6 +68,14 @@ public final class DateTimes {
     return day * MICROS_PER_DAY + Math.floorMod(microseconds, MICROS_PER_DAY);
   }
 
+  /** Like {@link #createTimestamp}, for a local time that its zone may yet move into the range. */
+  public static long createLocalTimestamp(long date, long microseconds) {
+    if (date < MIN_DATE - 1 || date > END_TIMESTAMP_DATE) {
+      throw createTimestampRangeError();
+    }
+    return date * MICROS_PER_DAY + microseconds;
+  }
+
   /** Rounds {@code timestamp} to the fractional digits of {@code type}, if it limits them. */
   public static long applyPrecision(long timestamp, DataType type) {
     if (type.precision() == DataType.UNSPECIFIED || !isFiniteTimestamp(timestamp)) {
@@ -137,6 +87,11 @@ public final class DateTimes {
 
   public static DatabaseException createTimestampRangeError() {
     return new DatabaseException(SqlState.DATETIME_FIELD_OVERFLOW, "timestamp out of range");
+  }
+
+  public static DatabaseException createFieldRangeError(String text) {
+    return new DatabaseException(
+        SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"" + text + "\"");
   }
 
   public static long encodeDate(LocalDate date) {

@@ -28,7 +28,13 @@ public record Interval(int months, int days, long microseconds) {
 
   /** Returns an interval, or fails with 22008 if {@code months} or {@code days} overflows. */
   public static Interval create(long months, long days, long microseconds) {
-    if (months != (int) months || days != (int) days) {
+    // PostgreSQL's binary format reserves the two extremes for the infinities.
+    boolean isExtreme =
+        months == days
+            && (months == Integer.MAX_VALUE
+                ? microseconds == Long.MAX_VALUE
+                : months == Integer.MIN_VALUE && microseconds == Long.MIN_VALUE);
+    if (months != (int) months || days != (int) days || isExtreme) {
       throw createOutOfRangeError();
     }
     return new Interval((int) months, (int) days, microseconds);

@@ -81,7 +81,7 @@ public final class Numerics {
     if (type.precision() == DataType.UNSPECIFIED) {
       return value;
     }
-    int scale = Math.max(type.scale(), 0);
+    int scale = type.scale();
     int integerDigits = type.precision() - scale;
     BigDecimal rounded = value.setScale(scale, RoundingMode.HALF_UP);
     if (rounded.signum() != 0 && getIntegerDigits(rounded) > integerDigits) {
@@ -92,7 +92,7 @@ public final class Numerics {
                   .formatted(
                       type.precision(), scale, integerDigits == 0 ? "1" : "10^" + integerDigits));
     }
-    return rounded;
+    return scale < 0 ? rounded.setScale(0) : rounded;
   }
 
   /** Returns the quotient at the scale that PostgreSQL chooses, or fails with 22012. */

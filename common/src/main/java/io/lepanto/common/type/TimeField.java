@@ -25,6 +25,7 @@ public enum TimeField {
   DAY_OF_YEAR("doy"),
   ISO_YEAR("isoyear"),
   EPOCH("epoch"),
+  JULIAN("j jd julian"),
   TIME_ZONE("timezone"),
   TIME_ZONE_HOUR("timezone_hour"),
   TIME_ZONE_MINUTE("timezone_minute");
@@ -34,7 +35,7 @@ public enum TimeField {
   static {
     for (TimeField field : values()) {
       for (String name : field.names.split(" ", -1)) {
-        FIELDS_BY_NAME.put(name, field);
+        FIELDS_BY_NAME.put(truncateName(name), field);
       }
     }
   }
@@ -47,7 +48,12 @@ public enum TimeField {
 
   /** Returns the field that has {@code name} in any letter case, or null. */
   public static @Nullable TimeField findByName(String name) {
-    return FIELDS_BY_NAME.get(name.toLowerCase(Locale.ROOT));
+    return FIELDS_BY_NAME.get(truncateName(name).toLowerCase(Locale.ROOT));
+  }
+
+  /** PostgreSQL compares only the first ten characters of a unit. */
+  private static String truncateName(String name) {
+    return name.substring(0, Math.min(name.length(), 10));
   }
 
   /** Returns the length of one unit, or null if this field is not a unit. */

@@ -1,11 +1,15 @@
 package io.lepanto.common.type;
 
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** How PostgreSQL's protocol and catalog identify a {@link DataType}. */
 public final class TypeOids {
   /** PostgreSQL adds the size of a length word to every modifier. */
   private static final int MODIFIER_OFFSET = 4;
+
+  /** A numeric's modifier holds its signed scale in 11 bits. */
+  private static final int SCALE_MASK = 0x7ff;
 
   private static final int NAME_OID = 19;
   private static final int OID_OID = 26;
@@ -43,7 +47,7 @@ public final class TypeOids {
       return -1;
     }
     return switch (type.kind()) {
-      case NUMERIC -> (type.precision() << 16 | Math.max(type.scale(), 0)) + MODIFIER_OFFSET;
+      case NUMERIC -> (type.precision() << 16 | (type.scale() & SCALE_MASK)) + MODIFIER_OFFSET;
       case VARCHAR, CHAR -> type.precision() + MODIFIER_OFFSET;
       default -> type.precision();
     };
@@ -83,5 +87,11 @@ public final class TypeOids {
       case INTERVAL -> new Entry("interval", 16, 1187);
       case ARRAY -> new Entry("anyarray", -1, TypeKind.ARRAY.getOid());
     };
+  }
+
+  /** Returns the scale in the {@code bits} of a numeric's modifier, without the offset. */
+  public static int decodeScale(int bits) {
+    int unusedBitCount = Integer.numberOfLeadingZeros(SCALE_MASK);
+    return bits << unusedBitCount >> unusedBitCount;
   }
 }

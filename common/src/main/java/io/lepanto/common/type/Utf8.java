@@ -56,10 +56,12 @@ public final class Utf8 {
       }
       end = limit;
     }
-    return (type.kind() == TypeKind.CHAR ? trimSpaces(bytes, offset, end) : end) - offset;
+    boolean isTrimmed = type.kind() == TypeKind.CHAR && !type.containsPadding();
+    return (isTrimmed ? trimSpaces(bytes, offset, end) : end) - offset;
   }
 
-  private static int trimSpaces(byte[] bytes, int offset, int end) {
+  /** Returns the end of the range without its trailing spaces. */
+  public static int trimSpaces(byte[] bytes, int offset, int end) {
     while (end > offset && bytes[end - 1] == ' ') {
       end--;
     }

@@ -46,11 +46,18 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the type, value or SQLSTATE of expressions with those of a real PostgreSQL. */
 class FunctionConformanceTest {
   private static final String TIME_ZONE = "Europe/Berlin";
   private static final int CALLS_PER_SIGNATURE = 150;
+  private static final int RANDOM_EXPRESSION_COUNT = 3000;
+
+  /** PostgreSQL can take minutes to compile a longer regular expression. */
+  private static final int MAX_RANDOM_LENGTH = 110;
+
   private static final StatementContext CONTEXT =
       new StatementContext(List.of(), 0, 0, TIME_ZONE, 1, Map.of());
   private static final Analyzer ANALYZER = new Analyzer(FunctionRegistry.getSignatures());
@@ -64,7 +71,11 @@ class FunctionConformanceTest {
   private static final Pattern UNCHECKED_CALL =
       Pattern.compile(
           "\"(age|date_trunc|timezone)\".*infinity.*|\"(make_interval|overlay|right)\".*214748364.*"
-              + "|\"(width_bucket|make_interval)\".*1e308.*|\"to_(timestamp|date)\".*, \\('abc'.*");
+              + "|\"(width_bucket|make_interval)\".*1e308.*|\"make_interval\".*1e15.*|\"to_(timestamp|date)\".*, \\('abc'.*");
+
+  /** PostgreSQL 16 changed the scale of an integer power of a numeric; see recorded.txt. */
+  private static final Pattern NUMERIC_POWER =
+      Pattern.compile("(\"pow(er)?\"\\(.*,|.* \\^) \\('-?\\d+(\\.0+)?'::numeric\\)+");
 
   private static final Catalog EMPTY_CATALOG =
       new Catalog() {
@@ -127,6 +138,54 @@ class FunctionConformanceTest {
     assertThat(findDifferences(expressions, false)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "date_input",
+        "interval_input",
+        "zone_function",
+        "date_template",
+        "number_template",
+        "regular_expression",
+        "padded_expression"
+      })
+  void matchesRandomExpressions(String symbol) throws IOException {
+    Grammar grammar =
+        new Grammar(readLines("grammar.txt"), new Random(Long.getLong("grammar.seed", 1)));
+    List<String> expressions =
+        Stream.generate(() -> grammar.expandSymbol(symbol))
+            .filter(expression -> expression.length() <= MAX_RANDOM_LENGTH)
+            .limit(RANDOM_EXPRESSION_COUNT)
+            .toList();
+    assertThat(findDifferences(expressions, true)).isEmpty();
+    assertThat(
+            expressions.stream()
+                .filter(expression -> !evaluate(expression).startsWith("error"))
+                .count())
+        .isGreaterThan(RANDOM_EXPRESSION_COUNT / 4);
+  }
+
+  @Test
+  void readsEveryZoneNameAndAbbreviation() {
+    String names =
+        queryText(
+            "(SELECT string_agg(name, ' ') FROM (SELECT abbrev FROM pg_timezone_abbrevs UNION SELECT name FROM pg_timezone_names WHERE name !~ '^posix|localtime|Factory') zones (name))");
+    List<String> expressions = new ArrayList<>();
+    for (String name : names.split(" ", -1)) {
+      expressions.add("timestamptz '2022-01-15 12:00 %s'".formatted(name));
+      expressions.add("timestamptz '2022-07-15 12:00+00' AT TIME ZONE '%s'".formatted(name));
+    }
+    assertThat(findDifferences(expressions, false)).isEmpty();
+  }
+
+  @Test
+  void matchesRecordedResults() throws IOException {
+    for (String line : readLines("recorded.txt")) {
+      String[] parts = line.split(" => ", 2);
+      assertThat(evaluate(parts[0])).as(parts[0]).isEqualTo(parts[1]);
+    }
+  }
+
   @Test
   void matchesEveryFunctionOnSampleValues() {
     Random random = new Random(1);
@@ -142,7 +201,7 @@ class FunctionConformanceTest {
             .forEach(_ -> calls.add(generateCall(signature, random)));
       }
     }
-    calls.removeIf(UNCHECKED_CALL.asMatchPredicate());
+    calls.removeIf(UNCHECKED_CALL.asMatchPredicate().or(NUMERIC_POWER.asMatchPredicate()));
     assertThat(findDifferences(calls, true)).isEmpty();
   }
 
@@ -289,7 +348,7 @@ class FunctionConformanceTest {
         FunctionConformanceTest.class.getResourceAsStream("/functions/" + name)) {
       return new String(input.readAllBytes(), UTF_8)
           .lines()
-          .filter(line -> !line.startsWith("#"))
+          .filter(line -> !line.isEmpty() && !line.startsWith("#"))
           .toList();
     }
   }

@@ -8,9 +8,10 @@ import io.lepanto.common.format.TypeCodec;
 import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
-import io.lepanto.common.type.DateTimes;
 import io.lepanto.common.type.Interval;
+import io.lepanto.common.type.TimeZones;
 import io.lepanto.common.type.Values;
+import io.lepanto.common.type.ZoneReference;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.DecimalVector;
@@ -49,8 +50,9 @@ final class Arguments {
 
   void bindVectors(ColumnVector[] newVectors, StatementContext newContext) {
     if (!newContext.timeZone().equals(context.timeZone())) {
-      timeZone = DateTimes.parseTimeZone(newContext.timeZone());
+      timeZone = TimeZones.parseZone(newContext.timeZone());
       Arrays.fill(codecs, null);
+      Arrays.fill(parsedTexts, null);
     }
     vectors = newVectors;
     context = newContext;
@@ -122,6 +124,11 @@ final class Arguments {
   /** Returns an optional text argument, or {@code defaultText} if the call omits it. */
   String getText(int index, String defaultText) {
     return index < getCount() ? getText(index) : defaultText;
+  }
+
+  /** Returns the zone that a text argument names. */
+  ZoneReference getZone(int index) {
+    return getParsed(index, name -> ZoneReference.parseName(name, timeZone));
   }
 
   Interval getInterval(int index) {

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The conversions between types. The analyzer decides which of them a context allows. */
 public final class Casts {
-  private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
-  private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
+  static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
+  static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
 
   private Casts() {}
 
@@ -35,6 +35,9 @@ public final class Casts {
   public static boolean isIdentity(DataType source, DataType target) {
     if (source.elementType() != null && target.elementType() != null) {
       return isIdentity(source.elementType(), target.elementType());
+    }
+    if (source.containsPadding() || target.containsPadding()) {
+      return source.equals(target);
     }
     boolean isUnconstrained = target.precision() == DataType.UNSPECIFIED;
     return source.equals(target)
@@ -166,18 +169,28 @@ public final class Casts {
   }
 
   private static ByteString convertToString(Arguments call, DataType target, boolean isExplicit) {
+    if (target.containsPadding() && isString(call.getType(0))) {
+      return ByteString.encodeUtf8(call.formatText(0));
+    }
     byte[] bytes =
         isString(call.getType(0)) ? call.getBytes(0) : convertToText(call, 0).getBytes(UTF_8);
-    return ByteString.copyOf(bytes, 0, Utf8.fitToType(bytes, 0, bytes.length, target, isExplicit));
+    int length =
+        call.getType(0).containsPadding() ? Utf8.trimSpaces(bytes, 0, bytes.length) : bytes.length;
+    return ByteString.copyOf(bytes, 0, Utf8.fitToType(bytes, 0, length, target, isExplicit));
   }
 
   /** Returns an argument of any type cast to text, which differs from its output in two types. */
   static String convertToText(Arguments call, int index) {
     return switch (call.getType(index).kind()) {
       case BOOLEAN -> Boolean.toString(call.getLong(index) != 0);
-      case CHAR -> call.getText(index);
+      case CHAR -> removePadding(call.getByteString(index)).decodeUtf8();
       default -> call.formatText(index);
     };
+  }
+
+  static ByteString removePadding(ByteString text) {
+    return ByteString.copyOf(
+        text.getBytes(), 0, Utf8.trimSpaces(text.getBytes(), 0, text.getLength()));
   }
 
   private static long convertDateTime(Arguments call, DataType target) {

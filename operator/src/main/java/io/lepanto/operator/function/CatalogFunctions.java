@@ -105,7 +105,7 @@ public final class CatalogFunctions {
     }
     int bits = modifier - Integer.BYTES;
     return switch (type.kind()) {
-      case NUMERIC -> DataType.createNumeric(bits >>> Short.SIZE, bits & 0xFFFF);
+      case NUMERIC -> DataType.createNumeric(bits >>> Short.SIZE, TypeOids.decodeScale(bits));
       case VARCHAR, CHAR -> DataType.createString(type.kind(), bits);
       default -> new DataType(type.kind(), modifier, DataType.UNSPECIFIED, null);
     };

@@ -88,6 +88,16 @@ public final class DateTimeArithmetic {
         : value;
   }
 
+  /**
+   * Returns a timestamp from which an interval is computed, or fails with 0A000 for an infinity.
+   */
+  static long getFiniteOperand(Arguments call, int index) {
+    if (!DateTimes.isFiniteTimestamp(call.getLong(index))) {
+      throw DatabaseException.createUnsupported("an infinite interval");
+    }
+    return call.getLong(index);
+  }
+
   private static long addCalendarUnits(long timestamp, int count, ChronoUnit unit, ZoneId zone) {
     LocalDateTime local = DateTimes.decodeTimestamp(DateTimes.convertToLocal(timestamp, zone));
     return DateTimes.convertToInstant(DateTimes.encodeTimestamp(local.plus(count, unit)), zone);
@@ -110,12 +120,8 @@ public final class DateTimeArithmetic {
   }
 
   private static Interval subtractTimestamps(Arguments call) {
-    long left = call.getLong(0);
-    long right = call.getLong(1);
-    if (!DateTimes.isFiniteTimestamp(left) || !DateTimes.isFiniteTimestamp(right)) {
-      throw new DatabaseException(
-          SqlState.DATETIME_FIELD_OVERFLOW, "cannot subtract infinite timestamps");
-    }
+    long left = getFiniteOperand(call, 0);
+    long right = getFiniteOperand(call, 1);
     long difference = new Interval(0, 0, left).add(new Interval(0, 0, -right)).microseconds();
     return Interval.create(
         0, difference / DateTimes.MICROS_PER_DAY, difference % DateTimes.MICROS_PER_DAY);

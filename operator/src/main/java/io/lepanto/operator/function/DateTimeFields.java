@@ -6,6 +6,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DateTimes;
 import io.lepanto.common.type.Interval;
+import io.lepanto.common.type.Numerics;
 import io.lepanto.common.type.TimeField;
 import io.lepanto.common.type.TypeKind;
 import java.math.BigDecimal;
@@ -43,8 +44,8 @@ final class DateTimeFields {
         "date_trunc(text, timestamptz) timestamptz stable",
         call -> truncateTimestamp(call, call.getTimeZone()));
     functions.define(
-        "date_trunc(text, timestamptz, text) timestamptz",
-        call -> truncateTimestamp(call, call.getParsed(2, DateTimes::parseTimeZone)));
+        "date_trunc(text, timestamptz, text) timestamptz stable",
+        call -> truncateTimestamp(call, call.getZone(2).zone()));
     functions.define("date_trunc(text, interval) interval", DateTimeFields::truncateInterval);
   }
 
@@ -76,23 +77,18 @@ final class DateTimeFields {
     if (call.getType(1).kind() == TypeKind.INTERVAL) {
       return extractFromInterval(call, field, call.getInterval(1));
     }
+    if (lacksTime) {
+      return extractFromDateArgument(call, field);
+    }
     long timestamp = DateTimeArithmetic.getTimestamp(call, 1);
     if (!DateTimes.isFiniteTimestamp(timestamp)) {
-      return switch (field) {
-        case YEAR, DECADE, CENTURY, MILLENNIUM, ISO_YEAR, EPOCH ->
-            throw DatabaseException.createUnsupported("an infinite result of extract");
-        default -> null;
-      };
+      return extractFromInfinity(field);
     }
     ZoneId zone = DateTimeArithmetic.getZone(call, 1);
     long local = DateTimes.convertToLocal(timestamp, zone);
     return switch (field) {
-      case MICROSECOND, MILLISECOND, SECOND, MINUTE, HOUR -> {
-        if (lacksTime) {
-          throw createUnsupportedUnit(call);
-        }
-        yield extractFromTime(field, Math.floorMod(local, DateTimes.MICROS_PER_DAY));
-      }
+      case MICROSECOND, MILLISECOND, SECOND, MINUTE, HOUR ->
+          extractFromTime(field, Math.floorMod(local, DateTimes.MICROS_PER_DAY));
       case TIME_ZONE, TIME_ZONE_HOUR, TIME_ZONE_MINUTE -> {
         if (call.getType(1).kind() != TypeKind.TIMESTAMPTZ) {
           throw createUnsupportedUnit(call);
@@ -104,13 +100,41 @@ final class DateTimeFields {
                 : field == TimeField.TIME_ZONE_HOUR ? seconds / 3600 : seconds / 60 % 60);
       }
       case EPOCH ->
-          BigDecimal.valueOf(timestamp, 6)
-              .add(BigDecimal.valueOf(DateTimes.EPOCH_SECOND))
-              .setScale(lacksTime ? 0 : 6);
+          BigDecimal.valueOf(timestamp, 6).add(BigDecimal.valueOf(DateTimes.EPOCH_SECOND));
+      case JULIAN ->
+          Numerics.divide(
+                  BigDecimal.valueOf(Math.floorMod(local, DateTimes.MICROS_PER_DAY)),
+                  BigDecimal.valueOf(DateTimes.MICROS_PER_DAY))
+              .add(
+                  BigDecimal.valueOf(
+                      DateTimes.convertTimestampToDate(local) + DateTimes.JULIAN_DAY_OF_EPOCH));
       default ->
           BigDecimal.valueOf(
               extractFromDate(
                   field, DateTimes.decodeDate(DateTimes.convertTimestampToDate(local))));
+    };
+  }
+
+  private static @Nullable BigDecimal extractFromDateArgument(Arguments call, TimeField field) {
+    long date = call.getLong(1);
+    if (field.compareTo(TimeField.HOUR) <= 0 || field.compareTo(TimeField.TIME_ZONE) >= 0) {
+      throw createUnsupportedUnit(call);
+    } else if (!DateTimes.isFiniteDate(date)) {
+      return extractFromInfinity(field);
+    }
+    return BigDecimal.valueOf(
+        switch (field) {
+          case EPOCH -> date * DateTimes.SECONDS_PER_DAY + DateTimes.EPOCH_SECOND;
+          case JULIAN -> date + DateTimes.JULIAN_DAY_OF_EPOCH;
+          default -> extractFromDate(field, DateTimes.decodeDate(date));
+        });
+  }
+
+  private static @Nullable BigDecimal extractFromInfinity(TimeField field) {
+    return switch (field) {
+      case YEAR, DECADE, CENTURY, MILLENNIUM, ISO_YEAR, EPOCH, JULIAN ->
+          throw DatabaseException.createUnsupported("an infinite result of extract");
+      default -> null;
     };
   }
 
@@ -156,7 +180,8 @@ final class DateTimeFields {
           extractFromTime(field, interval.microseconds());
       case DAY -> BigDecimal.valueOf(interval.days());
       case MONTH -> BigDecimal.valueOf(monthOfYear);
-      case QUARTER -> BigDecimal.valueOf(monthOfYear / 3 + 1L);
+      case WEEK -> BigDecimal.valueOf(interval.days() / 7);
+      case QUARTER -> BigDecimal.valueOf(monthOfYear / 3 + (interval.months() < 0 ? -1L : 1L));
       case YEAR, DECADE, CENTURY, MILLENNIUM ->
           BigDecimal.valueOf(interval.months() / requireNonNull(field.getLength()).months());
       case EPOCH -> {

@@ -4,12 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.format.DateTimeParser;
 import io.lepanto.common.type.DateTimes;
 import io.lepanto.common.type.Interval;
 import io.lepanto.common.type.TimeField;
+import io.lepanto.common.type.TimeZones;
+import io.lepanto.common.type.ZoneReference;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -40,15 +45,8 @@ final class DateTimeFunctions {
           call -> DateTimes.isFiniteTimestamp(call.getLong(0)));
     }
     functions.define("isfinite(date) bool", call -> DateTimes.isFiniteDate(call.getLong(0)));
-    functions.define(
-        "timezone(text, timestamptz) timestamp",
-        call ->
-            DateTimes.convertToLocal(call.getLong(1), call.getParsed(0, DateTimes::parseTimeZone)));
-    functions.define(
-        "timezone(text, timestamp) timestamptz",
-        call ->
-            DateTimes.convertToInstant(
-                call.getLong(1), call.getParsed(0, DateTimes::parseTimeZone)));
+    functions.define("isfinite(interval) bool", _ -> true);
+    defineZoneConversions(functions);
     functions.define("justify_hours(interval) interval", call -> justifyHours(call.getInterval(0)));
     functions.define("justify_days(interval) interval", call -> justifyDays(call.getInterval(0)));
     functions.define(
@@ -60,6 +58,38 @@ final class DateTimeFunctions {
         });
   }
 
+  private static void defineZoneConversions(Definitions functions) {
+    // An abbreviation's meaning depends on the session's zone.
+    functions.define(
+        "timezone(text, timestamptz) timestamp stable",
+        call -> call.getZone(0).convertToLocal(call.getLong(1)));
+    functions.define(
+        "timezone(text, timestamp) timestamptz stable",
+        call -> call.getZone(0).convertToInstant(call.getLong(1)));
+    functions.define(
+        "timezone(interval, timestamptz) timestamp",
+        call -> getIntervalZone(call).convertToLocal(call.getLong(1)));
+    functions.define(
+        "timezone(interval, timestamp) timestamptz",
+        call -> getIntervalZone(call).convertToInstant(call.getLong(1)));
+  }
+
+  private static ZoneReference getIntervalZone(Arguments call) {
+    return ZoneReference.of(
+        TimeZones.createOffset(TimeZones.convertToSeconds(call.getInterval(0))));
+  }
+
+  /** Resolves the zone of {@code make_timestamptz}, where an offset counts east of Greenwich. */
+  private static ZoneReference parseOffsetOrName(String text, ZoneId sessionZone) {
+    if (!text.isEmpty() && Character.isDigit(text.charAt(0))) {
+      throw new DatabaseException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "numeric time zone \"" + text + "\" must start with a sign");
+    }
+    ZoneOffset offset = DateTimeParser.parseOffset(text, SqlState.INVALID_PARAMETER_VALUE);
+    return offset == null ? ZoneReference.parseName(text, sessionZone) : ZoneReference.of(offset);
+  }
+
   private static void defineConstructors(Definitions functions) {
     String fields = "(int4, int4, int4, int4, int4, float8";
     functions.define("make_date(int4, int4, int4) date", DateTimeFunctions::createDate);
@@ -68,10 +98,12 @@ final class DateTimeFunctions {
         "make_timestamptz" + fields + ") timestamptz stable",
         call -> DateTimes.convertToInstant(createTimestamp(call), call.getTimeZone()));
     functions.define(
-        "make_timestamptz" + fields + ", text) timestamptz",
-        call ->
-            DateTimes.convertToInstant(
-                createTimestamp(call), call.getParsed(6, DateTimes::parseTimeZone)));
+        "make_timestamptz" + fields + ", text) timestamptz stable",
+        call -> {
+          long local = createTimestamp(call);
+          return call.getParsed(6, text -> parseOffsetOrName(text, call.getTimeZone()))
+              .convertToInstant(local);
+        });
     for (int count = 1; count <= 7; count++) {
       String types = "int4, ".repeat(count - 1) + (count == 7 ? "float8" : "int4");
       functions.define("make_interval(" + types + ") interval", DateTimeFunctions::createInterval);
@@ -179,7 +211,7 @@ final class DateTimeFunctions {
   private static LocalDateTime getLocal(Arguments call, int index) {
     return DateTimes.decodeTimestamp(
         DateTimes.convertToLocal(
-            DateTimes.checkTimestamp(call.getLong(index)),
+            DateTimeArithmetic.getFiniteOperand(call, index),
             DateTimeArithmetic.getZone(call, index)));
   }
 

@@ -136,7 +136,10 @@ final class DecimalArithmetic {
   }
 
   private static void rescaleCompact(DecimalVector source, DataType type, DecimalVector result) {
-    int scale = Math.max(type.scale(), 0);
+    int scale = type.scale();
+    if (scale < 0) {
+      throw new ArithmeticException("a compact vector cannot have a negative scale");
+    }
     long factor = Math.powExact(10L, Math.max(0, scale - source.getScale()));
     long divisor = Math.powExact(10L, Math.max(0, source.getScale() - scale));
     long limit = Numerics.getPowerOfTen(Math.min(type.precision(), Numerics.MAX_LONG_DIGITS));

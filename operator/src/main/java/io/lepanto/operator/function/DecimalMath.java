@@ -4,13 +4,11 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.type.Numerics;
-import io.lepanto.common.type.TypeKind;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 
 /**
  * Roots, powers and logarithms of numeric. A result is computed with guard digits and rounded to
@@ -40,15 +38,6 @@ final class DecimalMath {
         "^ pow power(numeric, numeric) numeric",
         call -> computePower(call.getDecimal(0), call.getDecimal(1)));
     functions.define("factorial(int8) numeric", call -> computeFactorial(call.getLong(0)));
-    functions.define(
-        "width_bucket(numeric, numeric, numeric, int4) int4",
-        call -> findBucket(call::getDecimal, call.getInt(3)));
-    functions.define(
-        "width_bucket(float8, float8, float8, int4) int4",
-        call ->
-            findBucket(
-                index -> Casts.convertToDecimal(call.getDouble(index), MathContext.DECIMAL64),
-                call.getInt(3)));
   }
 
   /** Returns the scale of a result whose leading digit is at about 10^{@code magnitude}. */
@@ -176,15 +165,26 @@ final class DecimalMath {
           .setScale(Numerics.MIN_SIGNIFICANT_DIGITS);
     }
     double logarithm = estimateLogarithm(base.abs()) * exponent.doubleValue();
-    if (isIntegerExponent && Math.abs(exponent.doubleValue()) < 1e9) {
-      double magnitude = logarithm * LOG10_OF_E;
-      int scale = chooseScale(0, base.scale());
+    if (isIntegerExponent && exponent.doubleValue() == exponent.intValue()) {
+      int baseMagnitude = getMagnitude(base);
+      double magnitude =
+          exponent.doubleValue()
+              * (baseMagnitude
+                  + StrictMath.log10(base.abs().scaleByPowerOfTen(-baseMagnitude).doubleValue()));
+      int scale =
+          chooseScale(
+              (int) Math.max(magnitude, -Numerics.MAX_RESULT_SCALE),
+              Math.max(base.scale(), exponent.scale()));
       if (magnitude > Numerics.MAX_INTEGER_DIGITS) {
         throw Numerics.createOverflowError();
       } else if (magnitude < -scale - 2) {
         return BigDecimal.ZERO.setScale(scale);
       }
-      return base.pow(exponent.intValue(), choosePrecision((int) magnitude, scale))
+      // BigDecimal limits an exponent to nine digits.
+      MathContext precision = choosePrecision((int) magnitude, scale);
+      return base.pow(exponent.intValue() / 4, precision)
+          .pow(4, precision)
+          .multiply(base.pow(exponent.intValue() % 4, precision))
           .setScale(scale, RoundingMode.HALF_UP);
     }
     BigDecimal power =
@@ -208,26 +208,5 @@ final class DecimalMath {
       product = product.multiply(BigInteger.valueOf(factor));
     }
     return new BigDecimal(product);
-  }
-
-  /** Returns the bucket of argument 0 among {@code count} equal ones from argument 1 to 2. */
-  private static long findBucket(IntFunction<BigDecimal> arguments, int count) {
-    BigDecimal width = arguments.apply(2).subtract(arguments.apply(1));
-    if (count <= 0 || width.signum() == 0) {
-      throw new DatabaseException(
-          SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION,
-          count <= 0 ? "count must be greater than zero" : "lower bound cannot equal upper bound");
-    }
-    BigDecimal bucketIndex =
-        arguments
-            .apply(0)
-            .subtract(arguments.apply(1))
-            .multiply(BigDecimal.valueOf(count))
-            .divide(width, 0, RoundingMode.FLOOR);
-    long bucket = Math.clamp((long) bucketIndex.doubleValue(), -1L, (long) count) + 1;
-    if (bucket > Integer.MAX_VALUE) {
-      throw Numerics.createOutOfRangeError(TypeKind.INTEGER);
-    }
-    return bucket;
   }
 }

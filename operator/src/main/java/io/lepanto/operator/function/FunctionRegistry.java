@@ -40,6 +40,7 @@ public final class FunctionRegistry {
     FloatArithmetic.define(definitions);
     MathFunctions.define(definitions);
     DecimalMath.define(definitions);
+    BucketFunctions.define(definitions);
     StringFunctions.define(definitions);
     BinaryFunctions.define(definitions);
     FormatFunctions.define(definitions);

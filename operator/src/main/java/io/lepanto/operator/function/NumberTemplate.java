@@ -1,94 +1,123 @@
 package io.lepanto.operator.function;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
-/**
- * A template of {@code to_char} for numbers: an optional FM, digit positions with group separators
- * and a decimal point, an optional S at either end or MI at the right, and literal text around
- * them.
- */
+/** A template of {@code to_char} for numbers, in the C locale. */
 final class NumberTemplate {
-  private static final String LITERAL = "((?:\"[^\"]*\"|[^09.,a-z\"])*+)";
+  /** A keyword in upper case with its spelling, or an empty keyword with literal text. */
+  record Token(String keyword, String text) {}
 
-  private static final Pattern SYNTAX =
+  private static final String KEYWORDS = "EEEE|FM|MI|PL|PR|RN|SG|SP|TH|[09,.BCDGLSV]";
+  private static final Pattern TOKEN =
       Pattern.compile(
-          "(fm)?" + LITERAL + "(s)?([09][09,g]*+|)(?:[.d]([09]*+))?(s|mi)?" + LITERAL,
-          Pattern.CASE_INSENSITIVE);
+          "(?<keyword>%s|%s)|%s"
+              .formatted(KEYWORDS, KEYWORDS.toLowerCase(Locale.ROOT), DateTimeTemplate.LITERAL),
+          Pattern.DOTALL);
 
-  private final boolean isPadded;
-  private final String prefix;
-  private final boolean hasLeadingSign;
-  private final String integerPositions;
-  private final @Nullable String fractionPositions;
-  private final String trailingSign;
-  private final String suffix;
+  final List<Token> tokens = new ArrayList<>();
+  int integerCount;
+  int fractionCount;
+
+  /** The position of the first 0 before the point, from which on leading zeros are shown. */
+  int firstZeroPosition = Integer.MAX_VALUE;
+
+  /** The number of digit positions up to the last 0, within which trailing zeros are shown. */
+  int zeroEndCount;
+
+  /** The number of digit positions before S. */
+  int signPosition;
+
+  private final Set<String> keywords = new HashSet<>();
 
   NumberTemplate(String template) {
-    Matcher parts = SYNTAX.matcher(template);
-    if (!parts.matches() || (parts.group(4).isEmpty() && parts.group(5) == null)) {
-      throw DatabaseException.createUnsupported("the number template \"" + template + "\"");
-    }
-    isPadded = parts.group(1) == null;
-    prefix = parts.group(2).replace("\"", "");
-    hasLeadingSign = parts.group(3) != null;
-    integerPositions = parts.group(4).replaceAll("[gG]", ",");
-    fractionPositions = parts.group(5);
-    trailingSign = Objects.requireNonNullElse(parts.group(6), "").toUpperCase(Locale.ROOT);
-    suffix = parts.group(7).replace("\"", "");
-  }
-
-  String format(BigDecimal value) {
-    int scale = fractionPositions == null ? 0 : fractionPositions.length();
-    BigDecimal rounded = value.setScale(scale, RoundingMode.HALF_UP);
-    String digits = rounded.abs().unscaledValue().toString();
-    digits = "0".repeat(Math.max(0, scale - digits.length())) + digits;
-    String integerDigits = digits.substring(0, digits.length() - scale);
-    String number = formatInteger(integerDigits);
-    if (number == null) {
-      number =
-          integerPositions.replaceAll("\\d", "#")
-              + (fractionPositions == null ? "" : "." + "#".repeat(scale));
-    } else if (fractionPositions != null) {
-      int length = scale;
-      while (!isPadded
-          && length > fractionPositions.lastIndexOf('0') + 1
-          && digits.charAt(integerDigits.length() + length - 1) == '0') {
-        length--;
-      }
-      number +=
-          (number.isBlank() && length == 0 && !isPadded ? "0." : ".")
-              + digits.substring(integerDigits.length(), integerDigits.length() + length);
-    }
-    return prefix + addSign(number, rounded.signum() < 0) + suffix;
-  }
-
-  /** Fills the integer positions from the right, or returns null if there are too few. */
-  private @Nullable String formatInteger(String digits) {
-    char[] result = integerPositions.toCharArray();
-    int firstZeroIndex = integerPositions.indexOf('0');
-    int digitCount = digits.length();
-    for (int index = result.length - 1; index >= 0; index--) {
-      if (digitCount == 0 && (firstZeroIndex < 0 || index < firstZeroIndex)) {
-        result[index] = ' ';
-      } else if (result[index] != ',') {
-        result[index] = digitCount > 0 ? digits.charAt(--digitCount) : '0';
+    Matcher match = TOKEN.matcher(template);
+    while (match.find()) {
+      String spelling = match.group("keyword");
+      if (spelling == null) {
+        tokens.add(new Token("", DateTimeTemplate.Literal.readMatch(match).text()));
+      } else {
+        String keyword = spelling.equalsIgnoreCase("D") ? "." : spelling.toUpperCase(Locale.ROOT);
+        addKeyword(keyword);
+        tokens.add(new Token(keyword, spelling));
       }
     }
-    return digitCount > 0 ? null : new String(result);
   }
 
-  private String addSign(String number, boolean isNegative) {
-    String text = number.stripLeading();
-    boolean isAlwaysShown = hasLeadingSign || trailingSign.equals("S");
-    String sign = isNegative ? "-" : isAlwaysShown ? "+" : isPadded ? " " : "";
-    String padding = isPadded ? " ".repeat(number.length() - text.length()) : "";
-    return padding + (trailingSign.isEmpty() ? sign + text : text + sign);
+  boolean hasKeyword(String keyword) {
+    return keywords.contains(keyword);
+  }
+
+  String formatDecimal(BigDecimal value) {
+    BigDecimal rounded = value.setScale(fractionCount, RoundingMode.HALF_UP);
+    return formatDigits(rounded.abs().toPlainString(), rounded.signum() < 0, fractionCount);
+  }
+
+  /** Rounds the exact binary value, and omits fractional digits beyond the type's precision. */
+  String formatFloat(double value, int significantDigits) {
+    boolean isFinite = Double.isFinite(value);
+    BigDecimal magnitude = new BigDecimal(isFinite ? Math.abs(value) : 0);
+    String integerText =
+        isFinite
+            ? magnitude.setScale(0, RoundingMode.HALF_EVEN).toPlainString()
+            : Double.toString(Math.abs(value));
+    int scale = Math.clamp(significantDigits - (long) integerText.length(), 0, fractionCount);
+    return formatDigits(
+        isFinite ? magnitude.setScale(scale, RoundingMode.HALF_EVEN).toPlainString() : integerText,
+        value < 0,
+        scale);
+  }
+
+  private String formatDigits(String digits, boolean isNegative, int scale) {
+    int integerLength = (digits + ".").indexOf('.');
+    String shownDigits =
+        integerLength > integerCount ? "#".repeat(integerCount) + "." + "#".repeat(scale) : digits;
+    return new NumberTemplateWriter(this, shownDigits, isNegative, scale).formatTokens();
+  }
+
+  private void addKeyword(String keyword) {
+    List<String> conflicts =
+        switch (keyword) {
+          case "0", "9" -> List.of("PR");
+          case "." -> List.of(".");
+          case "S" -> List.of("S", "MI", "PL", "SG", "PR");
+          case "PR" -> List.of("S", "MI", "PL", "SG");
+          case "MI", "PL", "SG" -> List.of("S");
+          case "EEEE", "RN", "V" ->
+              throw DatabaseException.createUnsupported("the template pattern \"" + keyword + "\"");
+          default -> List.of();
+        };
+    for (String conflict : conflicts) {
+      if (hasKeyword(conflict)) {
+        throw new DatabaseException(
+            SqlState.SYNTAX_ERROR,
+            "cannot use \"%s\" after \"%s\" in a number template".formatted(keyword, conflict));
+      }
+    }
+    keywords.add(keyword);
+    if (keyword.equals("S")) {
+      signPosition = integerCount;
+    } else if (Character.isDigit(keyword.charAt(0))) {
+      addDigitPosition(keyword.equals("0"));
+    }
+  }
+
+  private void addDigitPosition(boolean showsZero) {
+    if (hasKeyword(".")) {
+      fractionCount++;
+    } else {
+      firstZeroPosition = showsZero ? Math.min(firstZeroPosition, integerCount) : firstZeroPosition;
+      integerCount++;
+    }
+    zeroEndCount = showsZero ? integerCount + fractionCount : zeroEndCount;
   }
 }

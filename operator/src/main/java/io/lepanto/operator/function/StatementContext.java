@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parameters the scalars of the bind parameters, and then those of the init plans
  * @param transactionTimestamp the timestamptz that {@code now()} returns
- * @param timeZone a name that {@link DateTimes#parseTimeZone} accepts
+ * @param timeZone a name that {@link TimeZones#parseZone} accepts
  * @param settings what {@code current_setting} reads, by lower-case name
  */
 public record StatementContext(

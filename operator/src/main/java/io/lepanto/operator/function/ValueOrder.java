@@ -14,7 +14,8 @@ import java.util.Comparator;
 
 /**
  * The SQL order of scalars. It is the order of their representation, except that intervals of equal
- * span, and arrays of equal intervals or numerics, are equal even if their bytes differ.
+ * span, texts that differ in their padding, and arrays of such values or of equal numerics, are
+ * equal even if their bytes differ.
  */
 public final class ValueOrder {
   private ValueOrder() {}
@@ -22,6 +23,8 @@ public final class ValueOrder {
   public static Comparator<Object> getComparator(DataType type) {
     if (KeyTypes.isCanonical(type)) {
       return Values::compare;
+    } else if (type.equals(DataType.PADDED_CHAR)) {
+      return Comparator.comparing(text -> Casts.removePadding((ByteString) text));
     } else if (type.kind() == TypeKind.INTERVAL) {
       return (left, right) ->
           Arrays.compareUnsigned(

@@ -6,7 +6,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.format.TypeCodec;
-import io.lepanto.common.type.DateTimes;
+import io.lepanto.common.type.TimeZones;
 import io.lepanto.common.type.Utf8;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
@@ -158,7 +158,7 @@ public final class RowValidator {
 
   private static String formatValue(
       TableDescriptor.ColumnDescriptor column, @Nullable Object value, StatementContext context) {
-    ZoneId timeZone = DateTimes.parseTimeZone(context.timeZone());
+    ZoneId timeZone = TimeZones.parseZone(context.timeZone());
     return value == null ? "null" : TypeCodec.of(column.type(), timeZone).formatText(value);
   }
 

@@ -2,10 +2,15 @@ package io.lepanto.session.setting;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.common.type.DateTimes;
+import io.lepanto.common.format.TypeCodec;
+import io.lepanto.common.type.ByteString;
+import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.Interval;
+import io.lepanto.common.type.TimeZones;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.parser.SyntaxLimits;
 import java.math.BigDecimal;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -29,6 +34,9 @@ final class SettingValues {
       new Quantity(List.of("kB", "MB", "GB", "TB"), List.of(1L, 1L << 10, 1L << 20, 1L << 30));
 
   private static final int MAX_SEARCH_PATH_LENGTH = 1024;
+  private static final Pattern ZONE_INTERVAL = Pattern.compile("(?i)interval\\s*'([^']*)'");
+  private static final Pattern ZONE_HOURS =
+      Pattern.compile("\\s*[+-]?(\\d++\\.?\\d*+|\\.\\d+)([eE][+-]?\\d+)?");
 
   private SettingValues() {}
 
@@ -122,13 +130,22 @@ final class SettingValues {
     return value;
   }
 
+  /** A number of hours or an interval counts east of Greenwich, unlike a POSIX specification. */
   static String normalizeTimeZone(String name, String value) {
-    try {
-      DateTimes.parseTimeZone(value);
-    } catch (DatabaseException e) {
+    String zoneName = value;
+    Matcher interval = ZONE_INTERVAL.matcher(value);
+    if (interval.matches()) {
+      Object offset = TypeCodec.of(DataType.INTERVAL, ZoneOffset.UTC).parseText(interval.group(1));
+      zoneName =
+          TimeZones.formatPosixName(
+              TimeZones.convertToSeconds(Interval.decode((ByteString) offset)));
+    } else if (ZONE_HOURS.matcher(value).matches()) {
+      zoneName = TimeZones.formatPosixName((int) (Double.parseDouble(value) * 3600));
+    }
+    if (TimeZones.findZone(zoneName) == null) {
       throw createInvalidValue(name, value);
     }
-    return value;
+    return TimeZones.normalizeName(zoneName);
   }
 
   private static List<String> splitList(String value) {

@@ -1,7 +1,7 @@
 package io.lepanto.session.setting;
 
 import io.lepanto.catalog.security.SessionRole;
-import io.lepanto.common.type.DateTimes;
+import io.lepanto.common.type.TimeZones;
 import io.lepanto.dataflow.QueryOptions;
 import io.lepanto.session.response.Response;
 import java.time.Duration;
@@ -26,7 +26,7 @@ public final class Settings {
     this.role = role;
     this.changedValues = changedValues;
     timeZoneName = getValue(Setting.TIMEZONE);
-    timeZone = DateTimes.parseTimeZone(timeZoneName);
+    timeZone = TimeZones.parseZone(timeZoneName);
     statementTimeout = parseDuration(Setting.STATEMENT_TIMEOUT);
     preemptionTimeout = parseDuration(Setting.LOCK_PREEMPTION_TIMEOUT);
     clientWaitTimeout = parseDuration(Setting.CLIENT_WAIT_TIMEOUT);

@@ -43,13 +43,15 @@ final class KeyCanonicalizer {
     if (type.kind() == TypeKind.INTERVAL) {
       definition =
           new Call(context.getFunction("justify_interval", List.of(type)), List.of(value), type);
+    } else if (type.equals(DataType.PADDED_CHAR)) {
+      definition = new Expression.Cast(value, DataType.of(TypeKind.CHAR), false);
     } else if (!KeyTypes.isCanonical(type)) {
       throw DatabaseException.createUnsupported("grouping, sorting or joining on type " + type);
     }
     if (definition instanceof ColumnReference reference) {
       return reference.column();
     }
-    Column key = context.createColumn("key", type);
+    Column key = context.createColumn("key", definition.type());
     definitions.put(key, definition);
     return key;
   }

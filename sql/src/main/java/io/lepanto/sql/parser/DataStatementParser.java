@@ -28,6 +28,7 @@ final class DataStatementParser {
 
   DataStatement parseDataStatement() {
     List<CommonTable> with = queries.parseWith();
+    tokens.refuseKeywords("merge");
     if (tokens.acceptTokens("insert")) {
       return parseInsert(with);
     }
@@ -54,7 +55,9 @@ final class DataStatementParser {
     FromItem.Table target =
         new FromItem.Table(name, tokens.acceptTokens("as") ? readAlias() : null);
     List<Identifier> columns =
-        tokens.isAtParenthesizedQuery() ? List.of() : tokens.readOptionalIdentifierList();
+        tokens.isAt("(") && !tokens.isAtParenthesizedQuery()
+            ? tokens.parseParenthesizedList(this::readTargetColumn)
+            : List.of();
     tokens.refuseKeywords("overriding");
     Query source =
         columns.isEmpty() && tokens.acceptTokens("default", "values") ? null : queries.parseQuery();
@@ -67,7 +70,10 @@ final class DataStatementParser {
     tokens.expectTokens("on", "conflict");
     Identifier constraint =
         tokens.acceptTokens("on", "constraint") ? tokens.readIdentifier() : null;
-    List<Identifier> columns = constraint == null ? tokens.readOptionalIdentifierList() : List.of();
+    List<Identifier> columns =
+        constraint == null && tokens.isAt("(")
+            ? tokens.parseParenthesizedList(this::readConflictColumn)
+            : List.of();
     tokens.refuseFeature(tokens.isAt("where"), "an index predicate in ON CONFLICT");
     tokens.expectTokens("do");
     if (tokens.expectAny("nothing", "update").equals("nothing")) {
@@ -76,9 +82,22 @@ final class DataStatementParser {
     return new OnConflict(columns, constraint, parseAssignments(), parseWhere(), position);
   }
 
+  private Identifier readTargetColumn() {
+    Identifier column = tokens.readIdentifier();
+    tokens.refuseFeature(tokens.isAt("[") || tokens.isAt("."), "assignment to a part of a column");
+    return column;
+  }
+
+  private Identifier readConflictColumn() {
+    Token next = tokens.peekToken(1);
+    tokens.refuseFeature(
+        !tokens.isAt(")") && !next.matchesText(",") && !next.matchesText(")"),
+        "an index expression in ON CONFLICT");
+    return tokens.readIdentifier();
+  }
+
   private FromItem.Table parseTarget() {
-    tokens.acceptTokens("only");
-    RelationName name = tokens.readRelationName();
+    RelationName name = tokens.readTableReference();
     boolean hasAlias =
         tokens.acceptTokens("as") || (tokens.isAtIdentifier() && !tokens.isAt("set"));
     return new FromItem.Table(name, hasAlias ? readAlias() : null);
@@ -95,9 +114,7 @@ final class DataStatementParser {
       if (tokens.isAt("(")) {
         assignments.addAll(parseRowAssignment());
       } else {
-        Identifier column = tokens.readIdentifier();
-        tokens.refuseFeature(
-            tokens.isAt("[") || tokens.isAt("."), "assignment to a part of a column");
+        Identifier column = readTargetColumn();
         tokens.expectTokens("=");
         assignments.add(new Assignment(column, queries.getExpressionParser().parseExpression()));
       }
@@ -106,10 +123,13 @@ final class DataStatementParser {
   }
 
   private List<Assignment> parseRowAssignment() {
-    List<Identifier> columns = tokens.parseParenthesizedList(tokens::readIdentifier);
+    List<Identifier> columns = tokens.parseParenthesizedList(this::readTargetColumn);
     tokens.expectTokens("=");
     tokens.refuseFeature(tokens.isAtParenthesizedQuery(), "a subquery that assigns a column list");
     ValueExpression source = queries.getExpressionParser().parseExpression();
+    tokens.refuseFeature(
+        source.getFields().stream().anyMatch(ValueExpression.Wildcard.class::isInstance),
+        "expansion of a composite value");
     if (!(source instanceof RowConstructor row) || row.fields().size() != columns.size()) {
       throw TokenStream.createSyntaxError(
           "number of columns does not match number of values", source.position());
@@ -125,6 +145,7 @@ final class DataStatementParser {
   }
 
   private List<SelectItem> parseReturning() {
+    tokens.refuseKeywords("returning", "with");
     return tokens.acceptTokens("returning") ? queries.parseSelectItems() : List.of();
   }
 }

@@ -45,9 +45,9 @@ final class DefinitionParser {
           alter attach cluster collate compression constraint deferrable detach disable enable
           exclude force foreign generated include inherit inherits initially like no not nulls of
           on owner partition references rename replica reset set storage tablespace using validate
-          with without""");
+          with without enforced""");
   private static final Set<String> CONSTRAINT_KEYWORDS =
-      Identifiers.splitWords("constraint primary unique check foreign like");
+      Identifiers.splitWords("constraint primary unique check foreign like not");
 
   private final TokenStream tokens;
   private final QueryParser queries;
@@ -70,7 +70,7 @@ final class DefinitionParser {
     String verb = tokens.expectAny("create", "alter", "drop", "truncate");
     if (verb.equals("truncate")) {
       tokens.acceptTokens("table");
-      List<RelationName> names = tokens.parseList(tokens::readRelationName);
+      List<RelationName> names = tokens.parseList(tokens::readTableReference);
       // There are no sequences or foreign keys for these options to act on.
       if (tokens.acceptAny("restart", "continue")) {
         tokens.expectTokens("identity");
@@ -157,6 +157,7 @@ final class DefinitionParser {
     List<Identifier> columns = tokens.readOptionalIdentifierList();
     parseStorageParameters();
     tokens.expectTokens("as");
+    tokens.refuseKeywords("execute");
     Query query = queries.parseQuery();
     boolean hasData =
         tokens.acceptTokens("with", "data") || !tokens.acceptTokens("with", "no", "data");
@@ -195,13 +196,19 @@ final class DefinitionParser {
 
   private Constraint parseTableConstraint() {
     int position = tokens.getPosition();
-    Constraint constraint =
-        parseConstraint(
-            parseConstraintName(),
-            () -> tokens.parseParenthesizedList(tokens::readIdentifier),
-            position);
+    Constraint constraint = parseConstraint(parseConstraintName(), this::parseKeyColumns, position);
     refuseOtherTableClauses();
     return constraint;
+  }
+
+  private List<Identifier> parseKeyColumns() {
+    tokens.refuseKeywords("using", "index");
+    return tokens.parseParenthesizedList(
+        () -> {
+          Identifier column = tokens.readIdentifier();
+          tokens.refuseKeywords("without", "overlaps");
+          return column;
+        });
   }
 
   private @Nullable String parseConstraintName() {
@@ -263,8 +270,8 @@ final class DefinitionParser {
 
   private DefinitionStatement parseAlterTable() {
     boolean ifExists = tokens.acceptTokens("if", "exists");
-    tokens.acceptTokens("only");
-    RelationName name = tokens.readRelationName();
+    tokens.refuseAnyKeyword("ALTER TABLE", "all");
+    RelationName name = tokens.readTableReference();
     return new DefinitionStatement.AlterTable(
         name, ifExists, tokens.parseList(() -> parseAlteration(name)));
   }
@@ -301,6 +308,7 @@ final class DefinitionParser {
       return alteration;
     }
     if (tokens.acceptTokens("alter")) {
+      tokens.refuseAnyKeyword("ALTER", "constraint");
       tokens.acceptTokens("column");
       return parseColumnAlteration(tokens.readIdentifier());
     }

@@ -136,7 +136,8 @@ final class ExpressionParser {
       case "and" -> Precedence.AND;
       case "is", "isnull", "notnull" -> Precedence.IS;
       case "=", "<>", "<", "<=", ">", ">=" -> Precedence.COMPARISON;
-      case "between", "in", "like", "ilike", "similar", "overlaps" -> Precedence.PATTERN;
+      case "between", "in", "like", "ilike", "overlaps" -> Precedence.PATTERN;
+      case "similar" -> tokens.isAt("similar", "to") ? Precedence.PATTERN : Precedence.NONE;
       case "not" ->
           PATTERN_KEYWORDS.contains(tokens.peekToken(1).getBareText())
               ? Precedence.PATTERN
@@ -145,7 +146,10 @@ final class ExpressionParser {
       case "+", "-" -> Precedence.ADDITION;
       case "*", "/", "%" -> Precedence.MULTIPLICATION;
       case "^" -> Precedence.EXPONENTIATION;
-      case "at" -> tokens.isAt("at", "time") ? Precedence.TIME_ZONE : Precedence.NONE;
+      case "at" ->
+          tokens.isAt("at", "time") || tokens.isAt("at", "local")
+              ? Precedence.TIME_ZONE
+              : Precedence.NONE;
       case "collate" -> Precedence.COLLATE;
       case "::" -> Precedence.CAST;
       default -> token.kind() == Kind.OPERATOR ? Precedence.OTHER_OPERATOR : Precedence.NONE;
@@ -159,6 +163,7 @@ final class ExpressionParser {
       case IS -> parseTest(left, position);
       case PATTERN -> parsePattern(left, position);
       case TIME_ZONE -> {
+        tokens.refuseKeywords("at", "local");
         tokens.expectTokens("at", "time", "zone");
         yield new FunctionCall("timezone", List.of(parseAbove(precedence), left), position);
       }
@@ -227,6 +232,7 @@ final class ExpressionParser {
       return new NullTest(operand, keyword.matchesText("notnull"), position);
     }
     boolean isNegated = tokens.acceptTokens("not");
+    tokens.refuseAnyKeyword("IS", "json", "document", "normalized", "nfc", "nfd", "nfkc", "nfkd");
     String test = tokens.expectAny("null", "true", "false", "unknown", "distinct");
     if (test.equals("null")) {
       return new NullTest(operand, isNegated, position);

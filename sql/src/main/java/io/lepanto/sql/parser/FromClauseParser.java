@@ -82,8 +82,9 @@ final class FromClauseParser {
     tokens.refuseKeywords("rows", "from");
     if (functions.isAtFunctionCall()) {
       FunctionCall call = functions.parseFunctionCall();
-      return new FromItem.TableFunction(
-          call, tokens.acceptTokens("with", "ordinality"), parseAlias());
+      boolean hasOrdinality = tokens.acceptTokens("with", "ordinality");
+      tokens.refuseFeature(isAtColumnDefinitions(), "a column definition list");
+      return new FromItem.TableFunction(call, hasOrdinality, parseAlias());
     }
     if (isLateral || tokens.isAtParenthesizedQuery()) {
       return new FromItem.Subquery(queries.parseParenthesizedQuery(), isLateral, parseAlias());
@@ -97,10 +98,17 @@ final class FromClauseParser {
       Alias alias = parseAlias();
       return alias == null ? join : new FromItem.AliasedJoin(join, alias);
     }
-    tokens.acceptTokens("only"); // No table has inheritance children.
-    FromItem table = new FromItem.Table(tokens.readRelationName(), parseAlias());
+    FromItem table = new FromItem.Table(tokens.readTableReference(), parseAlias());
     tokens.refuseKeywords("tablesample");
     return table;
+  }
+
+  /** Returns whether {@code [AS] [alias] (name type} is next. */
+  private boolean isAtColumnDefinitions() {
+    int distance = tokens.isAt("as") && !tokens.isAt("as", "(") ? 2 : 1;
+    return (tokens.isAt("as") || tokens.isAtIdentifier())
+        && tokens.peekToken(distance).matchesText("(")
+        && tokens.peekToken(distance + 2).kind() == Token.Kind.WORD;
   }
 
   private @Nullable Alias parseAlias() {

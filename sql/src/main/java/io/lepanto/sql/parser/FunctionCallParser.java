@@ -41,6 +41,7 @@ final class FunctionCallParser {
   FunctionCall parseFunctionCall() {
     int position = tokens.getPosition();
     String keyword = tokens.peekToken().getBareText();
+    tokens.refuseFeature(tokens.isAtAny(Identifiers.UNSUPPORTED_CALL_WORDS), "function " + keyword);
     String name = readFunctionName(position);
     tokens.expectTokens("(");
     FunctionCall call =
@@ -107,6 +108,9 @@ final class FunctionCallParser {
 
   private ValueExpression parseArgument() {
     tokens.refuseKeywords("variadic");
+    tokens.refuseFeature(
+        tokens.peekToken(1).matchesText(":") && tokens.peekToken(2).matchesText("="),
+        "named argument notation");
     return expressions.parseExpression();
   }
 
@@ -165,6 +169,10 @@ final class FunctionCallParser {
               ? expressions.parseExpression()
               : new NumberLiteral("1", length.position()));
       arguments.add(length);
+    } else if (arguments.size() == 1 && tokens.acceptTokens("similar")) {
+      arguments.add(expressions.parseExpression());
+      tokens.expectTokens("escape");
+      arguments.add(expressions.parseExpression());
     } else if (arguments.size() == 1) {
       addStartAndLength(arguments);
     }

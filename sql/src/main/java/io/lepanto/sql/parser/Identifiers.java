@@ -30,6 +30,24 @@ public final class Identifiers {
           is isnull join left like natural notnull outer overlaps right similar tablesample
           verbose""");
 
+  /** Words that PostgreSQL's grammar treats as types or functions, and that it therefore quotes. */
+  private static final Set<String> SYNTAX_WORDS =
+      splitWords(
+          """
+          between bigint bit boolean char character coalesce dec decimal exists extract float
+          greatest grouping inout int integer interval least national nchar none normalize nullif
+          numeric out overlay position precision real row setof smallint substring time timestamp
+          treat trim values varchar""");
+
+  /** Functions that Lepanto lacks, whose arguments have a syntax of their own. */
+  static final Set<String> UNSUPPORTED_CALL_WORDS =
+      splitWords(
+          """
+          json json_array json_arrayagg json_exists json_object json_objectagg json_query
+          json_scalar json_serialize json_table json_value merge_action xmlattributes xmlconcat
+          xmlelement xmlexists xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize
+          xmltable""");
+
   /** Words that need AS to be the alias of a select item. */
   private static final Set<String> NON_LABEL_WORDS =
       splitWords(
@@ -58,7 +76,10 @@ public final class Identifiers {
 
   /** Returns SQL text that parses to {@code name}, with quotes only if they are needed. */
   public static String quoteIdentifier(String name) {
-    if (PLAIN_IDENTIFIER.matcher(name).matches() && isColumnName(name)) {
+    if (PLAIN_IDENTIFIER.matcher(name).matches()
+        && isColumnName(name)
+        && !SYNTAX_WORDS.contains(name)
+        && !UNSUPPORTED_CALL_WORDS.contains(name)) {
       return name;
     }
     return '"' + name.replace("\"", "\"\"") + '"';

@@ -162,7 +162,9 @@ final class OperandParser {
     String value = tokens.expectKind(Kind.STRING);
     if (type.name().equals("interval") && tokens.isAtAny(TypeNameParser.INTERVAL_FIELDS)) {
       tokens.refuseFeature(
-          !value.matches("\\s*[+-]?\\d+\\s*") || tokens.peekToken(1).matchesText("to"),
+          !value.matches("\\s*[+-]?\\d+\\s*")
+              || tokens.peekToken(1).matchesText("to")
+              || tokens.peekToken(1).matchesText("("),
           "an interval field qualifier on anything but an integer");
       value += " " + tokens.readLabel();
     }

@@ -17,7 +17,7 @@ final class OptionParser {
 
   private static Option parseOption(TokenStream tokens) {
     int position = tokens.getPosition();
-    String name = tokens.readLabel();
+    String name = tokens.readLabel() + (tokens.acceptTokens(".") ? "." + tokens.readLabel() : "");
     if (tokens.isAt(",") || tokens.isAt(")")) {
       return new Option(name, List.of(), position);
     }

@@ -109,7 +109,7 @@ public final class Parser {
         }
       }
     }
-    tokens.refuseFeature(tokens.isAt("create"), "EXPLAIN of CREATE");
+    tokens.refuseAnyKeyword("EXPLAIN of", "create", "declare", "execute", "refresh");
     return new Statement.Explain(dataStatements.parseDataStatement(), isAnalyze, isVerbose);
   }
 

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class QueryParser {
   private static final Set<String> SELECT_LIST_TERMINATORS =
       Identifiers.splitWords(
-          ") from where group having window union intersect except order limit offset fetch for");
-  private static final Set<String> WRITE_KEYWORDS = Set.of("insert", "update", "delete");
+          ") from where group having window union intersect except order limit offset fetch for into returning on");
+  private static final Set<String> WRITE_KEYWORDS = Set.of("insert", "update", "delete", "merge");
 
   private final TokenStream tokens;
   private final ExpressionParser expressions;
@@ -125,6 +125,7 @@ final class QueryParser {
   }
 
   private Locking parseLocking() {
+    tokens.refuseKeywords("for", "read", "only");
     Token first = tokens.readToken();
     if (!tokens.acceptTokens("no", "key", "update") && !tokens.acceptTokens("key", "share")) {
       tokens.expectAny("update", "share");
@@ -163,7 +164,7 @@ final class QueryParser {
               new Query.Values(
                   tokens.parseList(
                       () -> tokens.parseParenthesized(expressions::parseExpressionList)));
-          default -> createSelectAll(tokens.readRelationName());
+          default -> createSelectAll(tokens.readTableReference());
         });
   }
 

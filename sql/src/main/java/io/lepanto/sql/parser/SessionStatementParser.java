@@ -96,17 +96,15 @@ final class SessionStatementParser {
     }
     tokens.refuseKeywords("session", "authorization");
     boolean isLocal = !tokens.acceptTokens("session") && tokens.acceptTokens("local");
-    tokens.refuseFeature(tokens.isAt("role"), "SET ROLE");
-    tokens.refuseFeature(tokens.isAt("constraints"), "SET CONSTRAINTS");
+    tokens.refuseKeywords("session", "authorization");
+    tokens.refuseAnyKeyword("SET", "role", "constraints", "xml", "catalog");
     if (tokens.acceptTokens("transaction")) {
       return tokens.acceptTokens("snapshot")
           ? new TransactionStatement.SetSnapshot(tokens.expectKind(Kind.STRING))
           : new TransactionStatement.SetTransaction(parseModes());
     }
     if (tokens.acceptTokens("time", "zone")) {
-      tokens.refuseFeature(tokens.isAt("interval"), "an interval as a time zone");
-      return new SetSetting(
-          "timezone", tokens.acceptTokens("local") ? List.of() : parseValues(), isLocal);
+      return new SetSetting("timezone", parseTimeZone(), isLocal);
     }
     if (tokens.acceptTokens("names")) {
       return new SetSetting("client_encoding", parseValues(), isLocal);
@@ -115,8 +113,24 @@ final class SessionStatementParser {
       return new SetSetting("search_path", parseValues(), isLocal);
     }
     String name = parseSettingName();
+    tokens.refuseKeywords("from", "current");
     tokens.expectAny("to", "=");
     return new SetSetting(name, parseValues(), isLocal);
+  }
+
+  private List<String> parseTimeZone() {
+    if (!tokens.acceptTokens("interval")) {
+      return tokens.acceptTokens("local") ? List.of() : parseValues();
+    }
+    tokens.refuseFeature(tokens.isAt("("), "a precision in the interval of a time zone");
+    String offset = tokens.expectKind(Kind.STRING);
+    if (offset.matches("[+-]?\\d+:\\d+")) {
+      tokens.acceptTokens("hour", "to", "minute");
+    }
+    tokens.refuseFeature(
+        tokens.isAtAny(TypeNameParser.INTERVAL_FIELDS),
+        "this field in the interval of a time zone");
+    return List.of("INTERVAL '" + offset + "'");
   }
 
   private List<String> parseValues() {

@@ -142,6 +142,15 @@ final class TokenStream {
     refuseFeature(isAt(keywords), String.join(" ", keywords).toUpperCase(Locale.ROOT));
   }
 
+  /** Fails with 0A000 if one of {@code keywords} is next, in the clause {@code context}. */
+  void refuseAnyKeyword(String context, String... keywords) {
+    for (String keyword : keywords) {
+      if (isAt(keyword)) {
+        throw createUnsupported(context + " " + keyword.toUpperCase(Locale.ROOT));
+      }
+    }
+  }
+
   /** Fails with 0A000 at the next token if {@code isUsed}. */
   void refuseFeature(boolean isUsed, String feature) {
     if (isUsed) {
@@ -195,6 +204,16 @@ final class TokenStream {
     }
     RelationName name = new RelationName(first.name(), readLabel(), first.position());
     refuseFeature(isAt("."), "a database name in a table name");
+    return name;
+  }
+
+  /** Reads a table name with ONLY or an asterisk, which have no effect without inheritance. */
+  RelationName readTableReference() {
+    RelationName name =
+        acceptTokens("only") && isAt("(")
+            ? parseParenthesized(this::readRelationName)
+            : readRelationName();
+    acceptTokens("*");
     return name;
   }
 

@@ -33,7 +33,8 @@ final class TypeNameParser {
     return switch (tokens.peekToken().getBareText()) {
       case "double" -> second.matchesText("precision");
       case "character", "char" -> second.matchesText("varying") || second.matchesText("(");
-      case "varchar", "numeric", "decimal", "float" -> second.matchesText("(");
+      case "varchar", "numeric", "decimal", "float", "interval", "timestamptz" ->
+          second.matchesText("(");
       case "timestamp", "time" ->
           second.matchesText("(")
               || ((second.matchesText("with") || second.matchesText("without"))
@@ -96,6 +97,8 @@ final class TypeNameParser {
       case "double" -> tokens.acceptTokens("precision") ? "float8" : keyword;
       case "decimal", "dec" -> "numeric";
       case "boolean" -> "bool";
+      case "bit" -> tokens.acceptTokens("varying") ? "varbit" : keyword;
+      case "national", "nchar" -> throw tokens.createUnsupported("type national character");
       case "char", "character" -> tokens.acceptTokens("varying") ? "varchar" : "character";
       default -> keyword;
     };

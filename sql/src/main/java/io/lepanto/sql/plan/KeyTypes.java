@@ -11,7 +11,7 @@ public final class KeyTypes {
   public static boolean isCanonical(DataType type) {
     DataType elementType = type.elementType();
     return elementType == null
-        ? type.kind() != TypeKind.INTERVAL
+        ? type.kind() != TypeKind.INTERVAL && !type.containsPadding()
         : isCanonical(elementType) && elementType.kind() != TypeKind.NUMERIC;
   }
 }

@@ -8,6 +8,7 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeKind;
+import io.lepanto.sql.analyzer.result.AnalysisErrors;
 import io.lepanto.sql.analyzer.typing.TypeRules.CastContext;
 import io.lepanto.sql.ast.ValueExpression.ParameterMarker;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
@@ -70,7 +71,8 @@ public final class Coercer {
       expression = assignType(operand, target);
     }
     DataType source = expression.type();
-    if (source.equals(target) || TypeRules.getBaseType(source).equals(target)) {
+    if (source.equals(target)
+        || (TypeRules.getBaseType(source).equals(target) && !source.containsPadding())) {
       return expression;
     }
     if (expression instanceof Constant constant && hasSameValueAs(constant, target)) {
@@ -106,7 +108,8 @@ public final class Coercer {
     if (!(((Constant) operand.expression()).value() instanceof ByteString text)) {
       return new Constant(target, null);
     }
-    return Literals.parseString(text, baseType, operand.position());
+    return Literals.parseString(
+        text, target.containsPadding() ? target : baseType, operand.position());
   }
 
   /** Gives {@code operand} the type text if it has none. */
@@ -127,13 +130,18 @@ public final class Coercer {
 
   public Expression castExplicitly(Operand operand, DataType target, int castPosition) {
     if (!TypeRules.canCast(operand.getType(), target, CastContext.EXPLICIT)) {
+      List<DataType> types = List.of(operand.getType(), target);
+      if (types.contains(DataType.BYTEA) && types.stream().anyMatch(TypeRules::isInteger)) {
+        throw AnalysisErrors.createUnsupported("a cast between bytea and an integer", castPosition);
+      }
       throw createError(
           SqlState.CANNOT_COERCE,
           "cannot cast type %s to %s"
               .formatted(TypeRules.getBaseType(operand.getType()), TypeRules.getBaseType(target)),
           castPosition);
     }
-    return coerce(operand, target, true);
+    boolean isUnconstrained = target.equals(TypeRules.getBaseType(target));
+    return coerce(operand, isUnconstrained ? TypeRules.getUnconstrainedType(target) : target, true);
   }
 
   /** Converts the argument of {@code construct}, such as "WHERE", by assignment. */

@@ -4,6 +4,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.format.TypeCodec;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.TimeZones;
 import io.lepanto.common.type.TypeKind;
 import io.lepanto.sql.analyzer.result.AnalysisErrors;
 import io.lepanto.sql.ast.ValueExpression.NumberLiteral;
@@ -12,7 +13,6 @@ import io.lepanto.sql.plan.Expression.Cast;
 import io.lepanto.sql.plan.Expression.Constant;
 import java.math.BigInteger;
 import java.time.ZoneOffset;
-import java.util.Objects;
 
 /** Converts the constants of SQL text to typed values. */
 public final class Literals {
@@ -37,19 +37,19 @@ public final class Literals {
 
   /** Parses {@code text} with the input function of {@code type}, which has no modifiers. */
   static Expression parseString(ByteString text, DataType type, int position) {
-    Object value;
+    // A cached plan serves sessions in every time zone, so a timestamptz is parsed again at run
+    // time.
+    boolean dependsOnTimeZone = type.getScalarType().kind() == TypeKind.TIMESTAMPTZ;
     try {
-      value = TypeCodec.of(type, ZoneOffset.UTC).parseText(text.getBytes(), 0, text.getLength());
+      Object value =
+          TypeCodec.of(type, dependsOnTimeZone ? TimeZones.UNKNOWN : ZoneOffset.UTC)
+              .parseText(text.getBytes(), 0, text.getLength());
+      return dependsOnTimeZone
+          ? new Cast(new Constant(DataType.TEXT, text), type, true)
+          : new Constant(type, value);
     } catch (DatabaseException e) {
       throw AnalysisErrors.addPosition(e, position);
     }
-    // A cached plan serves sessions in every time zone, so such a value is parsed again at run
-    // time.
-    boolean dependsOnTimeZone =
-        Objects.requireNonNullElse(type.elementType(), type).kind() == TypeKind.TIMESTAMPTZ;
-    return dependsOnTimeZone
-        ? new Cast(new Constant(DataType.TEXT, text), type, true)
-        : new Constant(type, value);
   }
 
   public static Expression createEmptyArray(DataType type) {

@@ -7,6 +7,7 @@ import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeKind;
+import io.lepanto.sql.analyzer.result.AnalysisErrors;
 import io.lepanto.sql.analyzer.typing.TypeRules.CastContext;
 import io.lepanto.sql.analyzer.typing.TypeRules.Category;
 import io.lepanto.sql.function.FunctionSignature;
@@ -16,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -28,6 +30,10 @@ public final class OverloadResolver {
   /** An overload, with its polymorphic and variadic types replaced by those of one call. */
   public record Overload(
       FunctionSignature signature, List<DataType> argumentTypes, DataType resultType) {}
+
+  /** The functions of text that see the padding of a first argument of type char(n). */
+  private static final Set<String> PADDING_READERS =
+      Set.of("~~", "!~~", "~~*", "!~~*", "~", "!~", "~*", "!~*", "octet_length");
 
   private final Map<String, List<FunctionSignature>> signaturesByName;
 
@@ -49,10 +55,17 @@ public final class OverloadResolver {
     List<DataType> types = argumentTypes.stream().map(TypeRules::getBaseType).toList();
     List<Overload> candidates =
         signaturesByName.getOrDefault(name, List.of()).stream()
-            .map(signature -> bindSignature(signature, types))
+            .map(signature -> bindSignature(signature, argumentTypes))
             .filter(Objects::nonNull)
             .toList();
     if (candidates.isEmpty()) {
+      if (UnsupportedFunctions.containsCall(name, types)
+          || (!hasFunction(name) && UnsupportedFunctions.containsName(name))) {
+        throw createError(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            describeCall(name, types, "is not supported"),
+            position);
+      }
       throw createUndefinedError(name, types, position);
     }
     List<Overload> best =
@@ -61,6 +74,9 @@ public final class OverloadResolver {
       throw createError(
               SqlState.AMBIGUOUS_FUNCTION, describeCall(name, types, "is not unique"), position)
           .withField(ErrorField.HINT, "You might need to add explicit type casts.");
+    }
+    if (best.getFirst().resultType().getScalarType().kind() == TypeKind.ARRAY) {
+      throw AnalysisErrors.createUnsupported("a multidimensional array", position);
     }
     return best.getFirst();
   }
@@ -106,7 +122,11 @@ public final class OverloadResolver {
           && !TypeRules.canCast(types.get(index), bound, CastContext.IMPLICIT)) {
         return null;
       }
-      boundTypes.add(bound);
+      boolean readsPadding =
+          index == 0
+              && types.getFirst().kind() == TypeKind.CHAR
+              && PADDING_READERS.contains(signature.name());
+      boundTypes.add(readsPadding ? DataType.PADDED_CHAR : bound);
     }
     return new Overload(
         signature, boundTypes, substituteElementType(signature.resultType(), elementType));
@@ -114,14 +134,24 @@ public final class OverloadResolver {
 
   private static @Nullable DataType findElementType(
       FunctionSignature signature, List<DataType> types) {
-    DataType common = DataType.UNKNOWN;
-    for (int index = 0; index < types.size() && common != null; index++) {
+    DataType common = null;
+    for (int index = 0; index < types.size(); index++) {
       DataType declared = getDeclaredType(signature, index);
       DataType actual = types.get(index);
-      if (isPolymorphic(declared) && !TypeRules.isUnknown(actual)) {
-        DataType element = TypeRules.isUnknown(declared) ? actual : actual.elementType();
-        common = element == null ? null : TypeRules.findCommonType(common, element);
+      if (isPolymorphic(declared)) {
+        DataType element =
+            TypeRules.isUnknown(declared) || TypeRules.isUnknown(actual)
+                ? actual
+                : actual.elementType();
+        common =
+            element == null || common == null ? element : TypeRules.findCommonType(common, element);
+        if (common == null) {
+          return null;
+        }
       }
+    }
+    if (common != null && common.getScalarType().kind() != TypeKind.CHAR) {
+      common = TypeRules.getBaseType(common);
     }
     // PostgreSQL has min and max for text, but not for varchar.
     boolean isTextOnly =
@@ -139,7 +169,7 @@ public final class OverloadResolver {
   }
 
   private static boolean isPolymorphic(DataType declared) {
-    return TypeRules.isUnknown(Objects.requireNonNullElse(declared.elementType(), declared));
+    return TypeRules.isUnknown(declared.getScalarType());
   }
 
   private static DataType substituteElementType(DataType declared, DataType elementType) {

@@ -23,6 +23,7 @@ public final class TypeResolver {
       Pattern.compile(
           "time|timetz|jsonb?|jsonpath|xml|money|bit|varbit|inet|cidr|macaddr8?|point|line|lseg|box"
               + "|path|polygon|circle|tsvector|tsquery|(small|big)?serial[248]?|record|[cxt]id"
+              + "|xid8|oidvector|_[a-z\\d]+|(pg|txid)_snapshot|aclitem|void|unknown"
               + "|pg_lsn|reg[a-z]+|(int4|int8|num|ts|tstz|date)(multi)?range");
 
   private TypeResolver() {}
@@ -108,9 +109,11 @@ public final class TypeResolver {
               .formatted(precision, MAX_NUMERIC_PRECISION),
           name);
     }
-    if (scale < 0 || scale > precision) {
-      throw AnalysisErrors.createUnsupported(
-          "a numeric scale below 0 or above the precision", name.position());
+    if (Math.abs(scale) > MAX_NUMERIC_PRECISION) {
+      throw createModifierError(
+          "NUMERIC scale %d must be between %d and %d"
+              .formatted(scale, -MAX_NUMERIC_PRECISION, MAX_NUMERIC_PRECISION),
+          name);
     }
     return DataType.createNumeric(precision, scale);
   }

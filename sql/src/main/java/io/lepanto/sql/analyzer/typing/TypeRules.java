@@ -115,9 +115,18 @@ public final class TypeRules {
       return first;
     }
     if (!isUnknown(first) && canCast(second, first, CastContext.IMPLICIT)) {
-      return getBaseType(first);
+      return getUnconstrainedType(first);
     }
-    return canCast(first, second, CastContext.IMPLICIT) ? getBaseType(second) : null;
+    return canCast(first, second, CastContext.IMPLICIT) ? getUnconstrainedType(second) : null;
+  }
+
+  /** Like {@link #getBaseType}, but returns a type in which char(n) keeps its padding. */
+  static DataType getUnconstrainedType(DataType type) {
+    DataType elementType = type.elementType();
+    if (elementType != null) {
+      return DataType.createArray(getUnconstrainedType(elementType));
+    }
+    return type.kind() == TypeKind.CHAR ? DataType.PADDED_CHAR : getBaseType(type);
   }
 
   /** Returns the type in which a comparison of the two types takes place, or null if none. */
@@ -144,7 +153,7 @@ public final class TypeRules {
     if (type.elementType() != null && comparisonType.elementType() != null) {
       return isComparableAs(type.elementType(), comparisonType.elementType());
     }
-    return type.kind() == comparisonType.kind()
+    return (type.kind() == comparisonType.kind() && !type.containsPadding())
         || (isInteger(type) && isInteger(comparisonType))
         || (type.kind() == TypeKind.VARCHAR && comparisonType.kind() == TypeKind.TEXT);
   }
