@@ -8,14 +8,15 @@ import java.util.List;
  * that began after it was taken.
  *
  * @param skippedFragmentIds the fragments that were unavailable; reading one gives 57P03
- * @param inDoubtWrites those whose decider was skipped. They may have been acknowledged above
- *     {@code timestamp}, so reading their rows gives an error.
+ * @param inDoubtWrites those whose decision may be only in skipped fragments. They may have been
+ *     acknowledged above {@code timestamp}, so reading their rows gives an error.
  */
 public record Snapshot(
     long timestamp, List<Integer> skippedFragmentIds, List<PreparedWrite> inDoubtWrites) {
 
   /** A transaction that has prepared writes on {@code fragmentId}. */
-  public record PreparedWrite(int fragmentId, TransactionId transactionId, int deciderFragmentId) {}
+  public record PreparedWrite(
+      int fragmentId, TransactionId transactionId, int deciderFragmentId, boolean usesRegister) {}
 
   public Snapshot {
     skippedFragmentIds = List.copyOf(skippedFragmentIds);

@@ -5,6 +5,7 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.CommitId;
+import io.lepanto.transaction.protocol.DecisionProtocol;
 import io.lepanto.transaction.protocol.Futures;
 import io.lepanto.transaction.protocol.Messages;
 import io.lepanto.transaction.protocol.Messages.Abort;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>All participants but the last prepare in parallel. The last, the decider, then logs its own
  * writes and the decision in one entry, and delivers the decision itself. So one fragment takes one
  * round trip, and any greater number takes two. If the decider's answer is lost, the outcome is
- * fetched from its log.
+ * fetched from its log. If a participant requires it, the decider has a decision register choose
+ * the outcome.
  */
 final class CommitCoordinator {
   /** The limit for a request that validates scans or bulk writes of any size. */
@@ -36,6 +38,14 @@ final class CommitCoordinator {
 
   /** One fragment's share of a commit. The fields are those of {@link Execute}. */
   record Part(int fragmentId, boolean isFirst, byte @Nullable [] procedure, ReadSet reads) {}
+
+  /** Phases occur in this order. An attempt that fails to prepare skips {@code DECIDING}. */
+  private enum Phase {
+    PREPARING,
+    /** The decider may commit, so the gateway can no longer abort by itself. */
+    DECIDING,
+    FINISHED
+  }
 
   private final NodeContext node;
   private final GatewayState state;
@@ -52,7 +62,8 @@ final class CommitCoordinator {
   private final CompletableFuture<List<ProcedureResult>> completion = new CompletableFuture<>();
   private List<Executed> votes = List.of();
   private Part decider;
-  private boolean isDeciding;
+  private boolean usesRegister;
+  private Phase phase = Phase.PREPARING;
   private boolean isAbortRequested;
 
   CommitCoordinator(
@@ -78,8 +89,11 @@ final class CommitCoordinator {
   CompletableFuture<List<ProcedureResult>> commit() {
     if (parts.size() == 1) {
       decide(Messages.NO_TIMESTAMP, List.of());
-    } else {
+    } else if (node.router().canHavePrimary(decider.fragmentId())) {
       prepare();
+    } else {
+      // Until their abort, prepared writes would be in doubt for every snapshot.
+      abort(node.router().createUnavailableError(decider.fragmentId()));
     }
     return completion;
   }
@@ -89,9 +103,9 @@ final class CommitCoordinator {
    * answer remains the outcome.
    */
   void requestAbort() {
-    if (!completion.isDone()) {
+    if (phase != Phase.FINISHED) {
       isAbortRequested = true;
-      sendAborts(isDeciding ? List.of(decider) : parts);
+      sendAborts(phase == Phase.DECIDING ? List.of(decider) : parts);
     }
   }
 
@@ -122,6 +136,7 @@ final class CommitCoordinator {
     long prepareTimestamp = Messages.NO_TIMESTAMP;
     for (Executed answer : answers) {
       prepareTimestamp = Math.max(prepareTimestamp, answer.timestamp());
+      usesRegister |= answer.requiresRegister();
       addResult(answer.result());
     }
     if (isAbortRequested) {
@@ -130,20 +145,38 @@ final class CommitCoordinator {
       // The decider may hold an earlier statement's error, so it runs, but does not commit.
       node.scheduler()
           .addCallbacks(send(decider, new Step.Discard()), this::onDecided, this::abort);
+    } else if (usesRegister) {
+      decideWithQuorum(prepareTimestamp, preparedFragmentIds);
+    } else {
+      decide(prepareTimestamp, preparedFragmentIds);
+    }
+  }
+
+  /** Aborts if the register is known to lack a quorum, since a proposal would stay in doubt. */
+  private void decideWithQuorum(long prepareTimestamp, List<Integer> preparedFragmentIds) {
+    List<Integer> acceptorIds =
+        DecisionProtocol.listAcceptorIds(decider.fragmentId(), node.environment().nodeCount());
+    List<Integer> unavailableIds =
+        acceptorIds.stream()
+            .filter(acceptorId -> !node.router().canHavePrimary(acceptorId))
+            .toList();
+    if (acceptorIds.size() - unavailableIds.size() < DecisionProtocol.QUORUM_SIZE) {
+      abort(node.router().createUnavailableError(unavailableIds.getFirst()));
     } else {
       decide(prepareTimestamp, preparedFragmentIds);
     }
   }
 
   private void decide(long prepareTimestamp, List<Integer> preparedFragmentIds) {
-    isDeciding = true;
+    transitionTo(Phase.DECIDING);
     node.clock().observeTimestamp(prepareTimestamp);
     Step step =
         new Step.Commit(
             commitSequence,
             state.getWatermark(),
             node.clock().generateTimestamp(),
-            preparedFragmentIds);
+            preparedFragmentIds,
+            usesRegister);
     node.scheduler().addCallbacks(send(decider, step), this::onDecided, this::onDecisionFailure);
   }
 
@@ -195,11 +228,8 @@ final class CommitCoordinator {
   }
 
   private void reportUnknownOutcome(DatabaseException cause) {
-    state.finishCommit(id, commitSequence);
-    completion.completeExceptionally(
-        new DatabaseException(
-            SqlState.STATEMENT_COMPLETION_UNKNOWN,
-            "the transaction may or may not have committed: " + cause.getMessage()));
+    transitionTo(Phase.FINISHED);
+    completion.completeExceptionally(cause.withUnknownOutcome());
   }
 
   private void finish(@Nullable ProcedureResult deciderResult, long commitTimestamp) {
@@ -208,7 +238,7 @@ final class CommitCoordinator {
     if (hasFailedResult()) {
       sendAborts(parts.subList(0, parts.size() - 1));
     }
-    state.finishCommit(id, commitSequence);
+    transitionTo(Phase.FINISHED);
     completion.complete(results);
   }
 
@@ -216,8 +246,19 @@ final class CommitCoordinator {
   private void abort(DatabaseException error) {
     state.getFanOutPolicy().recordAbort(parts.size(), error);
     sendAborts(parts);
-    state.finishCommit(id, commitSequence);
+    transitionTo(Phase.FINISHED);
     completion.completeExceptionally(GatewayErrors.translateLostContact(error));
+  }
+
+  private void transitionTo(Phase next) {
+    if (next.compareTo(phase) <= 0) {
+      throw new IllegalStateException(
+          "illegal commit transition: id=%s, phase=%s, next=%s".formatted(id, phase, next));
+    }
+    phase = next;
+    if (next == Phase.FINISHED) {
+      state.finishCommit(id, commitSequence);
+    }
   }
 
   private void sendAborts(List<Part> recipients) {

@@ -5,6 +5,7 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.rpc.RequestType;
 import io.lepanto.transaction.Snapshot;
 import io.lepanto.transaction.Snapshot.PreparedWrite;
+import io.lepanto.transaction.protocol.DecisionProtocol;
 import io.lepanto.transaction.protocol.Futures;
 import io.lepanto.transaction.protocol.HybridLogicalClock;
 import io.lepanto.transaction.protocol.HybridLogicalClock.Reading;
@@ -56,21 +57,38 @@ final class SnapshotAcquisition {
 
   /**
    * Takes a snapshot that is current for {@code fragmentIds}. A transaction that is prepared there
-   * may have been acknowledged, so its decider is asked too.
+   * may have been acknowledged, so the fragments that hold its decision are asked too.
    */
   CompletableFuture<Snapshot> acquireSnapshot(Collection<Integer> fragmentIds) {
     return collectReports(fragmentIds)
         .thenCompose(
             _ ->
                 collectReports(
-                    preparedWrites.stream().map(PreparedWrite::deciderFragmentId).toList()))
+                    preparedWrites.stream()
+                        .flatMap(write -> listDecisionHolders(write).stream())
+                        .toList()))
         .thenCompose(
             _ -> {
-              // If a prepared transaction has been acknowledged, its decider's report covers it.
-              preparedWrites.removeIf(
-                  write -> !skippedFragmentIds.contains(write.deciderFragmentId()));
+              preparedWrites.removeIf(this::isCoveredByReports);
               return closeTimestamp(MAX_CLOSE_COUNT);
             });
+  }
+
+  private List<Integer> listDecisionHolders(PreparedWrite write) {
+    return write.usesRegister()
+        ? DecisionProtocol.listAcceptorIds(
+            write.deciderFragmentId(), node.environment().nodeCount())
+        : List.of(write.deciderFragmentId());
+  }
+
+  /**
+   * An acknowledged commit has raised the clock of its decider, and of a quorum of its register.
+   */
+  private boolean isCoveredByReports(PreparedWrite write) {
+    return !skippedFragmentIds.contains(write.deciderFragmentId())
+        || (write.usesRegister()
+            && listDecisionHolders(write).stream().filter(skippedFragmentIds::contains).count()
+                < DecisionProtocol.QUORUM_SIZE);
   }
 
   /** Asks those of {@code fragmentIds} that have not been asked. */

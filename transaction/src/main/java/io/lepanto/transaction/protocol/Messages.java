@@ -99,12 +99,14 @@ public final class Messages {
      *
      * @param watermark the gateway will never ask about a lower commit sequence
      * @param minimumTimestamp at least the prepare timestamp of every other participant
+     * @param usesRegister whether a participant has required the {@link DecisionProtocol}
      */
     record Commit(
         long commitSequence,
         long watermark,
         long minimumTimestamp,
-        List<Integer> preparedFragmentIds)
+        List<Integer> preparedFragmentIds,
+        boolean usesRegister)
         implements Step {}
   }
 
@@ -112,9 +114,15 @@ public final class Messages {
    * The answer to {@link Execute}.
    *
    * @param timestamp of the prepare or commit, or {@link #NO_TIMESTAMP} if nothing was logged
+   * @param requiresRegister whether it has prepared, and will ask the decision register if its
+   *     decider is unavailable
    */
   public record Executed(
-      int nodeId, @Nullable ProcedureResult result, long timestamp, ValidityInterval validity) {}
+      int nodeId,
+      @Nullable ProcedureResult result,
+      long timestamp,
+      ValidityInterval validity,
+      boolean requiresRegister) {}
 
   /**
    * The timestamps at which a participant's reads are the committed state, even if it loses its

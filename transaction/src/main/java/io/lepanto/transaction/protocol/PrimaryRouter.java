@@ -31,6 +31,15 @@ public final class PrimaryRouter {
   /** The limit for a request that may wait for a lock or a decision. */
   public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
 
+  /**
+   * The limit for a request that waits for no lock. Its answer can be lost unnoticed, on a
+   * connection to this node's previous run.
+   */
+  public static final Duration RESEND_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The interval at which a replica repeats a request that has failed with 57P03. */
+  public static final Duration OUTAGE_RETRY_DELAY = Duration.ofMillis(200);
+
   private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(10);
 
@@ -78,6 +87,11 @@ public final class PrimaryRouter {
   public <Q extends FragmentRequest, R> CompletableFuture<R> sendIdempotent(
       RequestType<Q, R> type, Q request, Duration timeout) {
     return new Call<>(type, request, timeout, true).start();
+  }
+
+  /** Returns false if {@code fragmentId} is known to be unavailable until a node returns. */
+  public boolean canHavePrimary(int fragmentId) {
+    return placement == null || placement.fragments().get(fragmentId).canHavePrimary();
   }
 
   /** Returns the 57P03 error that names {@code fragmentId} and its nodes. */

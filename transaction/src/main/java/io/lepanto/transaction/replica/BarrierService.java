@@ -15,14 +15,14 @@ import io.lepanto.transaction.protocol.Messages.Push;
 import io.lepanto.transaction.protocol.Messages.PushResult;
 import io.lepanto.transaction.protocol.Messages.TimestampReport;
 import io.lepanto.transaction.replica.FragmentState.Prepared;
-import io.lepanto.transaction.replica.OutcomeTable.Decision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * A primary's side of the snapshot protocol. It neither waits for an undecided transaction nor
- * aborts one: it pushes the decider's clock past the snapshot, which puts the commit after it.
+ * aborts one: it pushes the decider's clock past the snapshot, which puts the commit after it. Only
+ * if the decider is unavailable does it force a decision register to choose.
  */
 final class BarrierService {
   private final Term term;
@@ -49,7 +49,10 @@ final class BarrierService {
       if (!transaction.writes().isEmpty()) {
         preparedWrites.add(
             new PreparedWrite(
-                term.getFragmentId(), transaction.getId(), transaction.deciderFragmentId()));
+                term.getFragmentId(),
+                transaction.getId(),
+                transaction.deciderFragmentId(),
+                transaction.usesRegister()));
       }
     }
     long timestamp = state.getClock();
@@ -78,12 +81,8 @@ final class BarrierService {
   /** Answers a {@link Push} for a transaction that this fragment decides. */
   CompletableFuture<PushResult> pushDecision(TransactionId id, long timestamp) {
     return advanceClock(timestamp)
-        .thenApply(
-            _ -> {
-              Decision decision = state.getOutcomes().findDecision(id);
-              return new PushResult(
-                  decision == null ? Messages.NO_TIMESTAMP : decision.commitTimestamp());
-            });
+        .thenCompose(_ -> commits.findCommitTimestamp(id))
+        .thenApply(PushResult::new);
   }
 
   /** Completes once every later record of the fragment lies above {@code timestamp}. */
@@ -123,6 +122,10 @@ final class BarrierService {
     return term.node()
         .router()
         .sendIdempotent(Messages.PUSH, new Push(transaction.deciderFragmentId(), id, timestamp))
+        .exceptionallyCompose(
+            failure ->
+                DecisionRegister.requestRecovery(term, transaction, failure)
+                    .thenApply(outcome -> new PushResult(outcome.commitTimestamp())))
         .exceptionally(
             failure -> {
               DatabaseException error = DatabaseException.fromThrowable(failure);

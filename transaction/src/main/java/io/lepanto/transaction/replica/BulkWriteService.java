@@ -79,7 +79,7 @@ final class BulkWriteService {
   }
 
   private void countWriters() {
-    writers.removeIf(writer -> writer.isEnded() || writer.phase != Participant.Phase.ACTIVE);
+    writers.removeIf(writer -> writer.getPhase() != Participant.Phase.ACTIVE);
     writerCount = writers.size();
   }
 
@@ -156,12 +156,14 @@ final class BulkWriteService {
             .awaitSnapshot(handle.snapshot())
             .thenCompose(
                 inDoubt -> {
-                  inDoubt.checkTable(tableId);
                   WriteSet writes = participants.getOpenParticipant(handle.id()).writes;
                   writes.addStagedSegments(tableId, stagedIds);
                   return participants.checkInBackground(
                       term.getStore().createView(handle.snapshot().timestamp(), writes),
-                      view -> Optional.ofNullable(view.findDuplicateKey(stagedIds)));
+                      view -> {
+                        inDoubt.checkSegments(view, tableId, stagedIds);
+                        return Optional.ofNullable(view.findDuplicateKey(stagedIds));
+                      });
                 });
     participants.continueAfter(
         participant,

@@ -2,6 +2,8 @@ package io.lepanto.transaction.replica;
 
 import static io.lepanto.transaction.protocol.Messages.NO_TIMESTAMP;
 
+import io.lepanto.common.table.TableSchema;
+import io.lepanto.transaction.LockMode;
 import io.lepanto.transaction.ProcedureHandler;
 import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.TransactionId;
@@ -13,6 +15,7 @@ import io.lepanto.transaction.protocol.Messages.Step;
 import io.lepanto.transaction.protocol.Messages.ValidityInterval;
 import io.lepanto.transaction.replica.FragmentState.Prepared;
 import io.lepanto.transaction.replica.OutcomeTable.Decision;
+import io.lepanto.transaction.replica.OutcomeTable.Proposal;
 import io.lepanto.transaction.replica.Participant.Phase;
 import io.lepanto.transaction.replica.PreparedTransaction.HeldLock;
 import java.util.ArrayList;
@@ -31,6 +34,7 @@ final class CommitService {
   private final LockingRunner runner;
   private final Validator validator;
   private final DecisionSender decisions;
+  private final ProposalService proposals;
   private final CommitFence fence;
   private final ProcedureHandler handler;
 
@@ -41,6 +45,7 @@ final class CommitService {
     runner = new LockingRunner(term, participants);
     validator = new Validator(term, participants, runner);
     decisions = new DecisionSender(term);
+    proposals = new ProposalService(term, participants, decisions);
     fence = new CommitFence(term.state().getOutcomes());
   }
 
@@ -49,6 +54,7 @@ final class CommitService {
     FragmentState state = term.state();
     state.getPrepared().forEach(entry -> participants.restoreParticipant(entry.transaction()));
     List.copyOf(state.getOutcomes().getDecisions()).forEach(decisions::deliverDecision);
+    List.copyOf(state.getOutcomes().getProposals()).forEach(proposals::decideProposal);
     List<Long> abandonedIds = state.getUnpreparedStagedIds();
     if (!abandonedIds.isEmpty()) {
       term.log().appendRecord(new LogRecord.DiscardStaged(abandonedIds));
@@ -73,39 +79,51 @@ final class CommitService {
     if (outcome != null) {
       return CompletableFuture.completedFuture(outcome);
     }
+    Proposal proposal = outcomes.findProposal(commitId.transactionId());
+    if (proposal != null) {
+      return proposals.decideProposal(proposal);
+    }
     abortTransaction(commitId.transactionId());
     fence.onAbortAppended(commitId);
     return term.log()
         .appendRecord(new LogRecord.AbortUndecided(commitId))
-        .thenApply(
+        .thenCompose(
             _ -> {
               fence.onAbortApplied(commitId);
-              return Objects.requireNonNull(outcomes.findOutcome(commitId));
+              return resolveCommit(commitId); // It now has an outcome or a proposal.
             });
+  }
+
+  /**
+   * Yields the timestamp of an undelivered commit, or else {@code NO_TIMESTAMP}. Aborts nothing.
+   */
+  CompletableFuture<Long> findCommitTimestamp(TransactionId id) {
+    OutcomeTable outcomes = term.state().getOutcomes();
+    Proposal proposal = outcomes.findProposal(id);
+    if (proposal != null) {
+      return proposals.decideProposal(proposal).thenApply(Outcome::commitTimestamp);
+    }
+    Decision decision = outcomes.findDecision(id);
+    return CompletableFuture.completedFuture(
+        decision == null ? NO_TIMESTAMP : decision.commitTimestamp());
   }
 
   /** Completes once the commit of a transaction that prepared here has been applied. */
   CompletableFuture<?> commitPrepared(TransactionId id, long commitTimestamp) {
     Participant participant = participants.findParticipant(id);
-    if (participant == null) {
+    if (participant == null || term.state().findPrepared(id) == null) {
       // It has been applied before, unless this primary was deposed before it prepared.
       return term.log().confirmEpoch();
     }
-    CompletableFuture<Long> applied = participant.appliedDecision;
-    if (applied == null) {
-      participant.phase = Phase.COMMITTING;
-      applied = term.log().appendRecord(new LogRecord.EndPrepared(id, commitTimestamp));
-      participant.appliedDecision = applied;
-      participants.continueAfter(
-          participant, applied, _ -> participants.endParticipant(participant));
-    }
-    return applied;
+    return participants.commitParticipant(participant, commitTimestamp);
   }
 
   /** Ends the participant of a transaction that will not commit, unless its log says otherwise. */
   void abortTransaction(TransactionId id) {
     Participant participant = participants.findParticipant(id);
-    if (participant != null && participant.phase != Phase.COMMITTING) {
+    if (participant != null
+        && participant.getPhase() != Phase.PROPOSING
+        && participant.getPhase() != Phase.COMMITTING) {
       participants.abortParticipant(participant, term.createConflict("an abort request"));
     }
   }
@@ -116,6 +134,7 @@ final class CommitService {
     private final Participant participant;
     private final CompletableFuture<Executed> answer;
     private @Nullable ProcedureResult result;
+    private boolean requiresRegister;
 
     Execution(Execute request, Participant participant) {
       this.request = request;
@@ -182,25 +201,50 @@ final class CommitService {
     }
 
     private void prepare(Step.Prepare step) {
+      requiresRegister = hasWideLocks();
+      participant.transitionTo(Phase.PREPARING);
+      participants.continueAfter(
+          participant,
+          term.log()
+              .appendRecord(
+                  createPrepare(step.commitSequence(), step.deciderFragmentId(), requiresRegister)),
+          _ -> {
+            participant.transitionTo(Phase.PREPARED);
+            sendAnswer(term.state().getClock());
+          });
+    }
+
+    /** Returns whether it would block, while in doubt, more than single rows of this fragment. */
+    private boolean hasWideLocks() {
+      for (Lock lock : participant.locks.values()) {
+        if (lock.span.high() != null
+            || (lock.mode == LockMode.EXCLUSIVE
+                && (lock.span.isSchema() || isReplicated(lock.span.tableId())))) {
+          return true;
+        }
+      }
+      return participant.footprint != null;
+    }
+
+    private boolean isReplicated(long tableId) {
+      TableSchema schema = term.getStore().findSchema(tableId, null);
+      return schema != null && schema.isReplicated();
+    }
+
+    private LogRecord.Prepare createPrepare(
+        long commitSequence, int deciderFragmentId, boolean usesRegister) {
       List<HeldLock> locks = new ArrayList<>(participant.locks.size());
       participant.locks.values().forEach(lock -> locks.add(new HeldLock(lock.span, lock.mode)));
       PreparedTransaction transaction =
           new PreparedTransaction(
-              new CommitId(participant.id, step.commitSequence()),
-              step.deciderFragmentId(),
+              new CommitId(participant.id, commitSequence),
+              deciderFragmentId,
               participant.priority,
               participant.writes,
               locks,
-              request.reads().scanReads());
-      participant.phase = Phase.PREPARING;
-      long minimumTimestamp = term.node().clock().generateTimestamp();
-      participants.continueAfter(
-          participant,
-          term.log().appendRecord(new LogRecord.Prepare(transaction, minimumTimestamp)),
-          _ -> {
-            participant.phase = Phase.PREPARED;
-            sendAnswer(term.state().getClock());
-          });
+              request.reads().scanReads(),
+              usesRegister);
+      return new LogRecord.Prepare(transaction, term.node().clock().generateTimestamp());
     }
 
     private void commit(Step.Commit step) {
@@ -214,6 +258,10 @@ final class CommitService {
         return;
       }
       term.node().clock().observeTimestamp(step.minimumTimestamp());
+      if (step.usesRegister()) {
+        propose(step);
+        return;
+      }
       LogRecord record =
           new LogRecord.Commit(
               commitId,
@@ -223,13 +271,42 @@ final class CommitService {
               result == null ? null : result.response(),
               step.preparedFragmentIds(),
               decisions.takeDeliveredIds());
-      participant.phase = Phase.COMMITTING;
-      CompletableFuture<Long> applied = term.log().appendRecord(record);
-      participant.decisionRecord =
-          new Participant.AppendedRecord(term.log().getLastIndex(), applied);
+      participant.transitionTo(Phase.COMMITTING);
+      CompletableFuture<Long> applied = appendDecisionRecord(record);
       participants.releaseLocksEarly(participant, applied);
       long appendNanos = term.getScheduler().getNanos();
       participants.continueAfter(participant, applied, _ -> onCommitApplied(commitId, appendNanos));
+    }
+
+    private void propose(Step.Commit step) {
+      LogRecord record =
+          new LogRecord.Propose(
+              createPrepare(step.commitSequence(), term.getFragmentId(), true),
+              step.watermark(),
+              result == null ? null : result.response(),
+              step.preparedFragmentIds(),
+              decisions.takeDeliveredIds());
+      participant.transitionTo(Phase.PROPOSING);
+      participants.continueAfter(
+          participant,
+          appendDecisionRecord(record),
+          _ ->
+              term.getScheduler()
+                  .addCallbacks(
+                      resolveCommit(new CommitId(participant.id, step.commitSequence())),
+                      outcome -> {
+                        if (outcome.isCommitted()) { // An abort has already failed the answer.
+                          sendAnswer(outcome.commitTimestamp());
+                        }
+                      },
+                      error -> participant.failOperations(error.withUnknownOutcome())));
+    }
+
+    private CompletableFuture<Long> appendDecisionRecord(LogRecord record) {
+      CompletableFuture<Long> applied = term.log().appendRecord(record);
+      participant.decisionRecord =
+          new Participant.AppendedRecord(term.log().getLastIndex(), applied);
+      return applied;
     }
 
     private void onCommitApplied(CommitId commitId, long appendNanos) {
@@ -273,7 +350,8 @@ final class CommitService {
       ValidityInterval validity =
           new ValidityInterval(Math.min(participant.maxVersionTimestamp, clock), clock);
       participant.completeOperation(
-          answer, new Executed(term.node().getNodeId(), result, timestamp, validity));
+          answer,
+          new Executed(term.node().getNodeId(), result, timestamp, validity, requiresRegister));
     }
   }
 }

@@ -1,19 +1,17 @@
 package io.lepanto.transaction.replica;
 
 import io.lepanto.transaction.TransactionId;
-import io.lepanto.transaction.protocol.Futures;
 import io.lepanto.transaction.protocol.Messages;
-import io.lepanto.transaction.protocol.Messages.Acknowledgement;
 import io.lepanto.transaction.protocol.Messages.CommitPrepared;
+import io.lepanto.transaction.protocol.PrimaryRouter;
 import io.lepanto.transaction.replica.OutcomeTable.Decision;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
 
 /** Delivers a fragment's commit decisions until every prepared participant has applied them. */
 final class DecisionSender {
-  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   private final Term term;
   private List<TransactionId> deliveredIds = new ArrayList<>();
@@ -23,20 +21,8 @@ final class DecisionSender {
   }
 
   void deliverDecision(Decision decision) {
-    if (!term.log().isOpen()) {
-      return;
-    }
-    List<CompletableFuture<Acknowledgement>> acknowledgements = new ArrayList<>();
-    for (int fragmentId : decision.fragmentIds()) {
-      CommitPrepared request =
-          new CommitPrepared(fragmentId, decision.transactionId(), decision.commitTimestamp());
-      acknowledgements.add(term.node().router().sendIdempotent(Messages.COMMIT_PREPARED, request));
-    }
-    term.getScheduler()
-        .addCallbacks(
-            Futures.collectAll(acknowledgements),
-            _ -> deliveredIds.add(decision.transactionId()),
-            _ -> term.getScheduler().schedule(RETRY_DELAY, () -> deliverDecision(decision)));
+    Set<Integer> pendingFragmentIds = new HashSet<>(decision.fragmentIds());
+    decision.fragmentIds().forEach(id -> sendDecision(decision, id, pendingFragmentIds));
   }
 
   /** Returns the decisions that the next commit record lets the fragment forget. */
@@ -44,5 +30,27 @@ final class DecisionSender {
     List<TransactionId> taken = deliveredIds;
     deliveredIds = new ArrayList<>();
     return taken;
+  }
+
+  /**
+   * Repeats only to {@code fragmentId}, so that its outage costs the other participants nothing.
+   */
+  private void sendDecision(Decision decision, int fragmentId, Set<Integer> pendingFragmentIds) {
+    if (!term.log().isOpen()) {
+      return;
+    }
+    CommitPrepared request =
+        new CommitPrepared(fragmentId, decision.transactionId(), decision.commitTimestamp());
+    Runnable retry = () -> sendDecision(decision, fragmentId, pendingFragmentIds);
+    term.getScheduler()
+        .addCallbacks(
+            term.node().router().sendIdempotent(Messages.COMMIT_PREPARED, request),
+            _ -> {
+              pendingFragmentIds.remove(fragmentId);
+              if (pendingFragmentIds.isEmpty()) {
+                deliveredIds.add(decision.transactionId());
+              }
+            },
+            _ -> term.getScheduler().schedule(PrimaryRouter.OUTAGE_RETRY_DELAY, retry));
   }
 }

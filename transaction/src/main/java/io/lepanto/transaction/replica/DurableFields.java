@@ -13,6 +13,7 @@ import io.lepanto.storage.wal.EntryLocation;
 import io.lepanto.transaction.LockMode;
 import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.CommitId;
+import io.lepanto.transaction.protocol.DecisionProtocol.Ballot;
 import io.lepanto.transaction.protocol.KeySpan;
 import io.lepanto.transaction.protocol.ReadSet.ScanRead;
 import io.lepanto.transaction.replica.PreparedTransaction.HeldLock;
@@ -30,14 +31,19 @@ import org.jspecify.annotations.Nullable;
  * x*            = count:varint x ...           x? = 00 | 01 x
  * transactionId = gatewayNodeId:varint incarnation:i64 sequence:varint
  * commitId      = transactionId commitSequence:varint
- * prepared      = commitId deciderFragmentId:varint priority:varint writeSet lock* scan*
+ * prepared      = commitId deciderFragmentId:varint priority:varint writeSet lock* scan* usesRegister:u8
+ * ballot        = round:varint proposerId:i64
  * lock          = tableId:varint low:bytes high:bytes? isExclusive:u8
  * scan          = tableId:varint (columnIndex:varint range* allowsNull:u8)*
  * range         = low:value includesLow:u8 high:value includesHigh:u8
  * </pre>
  */
 final class DurableFields {
-  private static final int FORMAT_VERSION = 1;
+  /** The version that added decision registers. Version 1 lacks their fields. */
+  static final int REGISTER_VERSION = 2;
+
+  private static final int OLDEST_VERSION = 1;
+  private static final int FORMAT_VERSION = REGISTER_VERSION;
 
   private DurableFields() {}
 
@@ -45,14 +51,15 @@ final class DurableFields {
     writer.writeByte(FORMAT_VERSION);
   }
 
-  static void checkVersion(BinaryReader reader) {
+  static int readVersion(BinaryReader reader) {
     int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version < OLDEST_VERSION || version > FORMAT_VERSION) {
       throw new DatabaseException(
           SqlState.DATA_CORRUPTED,
-          "unknown transaction record format: version=%d, expectedVersion=%d"
-              .formatted(version, FORMAT_VERSION));
+          "unknown transaction record format: version=%d, oldestVersion=%d, newestVersion=%d"
+              .formatted(version, OLDEST_VERSION, FORMAT_VERSION));
     }
+    return version;
   }
 
   static <T> void writeList(
@@ -101,6 +108,15 @@ final class DurableFields {
     return new CommitId(readTransactionId(reader), reader.readVarLong());
   }
 
+  static void writeBallot(BinaryWriter writer, Ballot ballot) {
+    writer.writeVarInt(ballot.round());
+    writer.writeLong(ballot.proposerId());
+  }
+
+  static Ballot readBallot(BinaryReader reader) {
+    return new Ballot(reader.readVarInt(), reader.readLong());
+  }
+
   static void writePrepared(BinaryWriter writer, PreparedTransaction prepared) {
     writeCommitId(writer, prepared.commitId());
     writer.writeVarInt(prepared.deciderFragmentId());
@@ -108,16 +124,19 @@ final class DurableFields {
     prepared.writes().write(writer);
     writeList(writer, prepared.locks(), DurableFields::writeLock);
     writeList(writer, prepared.scanReads(), DurableFields::writeScan);
+    writer.writeBoolean(prepared.usesRegister());
   }
 
-  static PreparedTransaction readPrepared(BinaryReader reader, @Nullable EntryLocation location) {
+  static PreparedTransaction readPrepared(
+      BinaryReader reader, int version, @Nullable EntryLocation location) {
     return new PreparedTransaction(
         readCommitId(reader),
         reader.readVarInt(),
         reader.readVarLong(),
         WriteSet.read(reader, location),
         readList(reader, DurableFields::readLock),
-        readList(reader, DurableFields::readScan));
+        readList(reader, DurableFields::readScan),
+        version >= REGISTER_VERSION && reader.readBoolean());
   }
 
   private static void writeLock(BinaryWriter writer, HeldLock lock) {

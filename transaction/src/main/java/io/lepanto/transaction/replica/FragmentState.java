@@ -7,16 +7,20 @@ import io.lepanto.storage.FragmentStore;
 import io.lepanto.storage.WriteSet;
 import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.CommitId;
+import io.lepanto.transaction.protocol.DecisionProtocol.PaxosPhase;
 import io.lepanto.transaction.protocol.Messages;
 import io.lepanto.transaction.protocol.Messages.Outcome;
 import io.lepanto.transaction.replica.LogRecord.AbortUndecided;
 import io.lepanto.transaction.replica.LogRecord.AdvanceClock;
+import io.lepanto.transaction.replica.LogRecord.CastVote;
 import io.lepanto.transaction.replica.LogRecord.Commit;
 import io.lepanto.transaction.replica.LogRecord.DiscardStaged;
 import io.lepanto.transaction.replica.LogRecord.EndPrepared;
 import io.lepanto.transaction.replica.LogRecord.Prepare;
+import io.lepanto.transaction.replica.LogRecord.Propose;
 import io.lepanto.transaction.replica.LogRecord.StageChunk;
 import io.lepanto.transaction.replica.OutcomeTable.Decision;
+import io.lepanto.transaction.replica.OutcomeTable.Proposal;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * checkpoint = version:u8 lastIndex:varint clock:varint (prepared timestamp:varint)*
- *              stagedId:varint* outcomeTable
+ *              stagedId:varint* outcomeTable voteTable
  * </pre>
  */
 final class FragmentState {
@@ -44,6 +48,7 @@ final class FragmentState {
 
   private final FragmentStore store;
   private final OutcomeTable outcomes = new OutcomeTable();
+  private final VoteTable votes = new VoteTable();
   private final Map<TransactionId, Prepared> preparedById = new LinkedHashMap<>();
 
   /** The staged segments that belong to no prepared transaction. */
@@ -77,6 +82,10 @@ final class FragmentState {
     return outcomes;
   }
 
+  VoteTable getVotes() {
+    return votes;
+  }
+
   /** Returns the log index of the last record that has been applied. */
   long getLastIndex() {
     return lastIndex;
@@ -104,15 +113,14 @@ final class FragmentState {
     switch (record) {
       case Commit commit -> applyCommit(commit);
       case AbortUndecided(CommitId commitId) -> {
-        if (outcomes.findOutcome(commitId) == null) {
+        if (outcomes.findOutcome(commitId) == null
+            && outcomes.findProposal(commitId.transactionId()) == null) {
           outcomes.addOutcome(commitId, Outcome.ABORTED);
         }
       }
-      case Prepare(PreparedTransaction transaction, long minimumTimestamp) -> {
-        Prepared prepared = new Prepared(transaction, assignTimestamp(minimumTimestamp));
-        preparedById.put(transaction.getId(), prepared);
-        transaction.writes().getStagedIds().forEach(unpreparedStagedIds::remove);
-      }
+      case Prepare prepare -> applyPrepare(prepare);
+      case Propose propose -> applyPropose(propose);
+      case CastVote vote -> applyVote(vote);
       case EndPrepared end -> applyEndPrepared(end);
       case AdvanceClock(long timestamp) -> clock = Math.max(clock, timestamp);
       case StageChunk stage -> {
@@ -135,19 +143,49 @@ final class FragmentState {
     }
     DurableFields.writeList(writer, unpreparedStagedIds, BinaryWriter::writeVarLong);
     outcomes.write(writer);
+    votes.write(writer);
     return writer.toByteArray();
   }
 
   private void readCheckpoint(BinaryReader reader) {
-    DurableFields.checkVersion(reader);
+    int version = DurableFields.readVersion(reader);
     lastIndex = reader.readVarLong();
     clock = reader.readVarLong();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      PreparedTransaction transaction = DurableFields.readPrepared(reader, null);
+      PreparedTransaction transaction = DurableFields.readPrepared(reader, version, null);
       preparedById.put(transaction.getId(), new Prepared(transaction, reader.readVarLong()));
     }
     unpreparedStagedIds.addAll(DurableFields.readList(reader, BinaryReader::readVarLong));
-    outcomes.read(reader);
+    outcomes.read(reader, version);
+    if (version >= DurableFields.REGISTER_VERSION) {
+      votes.read(reader);
+    }
+  }
+
+  private void applyPrepare(Prepare prepare) {
+    PreparedTransaction transaction = prepare.transaction();
+    Prepared prepared = new Prepared(transaction, assignTimestamp(prepare.minimumTimestamp()));
+    if (preparedById.put(transaction.getId(), prepared) != null) {
+      throw new IllegalStateException("prepared twice: commitId=" + transaction.commitId());
+    }
+    transaction.writes().getStagedIds().forEach(unpreparedStagedIds::remove);
+  }
+
+  private void applyPropose(Propose propose) {
+    CommitId commitId = propose.prepare().transaction().commitId();
+    propose.deliveredIds().forEach(outcomes::removeDecision);
+    outcomes.advanceWatermark(commitId.transactionId().incarnation(), propose.watermark());
+    applyPrepare(propose.prepare());
+    outcomes.addProposal(
+        new Proposal(commitId, clock, propose.response(), propose.preparedFragmentIds()));
+  }
+
+  private void applyVote(CastVote vote) {
+    votes.castVote(vote.transactionId(), vote.deciderFragmentId(), vote.phase());
+    if (vote.phase() instanceof PaxosPhase.Accept accept) {
+      // A snapshot that skips the decider must still cover the commit.
+      clock = Math.max(clock, accept.commitTimestamp());
+    }
   }
 
   private void applyCommit(Commit commit) {
@@ -167,9 +205,13 @@ final class FragmentState {
     if (prepared == null) {
       return;
     }
+    outcomes.endProposal(end.transactionId(), end.commitTimestamp());
     WriteSet writes = prepared.transaction().writes();
     if (end.commitTimestamp() == Messages.NO_TIMESTAMP) {
       discardStaged(writes.getStagedIds());
+    } else if (end.commitTimestamp() < prepared.timestamp()) {
+      throw new IllegalStateException(
+          "commit below prepareTimestamp=%d: record=%s".formatted(prepared.timestamp(), end));
     } else {
       // A participant that only read advances too, so that later writers of its rows follow it.
       clock = Math.max(clock, end.commitTimestamp());

@@ -1,24 +1,32 @@
 package io.lepanto.transaction.replica;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.table.ColumnConstraint;
 import io.lepanto.common.table.ScanConstraint;
 import io.lepanto.common.table.TableSchema;
+import io.lepanto.common.type.ByteString;
 import io.lepanto.storage.DuplicateKey;
 import io.lepanto.storage.Morsel;
 import io.lepanto.storage.ReadView;
+import io.lepanto.storage.RowWrite;
 import io.lepanto.storage.ScanCursor;
 import io.lepanto.storage.StagedSegment;
 import io.lepanto.storage.TableStatistics;
+import io.lepanto.storage.TableWrites;
+import io.lepanto.storage.WriteLayer;
 import io.lepanto.storage.WriteSet;
 import io.lepanto.transaction.protocol.KeySpan;
 import io.lepanto.transaction.protocol.TransactionErrors;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The prepared writes that may or may not belong to a snapshot, because their deciders are
- * unavailable. A read by key is refused only for their keys, and a scan only for their tables.
+ * unavailable. A read by key is refused only for their keys, and a scan only if its constraint may
+ * match their rows.
  */
 record InDoubtWrites(List<Entry> entries) {
   /** The writes of one transaction, which nobody modifies, and the refusal for reading them. */
@@ -33,24 +41,79 @@ record InDoubtWrites(List<Entry> entries) {
     }
   }
 
-  /** Fails with 57P03 if the table is affected. */
-  void checkTable(long tableId) {
-    for (Entry entry : entries) {
-      if (entry.writes().findTable(tableId) != null) {
-        throw TransactionErrors.translateRefusal(entry.refusal());
-      }
-    }
+  /** Throws the refusal if one of the segments {@code stagedIds} has an affected key. Blocks. */
+  void checkSegments(ReadView view, long tableId, List<Long> stagedIds) {
+    findRefusal(
+            tableId,
+            (key, _) ->
+                stagedIds.stream()
+                    .map(view::findStagedSegment)
+                    .anyMatch(
+                        segment ->
+                            segment == null
+                                || segment.containsKey(
+                                    KeySpan.createForKey(tableId, key).toRange())))
+        .ifPresent(
+            refusal -> {
+              throw refusal;
+            });
   }
 
-  /** Returns a view that fails with 57P03 to plan a scan of an affected table. */
+  /** Finds a write to the table that is relevant, or is more than a row in memory. */
+  private Optional<DatabaseException> findRefusal(
+      long tableId, BiPredicate<ByteString, RowWrite> isRelevant) {
+    for (Entry entry : entries) {
+      TableWrites table = entry.writes().findTable(tableId);
+      if (table != null && hasRelevantWrite(table, isRelevant)) {
+        return Optional.of(entry.refusal());
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean hasRelevantWrite(
+      TableWrites table, BiPredicate<ByteString, RowWrite> isRelevant) {
+    if (table.isDropped() || table.getSchema() != null) {
+      return true;
+    }
+    for (WriteLayer layer : table.getLayers()) {
+      if (!(layer instanceof WriteLayer.BufferedRows rows)
+          || rows.writes().entrySet().stream()
+              .anyMatch(row -> isRelevant.test(row.getKey(), row.getValue()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns a view that fails with 57P03 to plan an affected scan. */
   ReadView guardView(ReadView view) {
     return entries.isEmpty() ? view : new GuardedView(view, this);
+  }
+
+  /** Of the row that a write replaces only the key columns are known, unless it deletes the row. */
+  private static boolean mayAffectScan(
+      RowWrite write, TableSchema schema, ScanConstraint constraint) {
+    List<@Nullable Object> values = write.values();
+    List<ColumnConstraint> knownColumns =
+        constraint.columns().stream()
+            .filter(
+                column ->
+                    !write.replacesRow() || schema.keyColumns().contains(column.columnIndex()))
+            .toList();
+    return values == null || WriteSets.mayAllowRow(new ScanConstraint(knownColumns), values);
   }
 
   private record GuardedView(ReadView view, InDoubtWrites inDoubt) implements ReadView {
     @Override
     public List<Morsel> planScan(long tableId, int sliceMask, ScanConstraint constraint) {
-      inDoubt.checkTable(tableId);
+      inDoubt
+          .findRefusal(
+              tableId, (_, write) -> mayAffectScan(write, view.getSchema(tableId), constraint))
+          .ifPresent(
+              refusal -> {
+                throw TransactionErrors.translateRefusal(refusal);
+              });
       return view.planScan(tableId, sliceMask, constraint);
     }
 

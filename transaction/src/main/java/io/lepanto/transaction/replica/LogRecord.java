@@ -4,6 +4,7 @@ import io.lepanto.storage.StagedChunk;
 import io.lepanto.storage.WriteSet;
 import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.CommitId;
+import io.lepanto.transaction.protocol.DecisionProtocol.PaxosPhase;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,22 @@ sealed interface LogRecord {
 
   /** Records a participant's vote, with everything that a new primary needs to honour it. */
   record Prepare(PreparedTransaction transaction, long minimumTimestamp) implements LogRecord {}
+
+  /**
+   * Prepares the decider of a transaction that uses a decision register, and fixes the commit
+   * timestamp. The other components are those of {@link Commit}.
+   */
+  record Propose(
+      Prepare prepare,
+      long watermark,
+      byte @Nullable [] response,
+      List<Integer> preparedFragmentIds,
+      List<TransactionId> deliveredIds)
+      implements LogRecord {}
+
+  /** Votes as an acceptor of a transaction's decision register. */
+  record CastVote(TransactionId transactionId, int deciderFragmentId, PaxosPhase phase)
+      implements LogRecord {}
 
   /** Ends a prepared transaction: a commit, or an abort for {@code NO_TIMESTAMP}. */
   record EndPrepared(TransactionId transactionId, long commitTimestamp) implements LogRecord {}

@@ -12,12 +12,16 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.storage.StagedChunk;
 import io.lepanto.storage.WriteSet;
 import io.lepanto.storage.wal.EntryLocation;
+import io.lepanto.transaction.protocol.DecisionProtocol.Ballot;
+import io.lepanto.transaction.protocol.DecisionProtocol.PaxosPhase;
 import io.lepanto.transaction.replica.LogRecord.AbortUndecided;
 import io.lepanto.transaction.replica.LogRecord.AdvanceClock;
+import io.lepanto.transaction.replica.LogRecord.CastVote;
 import io.lepanto.transaction.replica.LogRecord.Commit;
 import io.lepanto.transaction.replica.LogRecord.DiscardStaged;
 import io.lepanto.transaction.replica.LogRecord.EndPrepared;
 import io.lepanto.transaction.replica.LogRecord.Prepare;
+import io.lepanto.transaction.replica.LogRecord.Propose;
 import io.lepanto.transaction.replica.LogRecord.StageChunk;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +37,9 @@ final class LogRecordCodec {
   private static final int ADVANCE_CLOCK = 5;
   private static final int STAGE_CHUNK = 6;
   private static final int DISCARD_STAGED = 7;
+  private static final int PROPOSE = 8;
+  private static final int PROMISE = 9;
+  private static final int ACCEPT = 10;
 
   private final BinaryWriter writer = new BinaryWriter();
 
@@ -57,9 +64,17 @@ final class LogRecordCodec {
       }
       case Prepare prepare -> {
         writer.writeByte(PREPARE);
-        DurableFields.writePrepared(writer, prepare.transaction());
-        writer.writeVarLong(prepare.minimumTimestamp());
+        writePrepare(prepare);
       }
+      case Propose propose -> {
+        writer.writeByte(PROPOSE);
+        writePrepare(propose.prepare());
+        writer.writeVarLong(propose.watermark());
+        DurableFields.writeOptionalBytes(writer, propose.response());
+        writeList(writer, propose.preparedFragmentIds(), BinaryWriter::writeVarInt);
+        writeList(writer, propose.deliveredIds(), DurableFields::writeTransactionId);
+      }
+      case CastVote vote -> writeVote(vote);
       case EndPrepared end -> {
         writer.writeByte(END_PREPARED);
         DurableFields.writeTransactionId(writer, end.transactionId());
@@ -85,7 +100,7 @@ final class LogRecordCodec {
   /** The rows of the result refer to {@code entry}, and to its {@code location} on disk. */
   static LogRecord decodeRecord(byte[] entry, @Nullable EntryLocation location) {
     BinaryReader reader = new BinaryReader(entry);
-    DurableFields.checkVersion(reader);
+    int version = DurableFields.readVersion(reader);
     int type = reader.readByte();
     return switch (type) {
       case COMMIT ->
@@ -98,8 +113,19 @@ final class LogRecordCodec {
               readList(reader, BinaryReader::readVarInt),
               readList(reader, DurableFields::readTransactionId));
       case ABORT_UNDECIDED -> new AbortUndecided(readCommitId(reader));
-      case PREPARE ->
-          new Prepare(DurableFields.readPrepared(reader, location), reader.readVarLong());
+      case PREPARE -> readPrepare(reader, version, location);
+      case PROPOSE ->
+          new Propose(
+              readPrepare(reader, version, location),
+              reader.readVarLong(),
+              DurableFields.readOptionalBytes(reader),
+              readList(reader, BinaryReader::readVarInt),
+              readList(reader, DurableFields::readTransactionId));
+      case PROMISE, ACCEPT ->
+          new CastVote(
+              DurableFields.readTransactionId(reader),
+              reader.readVarInt(),
+              readPhase(reader, type));
       case END_PREPARED ->
           new EndPrepared(DurableFields.readTransactionId(reader), reader.readLong());
       case ADVANCE_CLOCK -> new AdvanceClock(reader.readVarLong());
@@ -109,5 +135,34 @@ final class LogRecordCodec {
           throw new DatabaseException(
               SqlState.DATA_CORRUPTED, "unknown transaction record: type=" + type);
     };
+  }
+
+  private void writePrepare(Prepare prepare) {
+    DurableFields.writePrepared(writer, prepare.transaction());
+    writer.writeVarLong(prepare.minimumTimestamp());
+  }
+
+  private static Prepare readPrepare(
+      BinaryReader reader, int version, @Nullable EntryLocation location) {
+    return new Prepare(DurableFields.readPrepared(reader, version, location), reader.readVarLong());
+  }
+
+  private void writeVote(CastVote vote) {
+    writer.writeByte(vote.phase() instanceof PaxosPhase.Accept ? ACCEPT : PROMISE);
+    DurableFields.writeTransactionId(writer, vote.transactionId());
+    writer.writeVarInt(vote.deciderFragmentId());
+    DurableFields.writeBallot(writer, vote.phase().ballot());
+    if (vote.phase() instanceof PaxosPhase.Accept accept) {
+      writer.writeLong(accept.commitTimestamp());
+      writeList(writer, accept.unfinishedTimestamps(), BinaryWriter::writeVarLong);
+    }
+  }
+
+  private static PaxosPhase readPhase(BinaryReader reader, int type) {
+    Ballot ballot = DurableFields.readBallot(reader);
+    return type == PROMISE
+        ? new PaxosPhase.Promise(ballot)
+        : new PaxosPhase.Accept(
+            ballot, reader.readLong(), readList(reader, BinaryReader::readVarLong));
   }
 }

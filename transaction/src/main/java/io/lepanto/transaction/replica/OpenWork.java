@@ -109,7 +109,7 @@ final class OpenWork {
         .removeIf(
             id -> {
               Participant participant = participants.findParticipant(id);
-              return participant == null || participant.phase == Phase.PREPARED;
+              return participant == null || participant.getPhase() == Phase.PREPARED;
             });
     return !startNanosById.isEmpty();
   }

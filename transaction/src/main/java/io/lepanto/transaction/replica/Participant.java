@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One transaction's volatile state at a fragment's primary. Confined to the event loop. */
 final class Participant {
-  /** Phases occur in this order, and any may be skipped. */
+  /** {@link #transitionTo} defines the order. */
   enum Phase {
     /** Running statements. */
     ACTIVE,
@@ -26,6 +26,8 @@ final class Participant {
     /** Its prepare record is on the way to the disks. Only its decider or gateway can abort it. */
     PREPARING,
     PREPARED,
+    /** It is the decider and has proposed a commit. Only its decision register can end it. */
+    PROPOSING,
     /** The record that commits it is on the way to the disks. */
     COMMITTING,
     ENDED
@@ -58,7 +60,7 @@ final class Participant {
   /** Every segment that it has started to stage, including those of an unfinished statement. */
   final List<Long> stagedIds = new ArrayList<>(0);
 
-  Phase phase = Phase.ACTIVE;
+  private Phase phase = Phase.ACTIVE;
   WriteSet writes = new WriteSet();
   long snapshotTimestamp = Messages.NO_TIMESTAMP;
 
@@ -119,7 +121,7 @@ final class Participant {
 
   boolean isResolving;
 
-  /** The error for waiters, while its decider is unavailable. */
+  /** The error for waiters, while its decision is unavailable. */
   @Nullable DatabaseException inDoubtError;
 
   Participant(TransactionId id, long priority) {
@@ -135,6 +137,37 @@ final class Participant {
     return id.gatewayNodeId() != other.id.gatewayNodeId()
         ? id.gatewayNodeId() < other.id.gatewayNodeId()
         : id.sequence() < other.id.sequence();
+  }
+
+  Phase getPhase() {
+    return phase;
+  }
+
+  void transitionTo(Phase next) {
+    boolean isAllowed =
+        switch (next) {
+          case ACTIVE -> false;
+          case SEALED -> phase == Phase.ACTIVE;
+          case PREPARING, PROPOSING -> phase == Phase.SEALED;
+          // A new primary restores a prepared participant without another record.
+          case PREPARED -> phase == Phase.PREPARING || phase == Phase.SEALED;
+          case COMMITTING ->
+              phase == Phase.SEALED || phase == Phase.PREPARED || phase == Phase.PROPOSING;
+          case ENDED -> phase != Phase.ENDED;
+        };
+    if (!isAllowed) {
+      throw new IllegalStateException(
+          "illegal transition: id=%s, phase=%s, next=%s".formatted(id, phase, next));
+    }
+    phase = next;
+  }
+
+  /** Fails its current and later waiters with {@code refusal}, until its outcome is known. */
+  void refuseWaiters(DatabaseException refusal) {
+    inDoubtError = refusal;
+    List<Wait> refusedWaits = List.copyOf(waits);
+    waits.clear();
+    refusedWaits.forEach(wait -> wait.ended().completeExceptionally(refusal));
   }
 
   /** Returns whether this primary may abort it without asking anyone. */

@@ -77,7 +77,8 @@ final class ParticipantTable {
     participant.writes = prepared.writes();
     prepared.locks().forEach(lock -> grantLock(participant, lock.span(), lock.mode()));
     sealParticipant(participant, prepared.scanReads());
-    participant.phase = Phase.PREPARED;
+    participant.transitionTo(
+        prepared.deciderFragmentId() == term.getFragmentId() ? Phase.PROPOSING : Phase.PREPARED);
   }
 
   @Nullable Participant findParticipant(TransactionId id) {
@@ -199,7 +200,7 @@ final class ParticipantTable {
 
   /** Makes a participant's writes final, and publishes its footprint if it has one. */
   void sealParticipant(Participant participant, List<ScanRead> scanReads) {
-    participant.phase = Phase.SEALED;
+    participant.transitionTo(Phase.SEALED);
     List<Long> stagedIds = participant.writes.getStagedIds();
     if (!scanReads.isEmpty() || !stagedIds.isEmpty()) {
       participant.footprint = new Footprint(term.getStore(), scanReads, stagedIds);
@@ -273,12 +274,24 @@ final class ParticipantTable {
         error -> abortParticipant(participant, error));
   }
 
+  /** Logs the commit of a participant that has prepared, once, and ends it when that is applied. */
+  CompletableFuture<Long> commitParticipant(Participant participant, long commitTimestamp) {
+    CompletableFuture<Long> applied = participant.appliedDecision;
+    if (applied == null) {
+      participant.transitionTo(Phase.COMMITTING);
+      applied = term.log().appendRecord(new LogRecord.EndPrepared(participant.id, commitTimestamp));
+      participant.appliedDecision = applied;
+      continueAfter(participant, applied, _ -> endParticipant(participant));
+    }
+    return applied;
+  }
+
   /** Ends a participant whose transaction will not commit, and logs what that requires. */
   void abortParticipant(Participant participant, DatabaseException error) {
     if (participant.isEnded()) {
       return;
     }
-    if (participant.phase == Phase.PREPARING || participant.phase == Phase.PREPARED) {
+    if (participant.getPhase() == Phase.PREPARING || participant.getPhase() == Phase.PREPARED) {
       // Its locks can go at once: whoever takes them next follows this record in the log.
       term.log().appendRecord(new LogRecord.EndPrepared(participant.id, Messages.NO_TIMESTAMP));
     }
@@ -291,7 +304,7 @@ final class ParticipantTable {
 
   /** Releases everything that a participant holds, and wakes its waiters in a later task. */
   void endParticipant(Participant participant) {
-    participant.phase = Phase.ENDED;
+    participant.transitionTo(Phase.ENDED);
     participants.remove(participant.id);
     if (participants.isEmpty()) {
       emptyListener.run();

@@ -8,14 +8,19 @@ import io.lepanto.transaction.protocol.KeySpan;
 import io.lepanto.transaction.protocol.ReadSet.ScanRead;
 import java.util.List;
 
-/** A participant's durable promise to commit {@code writes} if its decider says so. */
+/**
+ * A participant's durable promise to commit {@code writes} if its decider says so.
+ *
+ * @param usesRegister whether the outcome is known to be chosen by the decider's decision register
+ */
 record PreparedTransaction(
     CommitId commitId,
     int deciderFragmentId,
     long priority,
     WriteSet writes,
     List<HeldLock> locks,
-    List<ScanRead> scanReads) {
+    List<ScanRead> scanReads,
+    boolean usesRegister) {
 
   /** A lock that is held until the decision. */
   record HeldLock(KeySpan span, LockMode mode) {}

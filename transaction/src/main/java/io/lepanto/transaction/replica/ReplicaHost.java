@@ -14,6 +14,7 @@ import io.lepanto.transaction.BulkWriter;
 import io.lepanto.transaction.FragmentAccess;
 import io.lepanto.transaction.ProcedureHandler;
 import io.lepanto.transaction.TransactionHandle;
+import io.lepanto.transaction.protocol.DecisionProtocol;
 import io.lepanto.transaction.protocol.Futures;
 import io.lepanto.transaction.protocol.Messages;
 import io.lepanto.transaction.protocol.Messages.Acknowledgement;
@@ -60,6 +61,10 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
     registerHandler(
         Messages.RESOLVE,
         (primary, resolve) -> primary.commits().resolveCommit(resolve.commitId()));
+    registerHandler(DecisionProtocol.VOTE, (primary, vote) -> primary.register().castVote(vote));
+    registerHandler(
+        DecisionProtocol.RECOVER_DECISION,
+        (primary, recover) -> primary.register().recoverDecision(recover));
     registerHandler(
         Messages.COMMIT_PREPARED,
         (primary, commit) ->

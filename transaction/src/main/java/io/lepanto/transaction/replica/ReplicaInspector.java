@@ -66,7 +66,7 @@ public final class ReplicaInspector {
                 new LockStatus(
                     primary.term().getFragmentId(),
                     lock.owner.id,
-                    lock.owner.phase.name().toLowerCase(Locale.ROOT),
+                    lock.owner.getPhase().name().toLowerCase(Locale.ROOT),
                     lock.span,
                     lock.mode,
                     lock.isGranted))

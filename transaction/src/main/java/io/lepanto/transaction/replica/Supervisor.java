@@ -7,6 +7,7 @@ import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.Messages;
 import io.lepanto.transaction.protocol.Messages.Outcome;
 import io.lepanto.transaction.protocol.Messages.Resolve;
+import io.lepanto.transaction.protocol.PrimaryRouter;
 import io.lepanto.transaction.protocol.Scheduler;
 import io.lepanto.transaction.protocol.TransactionErrors;
 import io.lepanto.transaction.replica.Participant.Phase;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds every wait at a primary by evicting the participants that cause it. An eviction aborts a
- * participant that has not prepared, and otherwise asks its decider, so it is always safe.
+ * participant that has not prepared, and otherwise asks its decider or decision register, so it is
+ * always safe.
  *
  * <p>Silence is counted in ticks, so that a stall of this node is not taken for the gateway's.
  */
@@ -35,10 +37,6 @@ final class Supervisor {
   private static final Duration CONVOY_TIMEOUT = Duration.ofMillis(50);
 
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration RESOLVE_RETRY_DELAY = Duration.ofMillis(200);
-
-  /** An answer can be lost unnoticed, on a connection to this node's previous run. */
-  private static final Duration RESOLVE_TIMEOUT = Duration.ofSeconds(2);
 
   private static final int PROBE_TICKS = 100;
   private static final int CONTENDED_PROBE_TICKS = 2;
@@ -104,11 +102,9 @@ final class Supervisor {
       }
     }
     for (Participant participant : participants.getParticipants()) {
-      // Probing before anyone waits lets a hedged attempt evict its stalled twin at once.
-      if (participant.phase == Phase.PREPARED
-          && tick - participant.contactTick > CONTENDED_PROBE_TICKS
-          && isGatewayQuiet(participant)) {
-        scheduler.execute(() -> probeGateway(participant));
+      if (participant.getPhase() == Phase.PREPARED
+          && tick - participant.contactTick > CONTENDED_PROBE_TICKS) {
+        checkPrepared(participant);
       }
     }
     for (Participant blocker : participants.listBlockers()) {
@@ -116,6 +112,22 @@ final class Supervisor {
       checkWaits(blocker);
     }
     ensureRunning();
+  }
+
+  private void checkPrepared(Participant participant) {
+    if (participant.isResolving) {
+      return;
+    }
+    if (!term.node().router().canHavePrimary(getPrepared(participant).deciderFragmentId())) {
+      scheduler.execute(() -> evictParticipant(participant, "an unavailable decider"));
+    } else if (isGatewayQuiet(participant)) {
+      // Probing before anyone waits lets a hedged attempt evict its stalled twin at once.
+      scheduler.execute(() -> probeGateway(participant));
+    }
+  }
+
+  private PreparedTransaction getPrepared(Participant participant) {
+    return Objects.requireNonNull(term.state().findPrepared(participant.id)).transaction();
   }
 
   private void checkWaits(Participant blocker) {
@@ -192,28 +204,31 @@ final class Supervisor {
   private void evictParticipant(Participant participant, String reason) {
     if (participant.isAbortable()) {
       participants.abortParticipant(participant, term.createConflict(reason));
-    } else if (participant.phase == Phase.PREPARED && !participant.isResolving) {
+    } else if (participant.getPhase() == Phase.PREPARED && !participant.isResolving) {
       participant.isResolving = true;
       resolveParticipant(participant);
     }
   }
 
   private void resolveParticipant(Participant participant) {
-    if (participant.phase != Phase.PREPARED) {
+    if (participant.getPhase() != Phase.PREPARED) {
       return;
     }
-    PreparedTransaction prepared =
-        Objects.requireNonNull(term.state().findPrepared(participant.id)).transaction();
+    PreparedTransaction prepared = getPrepared(participant);
     Resolve request = new Resolve(prepared.deciderFragmentId(), prepared.commitId());
     scheduler.addCallbacks(
-        term.node().router().sendIdempotent(Messages.RESOLVE, request, RESOLVE_TIMEOUT),
+        term.node()
+            .router()
+            .sendIdempotent(Messages.RESOLVE, request, PrimaryRouter.RESEND_TIMEOUT)
+            .exceptionallyCompose(
+                failure -> DecisionRegister.requestRecovery(term, prepared, failure)),
         outcome -> onResolved(participant, outcome),
         error -> onDeciderUnavailable(participant, error));
   }
 
   private void onResolved(Participant participant, Outcome outcome) {
     participant.inDoubtError = null;
-    if (participant.phase != Phase.PREPARED) {
+    if (participant.getPhase() != Phase.PREPARED) {
       return;
     }
     if (outcome.isCommitted()) {
@@ -224,14 +239,10 @@ final class Supervisor {
   }
 
   private void onDeciderUnavailable(Participant participant, DatabaseException error) {
-    if (participant.phase != Phase.PREPARED) {
+    if (participant.getPhase() != Phase.PREPARED) {
       return;
     }
-    DatabaseException refusal = TransactionErrors.createInDoubt(participant.id, error);
-    participant.inDoubtError = refusal;
-    List<Wait> waits = List.copyOf(participant.waits);
-    participant.waits.clear();
-    waits.forEach(wait -> wait.ended().completeExceptionally(refusal));
-    scheduler.schedule(RESOLVE_RETRY_DELAY, () -> resolveParticipant(participant));
+    participant.refuseWaiters(TransactionErrors.createInDoubt(participant.id, error));
+    scheduler.schedule(PrimaryRouter.OUTAGE_RETRY_DELAY, () -> resolveParticipant(participant));
   }
 }

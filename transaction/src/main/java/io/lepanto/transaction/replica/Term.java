@@ -2,9 +2,11 @@ package io.lepanto.transaction.replica;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.storage.FragmentStore;
+import io.lepanto.transaction.protocol.DecisionProtocol;
 import io.lepanto.transaction.protocol.NodeContext;
 import io.lepanto.transaction.protocol.Scheduler;
 import io.lepanto.transaction.protocol.TransactionErrors;
+import java.util.List;
 
 /** What the parts of a {@link Primary} share, from its election until it steps down. */
 record Term(NodeContext node, FragmentState state, RecordLog log) {
@@ -18,6 +20,10 @@ record Term(NodeContext node, FragmentState state, RecordLog log) {
 
   FragmentStore getStore() {
     return state.getStore();
+  }
+
+  List<Integer> listAcceptorIds(int deciderFragmentId) {
+    return DecisionProtocol.listAcceptorIds(deciderFragmentId, node.environment().nodeCount());
   }
 
   DatabaseException createConflict(String reason) {

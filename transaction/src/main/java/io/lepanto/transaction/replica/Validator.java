@@ -44,7 +44,7 @@ final class Validator {
 
   /** Runs {@code next} once the participant is sealed and valid, or aborts it with 40001. */
   void validateParticipant(Participant participant, ReadSet reads, Runnable next) {
-    if (participant.phase == Phase.SEALED) {
+    if (participant.getPhase() == Phase.SEALED) {
       next.run();
       return;
     }
@@ -93,7 +93,7 @@ final class Validator {
       if (other.equals(owner)) {
         continue;
       }
-      if (other.phase != Phase.ACTIVE
+      if (other.getPhase() != Phase.ACTIVE
           && WriteSets.mayAffectScan(store, other.writes, footprint.getScanReads())) {
         rivals.add(other);
       } else if (footprint.hasSegments() || other.footprint != null) {

@@ -95,7 +95,7 @@ final class WriteSets {
   }
 
   /** A row may predate a column that the constraint names. */
-  private static boolean mayAllowRow(ScanConstraint constraint, List<@Nullable Object> row) {
+  static boolean mayAllowRow(ScanConstraint constraint, List<@Nullable Object> row) {
     return constraint.columns().stream().anyMatch(column -> column.columnIndex() >= row.size())
         || constraint.allowsRow(row::get);
   }

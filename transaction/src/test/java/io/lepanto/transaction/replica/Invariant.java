@@ -25,6 +25,8 @@ enum Invariant {
   EQUAL_COPIES,
   /** Only documented SQLSTATEs are reported. */
   KNOWN_ERRORS,
+  /** While two adjacent nodes are down, no transaction keeps wide locks on other fragments. */
+  AVAILABILITY,
   /** Once the faults end, every request finishes and no lock remains. */
   LIVENESS;
 

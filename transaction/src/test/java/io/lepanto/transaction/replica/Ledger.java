@@ -123,6 +123,11 @@ final class Ledger {
     record RaiseError() implements Operation {}
 
     record DropTable() implements Operation {}
+
+    record CreateReplicatedTable(long tableId) implements Operation {}
+
+    /** Locks the one key that tests use in a replicated table, as an update does. */
+    record LockReplicatedRow(long tableId) implements Operation {}
   }
 
   record Request(List<Operation> operations) {}
@@ -203,6 +208,11 @@ final class Ledger {
                 SqlState.DIVISION_BY_ZERO,
                 HexFormat.of().formatHex(encodeRecord(Response.class, new Response(rows))));
         case Operation.DropTable _ -> context.dropTable(TABLE_ID);
+        case Operation.CreateReplicatedTable(long tableId) ->
+            context.createTable(
+                new TableSchema(tableId, SCHEMA.columns(), SCHEMA.keyColumns(), List.of()));
+        case Operation.LockReplicatedRow(long tableId) ->
+            context.getRow(tableId, new RowId(0, 0, 0).encodeKey(), LockMode.EXCLUSIVE);
       }
     }
     return new ProcedureResult(encodeRecord(Response.class, new Response(rows)), isFailed);

@@ -12,8 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Shows that the {@link RandomFaultSimulation} catches the removal of each safeguard. It takes
- * minutes, so it runs only with {@code -Dtest=PlantedBugCheck}.
+ * Shows that the {@link RandomFaultSimulation} or the {@link AdjacentFailureSimulation} catches the
+ * removal of each safeguard. It takes minutes, so it runs only with {@code -Dtest=PlantedBugCheck}.
  */
 class PlantedBugCheck {
   private static final int MAX_SEED_COUNT = 4_096;
@@ -24,7 +24,12 @@ class PlantedBugCheck {
   @MethodSource("listBugs")
   void simulationCatchesBug(PlantedBug bug, @TempDir Path outputDirectory) throws Exception {
     Optional<String> failure =
-        bug.findFailure(RandomFaultSimulation.class, MAX_SEED_COUNT, outputDirectory);
+        bug.findFailure(
+            listRegisterBugs().contains(bug)
+                ? AdjacentFailureSimulation.class
+                : RandomFaultSimulation.class,
+            MAX_SEED_COUNT,
+            outputDirectory);
 
     System.out.println(bug + ": " + failure.flatMap(text -> text.lines().findFirst()).orElse(""));
     assertThat(failure).as(bug.description()).isPresent();
@@ -32,7 +37,9 @@ class PlantedBugCheck {
   }
 
   static List<PlantedBug> listBugs() {
-    return Stream.concat(listWriteBugs().stream(), listReadBugs().stream()).toList();
+    return Stream.of(listWriteBugs(), listReadBugs(), listRegisterBugs())
+        .flatMap(List::stream)
+        .toList();
   }
 
   private static List<PlantedBug> listWriteBugs() {
@@ -154,6 +161,45 @@ class PlantedBugCheck {
             "replica.SnapshotReader",
             "return new InDoubtWrites(entries);",
             "return new InDoubtWrites(List.of());"));
+  }
+
+  private static List<PlantedBug> listRegisterBugs() {
+    return List.of(
+        createBug(
+            "no transaction uses a decision register",
+            "replica.CommitService",
+            "requiresRegister = hasWideLocks();",
+            ""),
+        createBug(
+            "a replicated row is not a wide lock",
+            "replica.CommitService",
+            "schema != null && schema.isReplicated()",
+            "false"),
+        createBug(
+            "a barrier does not ask the register",
+            "replica.BarrierService",
+            "DecisionRegister.requestRecovery(term, transaction, failure)",
+            "CompletableFuture.<Messages.Outcome>failedFuture(failure)"),
+        createBug(
+            "a proposer ignores accepted values",
+            "replica.DecisionProposer",
+            "value = promise.commitTimestamp();",
+            ""),
+        createBug(
+            "one vote is a quorum",
+            "replica.DecisionProposer",
+            "grantedVotes.size() < DecisionProtocol.QUORUM_SIZE",
+            "false"),
+        createBug(
+            "an acceptor ignores its promise",
+            "replica.VoteTable",
+            "ballot.isBefore(previous.promisedBallot())",
+            "false"),
+        createBug(
+            "an acceptor forgets an undelivered commit",
+            "replica.VoteTable",
+            "&& !later.unfinishedTimestamps().contains(timestamp)",
+            ""));
   }
 
   private static PlantedBug createBug(

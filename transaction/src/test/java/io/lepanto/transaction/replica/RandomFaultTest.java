@@ -20,6 +20,11 @@ class RandomFaultTest {
   }
 
   @Test
+  void keepsOtherFragmentsServingThroughAdjacentFailures() {
+    assertThat(SeedRunner.findFailures(64, new AdjacentFailureSimulation())).isEmpty();
+  }
+
+  @Test
   void keepsInvariantsWhileScrubbing() {
     LongConsumer simulation =
         seed -> RandomFaultSimulation.runSeed(seed, TransactionCluster.SHORT_SCRUB_INTERVAL);

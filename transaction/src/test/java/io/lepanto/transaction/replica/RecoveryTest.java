@@ -3,12 +3,15 @@ package io.lepanto.transaction.replica;
 import static io.lepanto.transaction.replica.ScenarioCluster.createAppend;
 import static io.lepanto.transaction.replica.ScenarioCluster.createRead;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lepanto.common.io.TrafficClass;
 import io.lepanto.simulation.SimulatedNetwork;
+import io.lepanto.transaction.ProcedureCall;
 import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionManager;
+import io.lepanto.transaction.replica.Ledger.Operation;
 import io.lepanto.transaction.replica.Ledger.RowId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,6 +90,64 @@ class RecoveryTest {
     cluster.restartNodes(2, 3, 4);
     cluster.runFor(Duration.ofSeconds(1));
     assertThat(cluster.readWriters(1, PREPARED)).isEmpty();
+  }
+
+  @Test
+  void inDoubtWriteBlocksOnlyScansAndLoadsThatMatchIt() {
+    startUndecidedTransaction();
+    List.of(2, 3, 4).forEach(nodeId -> cluster.getNode(nodeId).kill());
+    cluster.runFor(Duration.ofMillis(500));
+
+    RowId laterRowId = new RowId(0, 1, 0);
+    Transaction load = cluster.beginTransaction(1);
+    assertThat(cluster.stageInsert(load, laterRowId, 3)).isEmpty();
+    cluster.awaitResult(load.commit());
+    assertThat(
+            cluster.awaitResult(cluster.scanGeneration(cluster.beginTransaction(1), laterRowId, 1)))
+        .flatMap(Ledger.Row::writers)
+        .containsExactly(3);
+    assertThatThrownBy(() -> cluster.stageInsert(cluster.beginTransaction(1), PREPARED, 4))
+        .hasMessageContaining("the requested rows await its decision");
+  }
+
+  @Test
+  void seesAcknowledgedWideCommitWhoseDeciderFailsBeforeDelivery() {
+    cluster.getNetwork().blockLink(3, 0);
+    cluster.awaitResult(
+        cluster.startCommit(2, createWideAppend(PREPARED), createAppend(DECIDING, 1)));
+    cluster.getNode(3).kill();
+    cluster.getNode(4).kill();
+
+    assertThat(cluster.readSnapshotWriters(cluster.beginTransaction(2), PREPARED))
+        .containsExactly(1);
+    cluster.getNetwork().healPartitions();
+    cluster.restartNodes(3, 4);
+    assertThat(cluster.readWriters(1, DECIDING)).containsExactly(1);
+  }
+
+  @Test
+  void proposalWithoutQuorumIsInDoubtAndLaterOnesAreRefused() {
+    cluster = new ScenarioCluster(1, 12);
+    // Fragments 1 and 5 are the other acceptors of fragment 3.
+    List<Integer> pausedNodeIds = List.of(1, 2, 5, 6);
+    pausedNodeIds.forEach(nodeId -> cluster.getNode(nodeId).pause());
+    RowId inDoubtRowId = new RowId(9, 0, 0);
+    RowId refusedRowId = new RowId(9, 1, 0);
+
+    cluster.awaitError(
+        "40003", cluster.startCommit(9, createWideAppend(inDoubtRowId), createAppend(DECIDING, 1)));
+    cluster.awaitError("57P03", cluster.getGateway(9).readLatest(createRead(DECIDING)));
+    cluster.runFor(Duration.ofMillis(500));
+    cluster.awaitError(
+        "57P03",
+        cluster.startCommit(
+            9, createWideAppend(refusedRowId), createAppend(new RowId(3, 1, 0), 1)));
+    assertThat(cluster.readWriters(9, refusedRowId)).isEmpty();
+
+    pausedNodeIds.forEach(nodeId -> cluster.getNode(nodeId).resume());
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.readWriters(9, inDoubtRowId)).containsExactly(1);
+    assertThat(cluster.readWriters(9, DECIDING)).containsExactly(1);
   }
 
   @Test
@@ -266,6 +327,13 @@ class RecoveryTest {
     String identifier = other.awaitResult(other.beginTransaction(0).exportSnapshot());
 
     cluster.awaitError("22023", cluster.beginTransaction(1).importSnapshot(identifier));
+  }
+
+  /** Appends writer 1 under a range lock. */
+  private static ProcedureCall createWideAppend(RowId id) {
+    return Ledger.createCall(
+        id.fragmentId(),
+        List.of(new Operation.ReadGeneration(id.generation()), new Operation.Append(id, 1, 0)));
   }
 
   /** Leaves writer 2, of gateway 2, prepared and waiting at its decider for the result's lock. */
