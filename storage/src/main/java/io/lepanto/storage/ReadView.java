@@ -39,7 +39,8 @@ public interface ReadView extends AutoCloseable {
 
   /**
    * Looks for a visible row of the staged segments {@code stagedIds}, which the view's write set
-   * must contain, whose key another visible row also has, whether stored, staged or buffered.
+   * must contain, whose key another visible row also has, whether stored, staged or buffered. It
+   * also finds the rows that those segments delete, which spares later readers that search.
    */
   @Nullable DuplicateKey findDuplicateKey(List<Long> stagedIds);
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.Disk;
+import io.lepanto.common.io.DiskFile;
 import io.lepanto.common.io.IoPriority;
 import io.lepanto.common.table.Partitioning;
 import io.lepanto.common.table.RowKeys;
@@ -12,10 +13,13 @@ import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.LongVector;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -170,6 +175,58 @@ final class FragmentStoreTest {
     fixture.checkpoint();
     assertThat(fixture.scanRows(TABLE_ID, 2)).hasSize(505).containsAll(rows);
     assertThat(fixture.await(fixture.store.verifyChecksums(Duration.ZERO))).isGreaterThan(500_000);
+  }
+
+  @Test
+  void findsRowsOfInterleavedBulkDeletionOnceAndSkipsDeletedGroups() {
+    fixture.loadRows(SCHEMA, createRows(0, 40_000, 1, 0), 2);
+    fixture.loadRows(SCHEMA, createRows(40_000, 100_000, 1, 0), 3);
+    fixture.checkpoint();
+    Map<Long, List<List<Object>>> parts =
+        createRows(0, 100_000, 1, 0).stream()
+            .collect(
+                Collectors.groupingBy(
+                    row -> (Long) row.getFirst() / 2 % ((Long) row.getFirst() < 40_000 ? 2 : 3)));
+    List<Long> stagedIds = new ArrayList<>(fixture.stageRows(SCHEMA, List.of(), parts.get(0L)));
+    stagedIds.addAll(fixture.stageRows(SCHEMA, List.of(), parts.get(1L)));
+    WriteSet writes = new WriteSet();
+    writes.addStagedSegments(TABLE_ID, stagedIds);
+    try (ReadView view = fixture.store.createView(3, writes)) {
+      assertThat(view.findDuplicateKey(stagedIds)).isNull();
+    }
+    fixture.commit(writes, 4);
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+
+    // Planning the next scan must read no file.
+    Disk disk = fixture.node.getDisk();
+    Map<String, byte[]> contents = new HashMap<>();
+    fixture
+        .node
+        .getDisk()
+        .listFiles()
+        .forEach(path -> contents.put(path, disk.readFile(path, IoPriority.QUERY)));
+    contents.forEach((path, content) -> overwriteFile(path, new byte[content.length]));
+    try (ReadView view = fixture.store.createView(4, null)) {
+      assertThat(
+              view.planScan(TABLE_ID, Partitioning.ALL_SLICES, ScanConstraint.ALL_ROWS).stream()
+                  .mapToInt(Morsel::getRowCount)
+                  .sum())
+          .isEqualTo(30_000);
+    }
+    contents.forEach(this::overwriteFile);
+
+    fixture.checkpoint();
+    fixture.restart();
+    assertThat(new HashSet<>(fixture.scanRows(TABLE_ID, 4)))
+        .isEqualTo(new HashSet<>(parts.get(2L)));
+    assertThat(fixture.scanRows(TABLE_ID, 3)).hasSize(50_000);
+  }
+
+  private void overwriteFile(String path, byte[] content) {
+    try (DiskFile file = fixture.node.getDisk().openFile(path)) {
+      file.write(0, ByteBuffer.wrap(content), IoPriority.QUERY);
+      file.sync();
+    }
   }
 
   @Test

@@ -31,6 +31,12 @@ public final class KeyFilter {
     }
   }
 
+  /** Appends the smallest filter that admits every hash. */
+  public static void writeSaturatedFilter(BinaryWriter writer) {
+    int start = writer.reserveBytes(BUCKET_BYTES);
+    Arrays.fill(writer.getBuffer(), start, start + BUCKET_BYTES, (byte) -1);
+  }
+
   /** Returns false only if {@code hash} is not in the filter {@code data[0, length)}. */
   public static boolean mayContainHash(byte[] data, int length, long hash) {
     int bucket = getBucketOffset(hash, length);

@@ -135,12 +135,14 @@ final class LocalFragmentStore implements FragmentStore {
     checkOpen();
     StoreState state = contents.getState();
     state.checkReadable(timestamp);
+    WriteSet writes = ownWrites == null ? new WriteSet() : ownWrites.copy();
+    state.registerStatements(writes);
     long lease = files.acquireLease();
     EventLoop eventLoop = files.getDirectory().environment().eventLoop();
     return new StoreView(
         state,
         Math.min(timestamp, contents.getLastCommitTimestamp()),
-        ownWrites == null ? new WriteSet() : ownWrites.copy(),
+        writes,
         scannedBytes,
         () -> eventLoop.execute(() -> files.releaseLease(lease)));
   }

@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -41,7 +42,7 @@ final class StoreContents {
   /** By table id, for the current state of that table. */
   private final Map<Long, KeyCeiling> keyCeilings = new HashMap<>();
 
-  private StoreState state = new StoreState(new TreeMap<>(), new TreeMap<>(), 0);
+  private StoreState state = StoreState.createEmpty();
   private long lastCommitTimestamp;
   private long memtableBytes;
   private long maxMemtableCount;
@@ -119,7 +120,7 @@ final class StoreContents {
         deletedBytes += table.estimateByteCount();
       }
     }
-    state = new StoreState(state.tables(), state.stagedSegments(), horizon);
+    state = state.withHorizon(horizon);
   }
 
   /** Returns true only if a table that has not been dropped has never had {@code key}. */
@@ -141,7 +142,7 @@ final class StoreContents {
     NavigableMap<Long, TableState> tables = new TreeMap<>(state.tables());
     tables.put(table.schema().tableId(), table);
     countMemtables(table);
-    state = new StoreState(tables, state.stagedSegments(), state.horizon());
+    state = state.withTables(tables);
   }
 
   /** Ends the writes to all memtables, and removes the tables that no reader can see. */
@@ -167,7 +168,7 @@ final class StoreContents {
         }
       }
     }
-    state = new StoreState(tables, state.stagedSegments(), state.horizon());
+    state = state.withTables(tables);
   }
 
   /** Commits {@code writes}, and returns whether that added segments. */
@@ -183,15 +184,21 @@ final class StoreContents {
     if (stagedIds.isEmpty()) {
       return false;
     }
+    Map<Long, Long> deletedCountsByTable = new HashMap<>();
     for (long stagedId : stagedIds) {
       Segment segment = state.getStagedSegment(stagedId);
-      TableState table = state.tables().get(segment.getSchema().tableId());
-      if (table != null && segment.getFooter().isDeletion()) {
-        long versionCount = table.runs().stream().mapToLong(Run::getVersionCount).sum();
-        deletedBytes +=
-            table.estimateByteCount() / Math.max(1, versionCount) * segment.getRowCount();
+      if (segment.getFooter().isDeletion()) {
+        deletedCountsByTable.merge(
+            segment.getSchema().tableId(), (long) segment.getRowCount(), Long::sum);
       }
     }
+    deletedCountsByTable.forEach(
+        (tableId, deletedCount) -> {
+          TableState table = Objects.requireNonNull(state.tables().get(tableId));
+          long versionCount = table.runs().stream().mapToLong(Run::getVersionCount).sum();
+          deletedBytes +=
+              Math.ceilDiv(table.estimateByteCount(), Math.max(1, versionCount)) * deletedCount;
+        });
     updateStagedSegments(segments -> stagedIds.forEach(segments::remove));
     return true;
   }
@@ -242,7 +249,7 @@ final class StoreContents {
       }
       for (Tombstones tombstones : table.tombstones()) {
         if (tombstones instanceof SegmentTombstones deletion) {
-          segments.add(deletion.getSegment());
+          segments.addAll(deletion.getSegments());
         }
       }
     }
@@ -269,7 +276,7 @@ final class StoreContents {
     for (WriteLayer layer : writes.getLayers()) {
       Memtable before = table.activeMemtable();
       long sizeBefore = before == null ? 0 : before.getSizeInBytes();
-      table = table.applyLayer(layer, timestamp, state::getStagedSegment, logFiles);
+      table = table.applyLayer(layer, timestamp, state::getStatement, logFiles);
       Memtable after = table.activeMemtable();
       memtableBytes += after == null ? 0 : after.getSizeInBytes() - sizeBefore;
     }
@@ -289,6 +296,6 @@ final class StoreContents {
   private void updateStagedSegments(Consumer<NavigableMap<Long, Segment>> update) {
     NavigableMap<Long, Segment> segments = new TreeMap<>(state.stagedSegments());
     update.accept(segments);
-    state = new StoreState(state.tables(), segments, state.horizon());
+    state = state.withStagedSegments(segments);
   }
 }

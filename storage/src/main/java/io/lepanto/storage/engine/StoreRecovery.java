@@ -57,7 +57,12 @@ final class StoreRecovery {
       }
       Manifest.Header header = manifest.header();
       contents.restoreState(
-          new StoreState(tables, staged, header.horizon()), partials, header.lastCommitTimestamp());
+          StoreState.createEmpty()
+              .withTables(tables)
+              .withStagedSegments(staged)
+              .withHorizon(header.horizon()),
+          partials,
+          header.lastCommitTimestamp());
       // After a process crash, the manifest may be newer than the one that a power loss would
       // leave.
       directory.getDisk().syncDirectory(directory.path());

@@ -17,17 +17,20 @@ import java.util.function.Consumer;
  * </pre>
  */
 public enum FileFormat {
-  MANIFEST("LPMF"),
-  SEGMENT_FOOTER("LPSG"),
-  DELETE_VECTOR("LPDV"),
-  PARTIAL_SEGMENT("LPPS");
+  MANIFEST("LPMF", 4),
+  SEGMENT_FOOTER("LPSG", 4),
+  DELETE_VECTOR("LPDV", 5),
+  PARTIAL_SEGMENT("LPPS", 4);
 
-  private static final int VERSION = 4;
+  private static final int OLDEST_VERSION = 4;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private final int magic;
 
-  FileFormat(String magicText) {
+  private final int currentVersion;
+
+  FileFormat(String magicText, int currentVersion) {
+    this.currentVersion = currentVersion;
     magic = LittleEndian.getInt(ByteString.encodeUtf8(magicText).getBytes(), 0);
   }
 
@@ -35,7 +38,7 @@ public enum FileFormat {
   public byte[] encodeEnvelope(Consumer<BinaryWriter> payloadWriter) {
     BinaryWriter writer = new BinaryWriter();
     writer.writeInt(magic);
-    writer.writeInt(VERSION);
+    writer.writeInt(currentVersion);
     payloadWriter.accept(writer);
     writer.writeInt(Checksums.computeChecksum(writer.getBuffer(), 0, writer.getSize()));
     return writer.toByteArray();
@@ -53,14 +56,19 @@ public enum FileFormat {
         "checksum",
         Checksums.computeChecksum(envelope, 0, end),
         LittleEndian.getInt(envelope, end));
-    int version = LittleEndian.getInt(envelope, Integer.BYTES);
-    if (version != VERSION) {
+    int version = getVersion(envelope);
+    if (version < OLDEST_VERSION || version > currentVersion) {
       throw new DatabaseException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "file \"%s\" has an unsupported format: version=%d, supportedVersion=%d"
-              .formatted(path, version, VERSION));
+          "file \"%s\" has an unsupported format: version=%d, supportedVersions=%d to %d"
+              .formatted(path, version, OLDEST_VERSION, currentVersion));
     }
     return new BinaryReader(envelope, HEADER_BYTES, end - HEADER_BYTES);
+  }
+
+  /** Returns the version of an envelope that {@link #decodeEnvelope} accepts. */
+  public static int getVersion(byte[] envelope) {
+    return LittleEndian.getInt(envelope, Integer.BYTES);
   }
 
   /** Fails with XX001 unless the {@code property} of the file at {@code path} is as expected. */

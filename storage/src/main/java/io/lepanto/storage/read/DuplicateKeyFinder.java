@@ -5,7 +5,6 @@ import io.lepanto.common.vector.RowBatch;
 import io.lepanto.storage.KeyRange;
 import io.lepanto.storage.file.BlockAccess;
 import io.lepanto.storage.segment.KeyEncoder;
-import io.lepanto.storage.segment.RowGroup;
 import io.lepanto.storage.segment.Segment;
 import io.lepanto.storage.segment.SegmentKind;
 import io.lepanto.storage.segment.SegmentReader;
@@ -39,6 +38,9 @@ final class DuplicateKeyFinder {
 
   /** Returns the key values of a duplicate in {@code segment}, or null if it has none. */
   @Nullable List<Object> findDuplicate(Segment segment) {
+    if (segment.getFooter().isDeletion()) {
+      return null;
+    }
     ResolvedRun staged = null;
     List<ResolvedRun> others = new ArrayList<>();
     for (ResolvedRun resolved : runs) {
@@ -57,9 +59,7 @@ final class DuplicateKeyFinder {
     }
     boolean isUnique = segment.getFooter().kind() == SegmentKind.UNIQUE_ROWS;
     for (int group = 0; group < segment.getFooter().groups().size(); group++) {
-      RowGroup bounds = segment.getGroup(group);
-      KeyRange range =
-          new KeyRange(bounds.getFirstKey(), KeyRange.computeSuccessor(bounds.lastKey()));
+      KeyRange range = segment.getGroup(group).getKeyRange();
       List<ResolvedRun> overlapping =
           others.stream().filter(other -> other.run().mayOverlapRange(range)).toList();
       if (isUnique && overlapping.isEmpty()) {

@@ -30,13 +30,16 @@ final class MorselCursor implements ScanCursor {
   private final RowSelection batchRows = new RowSelection();
   private final RowSelection selectedRows = new RowSelection();
   private final LongVector commitTimestamps = new LongVector();
-  private final LongVector deleteTimestamps = new LongVector();
+
   private int[] batchIndexes = new int[0];
   private int[] selectedIndexes = new int[0];
   private TableScan.@Nullable GroupMorsel morsel;
 
   /** One bit for each page of the morsel that remains to be read. */
   private int pageMask;
+
+  /** One bit for each row of the morsel's group whose deletion the scan sees; the rest are 0. */
+  private long[] deletedWords = new long[0];
 
   private long reportedBytes;
 
@@ -48,6 +51,9 @@ final class MorselCursor implements ScanCursor {
   public void openMorsel(Morsel opened) {
     TableScan.GroupMorsel next = (TableScan.GroupMorsel) opened;
     morsel = next;
+    VersionFilter filter = next.scan().filter();
+    deletedWords =
+        next.deletes().collectBetween(filter.changesAfter(), filter.timestamp()).toLongArray();
     pageMask = (1 << Math.ceilDiv(next.getRowCount(), PAGE_ROWS)) - 1;
     if (next.run() instanceof SegmentRun run && pageMask > 1) {
       for (ColumnPredicate predicate : next.scan().predicates()) {
@@ -130,28 +136,49 @@ final class MorselCursor implements ScanCursor {
     VersionFilter filter = current.scan().filter();
     int count = batchRows.getCount();
     long maximumTimestamp = current.run().getMaximumTimestamp(current.group());
-    if (filter.isSnapshot() && maximumTimestamp <= filter.timestamp()) {
-      if (current.deletes().rows().length == 0) {
-        return;
-      }
-      commitTimestamps.fill(maximumTimestamp, count);
-    } else {
-      current.run().readTimestamps(reader, current.group(), batchRows, commitTimestamps);
+    boolean seesAllCommits = filter.isSnapshot() && maximumTimestamp <= filter.timestamp();
+    if (seesAllCommits && deletedWords.length == 0) {
+      return;
     }
-    deleteTimestamps.reset(count);
-    long[] commits = commitTimestamps.getValues();
-    long[] deletes = deleteTimestamps.getValues();
-    current.deletes().expandTimestamps(firstRow, count, deletes);
     if (batchIndexes.length < count) {
       batchIndexes = new int[BATCH_ROWS];
     }
-    int acceptedCount = 0;
-    for (int index = 0; index < count; index++) {
-      batchIndexes[acceptedCount] = firstRow + index;
-      acceptedCount += filter.acceptsVersion(commits[index], deletes[index]) ? 1 : 0;
-    }
+    int acceptedCount =
+        seesAllCommits
+            ? selectUndeletedRows(firstRow, firstRow + count)
+            : selectVersions(current, firstRow);
     if (acceptedCount < count) {
       batchRows.selectRows(batchIndexes, acceptedCount);
     }
+  }
+
+  /** Fills {@code batchIndexes}, and returns the count. {@code firstRow} is a multiple of 64. */
+  private int selectUndeletedRows(int firstRow, int endRow) {
+    int acceptedCount = 0;
+    for (int wordRow = firstRow; wordRow < endRow; wordRow += Long.SIZE) {
+      long mask = -1L >>> Math.max(0, wordRow + Long.SIZE - endRow);
+      for (long word = ~getDeletedWord(wordRow) & mask; word != 0; word &= word - 1) {
+        batchIndexes[acceptedCount++] = wordRow + Long.numberOfTrailingZeros(word);
+      }
+    }
+    return acceptedCount;
+  }
+
+  private int selectVersions(TableScan.GroupMorsel current, int firstRow) {
+    current.run().readTimestamps(reader, current.group(), batchRows, commitTimestamps);
+    VersionFilter filter = current.scan().filter();
+    long[] commits = commitTimestamps.getValues();
+    int acceptedCount = 0;
+    for (int index = 0; index < batchRows.getCount(); index++) {
+      int row = firstRow + index;
+      batchIndexes[acceptedCount] = row;
+      acceptedCount +=
+          filter.acceptsVersion(commits[index], (getDeletedWord(row) >>> row & 1) != 0) ? 1 : 0;
+    }
+    return acceptedCount;
+  }
+
+  private long getDeletedWord(int row) {
+    return row / Long.SIZE < deletedWords.length ? deletedWords[row / Long.SIZE] : 0;
   }
 }

@@ -188,7 +188,7 @@ public final class PointReader {
       for (Tombstones source : table.tombstones()) {
         if (timestamp > request.timestamp()
             && vector.precedes(source.getGeneration(), source.getCount())) {
-          timestamp = source.findTimestamp(tombstoneReader, key);
+          timestamp = source.findTimestamp(tombstoneReader, key, run, group, row);
         }
       }
       return timestamp;

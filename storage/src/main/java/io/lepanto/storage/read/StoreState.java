@@ -7,20 +7,67 @@ import io.lepanto.storage.KeyRange;
 import io.lepanto.storage.StoredRow;
 import io.lepanto.storage.TableWrites;
 import io.lepanto.storage.WriteLayer;
+import io.lepanto.storage.WriteSet;
 import io.lepanto.storage.segment.Segment;
+import io.lepanto.storage.table.StagedStatement;
 import io.lepanto.storage.table.TableState;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tables and complete staged segments of a store at one moment. The maps are never modified.
+ * The tables and complete staged segments of a store at one moment. Their maps are never modified.
  *
+ * @param statements a concurrent cache for {@link #getStatement}
  * @param horizon the smallest readable timestamp
  */
 public record StoreState(
     NavigableMap<Long, TableState> tables,
     NavigableMap<Long, Segment> stagedSegments,
+    Map<List<Long>, StagedStatement> statements,
     long horizon) {
+  public static StoreState createEmpty() {
+    return new StoreState(new TreeMap<>(), new TreeMap<>(), new ConcurrentHashMap<>(), 0);
+  }
+
+  public StoreState withTables(NavigableMap<Long, TableState> newTables) {
+    return new StoreState(newTables, stagedSegments, statements, horizon);
+  }
+
+  /** Also forgets the statements that have been committed or discarded. */
+  public StoreState withStagedSegments(NavigableMap<Long, Segment> newSegments) {
+    Map<List<Long>, StagedStatement> remaining = new ConcurrentHashMap<>(statements);
+    remaining.keySet().removeIf(ids -> !newSegments.keySet().containsAll(ids));
+    return new StoreState(tables, newSegments, remaining, horizon);
+  }
+
+  public StoreState withHorizon(long newHorizon) {
+    return new StoreState(tables, stagedSegments, statements, newHorizon);
+  }
+
+  /** Returns the statement that consists of {@code stagedIds}, the same for every reader. */
+  public StagedStatement getStatement(List<Long> stagedIds) {
+    return statements.computeIfAbsent(
+        stagedIds,
+        _ -> new StagedStatement(stagedIds.stream().map(this::getStagedSegment).toList()));
+  }
+
+  /**
+   * Creates the statements of {@code writes} on the event loop, so that later states inherit them.
+   */
+  public void registerStatements(WriteSet writes) {
+    for (TableWrites table : writes.getTables()) {
+      for (WriteLayer layer : table.getLayers()) {
+        if (layer instanceof WriteLayer.StagedSegments(List<Long> ids)
+            && stagedSegments.keySet().containsAll(ids)) {
+          getStatement(ids);
+        }
+      }
+    }
+  }
 
   /** Fails with 72000 if {@code timestamp} is below the horizon. */
   public void checkReadable(long timestamp) {
@@ -90,7 +137,7 @@ public record StoreState(
         }
         applied = new WriteLayer.BufferedRows(writes);
       }
-      table = table.applyLayer(applied, StoredRow.UNCOMMITTED, this::getStagedSegment);
+      table = table.applyLayer(applied, StoredRow.UNCOMMITTED, this::getStatement);
     }
     return table;
   }

@@ -26,6 +26,7 @@ import io.lepanto.storage.segment.Segment;
 import io.lepanto.storage.segment.SegmentReader;
 import io.lepanto.storage.table.ColumnPredicate;
 import io.lepanto.storage.table.Run;
+import io.lepanto.storage.table.StagedStatement;
 import io.lepanto.storage.table.TableState;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -124,8 +125,7 @@ public final class StoreView implements ReadView {
     for (long stagedId : stagedIds) {
       Segment segment = state.getStagedSegment(stagedId);
       long tableId = segment.getSchema().tableId();
-      if (segment.getFooter().isDeletion()
-          || state.findTable(tableId, timestamp, ownWrites.findTable(tableId)) == null) {
+      if (state.findTable(tableId, timestamp, ownWrites.findTable(tableId)) == null) {
         continue;
       }
       List<Object> keyValues =
@@ -263,7 +263,7 @@ public final class StoreView implements ReadView {
           committed == null ? TableState.createEmpty(segment.getSchema()) : committed;
       long marker = StoredRow.UNCOMMITTED;
       return hasMatchingRow(
-          table.createPrivateCopy().addSegments(List.of(segment), marker),
+          table.createPrivateCopy().addSegments(new StagedStatement(List.of(segment)), marker),
           constraint,
           new VersionFilter(marker, marker - 1));
     }

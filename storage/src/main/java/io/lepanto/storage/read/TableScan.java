@@ -13,6 +13,7 @@ import io.lepanto.storage.table.DeleteResolver;
 import io.lepanto.storage.table.GroupDeletes;
 import io.lepanto.storage.table.ResolvedRun;
 import io.lepanto.storage.table.Run;
+import io.lepanto.storage.table.SegmentRun;
 import io.lepanto.storage.table.TableState;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,6 +119,8 @@ record TableScan(TableSchema schema, List<ColumnPredicate> predicates, VersionFi
         if (run.getMaximumTimestamp(group) <= filter.changesAfter()) {
           continue;
         }
+      } else if (deletedCount == rowCount && filter.isSnapshot() && run instanceof SegmentRun) {
+        continue;
       }
       for (int start = 0; start < rowCount; start += RowGroup.MAX_ROW_COUNT) {
         int end = Math.min(rowCount, start + RowGroup.MAX_ROW_COUNT);

@@ -13,13 +13,9 @@ record VersionFilter(long timestamp, long changesAfter) {
     return changesAfter == SNAPSHOT;
   }
 
-  boolean acceptsVersion(long commitTimestamp, long deleteTimestamp) {
-    return isSnapshot()
-        ? commitTimestamp <= timestamp && timestamp < deleteTimestamp
-        : isChange(commitTimestamp) || isChange(deleteTimestamp);
-  }
-
-  private boolean isChange(long changeTimestamp) {
-    return changesAfter < changeTimestamp && changeTimestamp <= timestamp;
+  /** {@code isDeleted} tells whether it was deleted in {@code (changesAfter, timestamp]}. */
+  boolean acceptsVersion(long commitTimestamp, boolean isDeleted) {
+    boolean isInserted = changesAfter < commitTimestamp && commitTimestamp <= timestamp;
+    return isSnapshot() ? isInserted && !isDeleted : isInserted || isDeleted;
   }
 }

@@ -38,10 +38,17 @@ public final class KeySeeker {
 
   private static final int NO_PAGE = -1;
 
+  /** A search for one key costs about as much as merging this many rows. */
+  private static final int MERGED_ROWS_PER_SEARCH = 128;
+
+  /** The keys that must pass a filter before their share predicts that of the others. */
+  private static final int MIN_SAMPLE_COUNT = 4;
+
   private final SegmentReader reader;
   private final RowSelection pageRows = new RowSelection();
   private final int[] singleRow = new int[1];
   private final BytesVector rowKey = new BytesVector();
+  private final BytesVector groupKeys = new BytesVector();
   private final Map<List<Representation>, RowBatch> keyBatches = new HashMap<>();
   private RowBatch keyColumns = RowBatch.create(List.of());
   private @Nullable RowGroup loadedGroup;
@@ -95,7 +102,10 @@ public final class KeySeeker {
     return isFound.get();
   }
 
-  /** Visits the rows that have one of {@code keys}, which ascend within one slice. */
+  /**
+   * Visits the rows that have one of {@code keys}, which ascend within one slice. Of equal keys, it
+   * may report only the first.
+   */
   public void matchKeys(Segment segment, BytesVector keys, MatchVisitor visitor) {
     ByteString firstKey = KeyEncoder.copyKey(keys, 0);
     int endGroup = segment.getFirstGroup(firstKey.getBytes()[0] + 1);
@@ -121,16 +131,37 @@ public final class KeySeeker {
   private void matchInGroup(
       Segment segment, int groupIndex, BytesVector keys, int from, int to, MatchVisitor visitor) {
     int rowCount = segment.getGroup(groupIndex).rowCount();
+    int searchCount = 0;
     for (int keyIndex = from; keyIndex < to; keyIndex++) {
       long filterHash = segment.getKeyEncoder().computeFilterHash(keys, keyIndex);
       if (!mayContainHash(segment, groupIndex, filterHash)) {
         continue;
+      }
+      long expectedSearchCount = (long) ++searchCount * (to - keyIndex) / (keyIndex - from + 1);
+      if (searchCount >= MIN_SAMPLE_COUNT
+          && expectedSearchCount * MERGED_ROWS_PER_SEARCH >= rowCount) {
+        mergeWithGroup(segment, groupIndex, keys, keyIndex, to, visitor);
+        return;
       }
       ByteString key = KeyEncoder.copyKey(keys, keyIndex);
       int row = seekRow(segment, groupIndex, key);
       while (row < rowCount && compareRow(segment, groupIndex, row, key) == 0) {
         visitor.visitMatch(keyIndex, groupIndex, row++);
       }
+    }
+  }
+
+  private void mergeWithGroup(
+      Segment segment, int groupIndex, BytesVector keys, int from, int to, MatchVisitor visitor) {
+    reader.readKeys(segment, groupIndex, groupKeys);
+    int rowCount = groupKeys.getSize();
+    for (int keyIndex = from, row = 0; keyIndex < to && row < rowCount; ) {
+      int order = groupKeys.compareValues(row, keys, keyIndex);
+      if (order == 0) {
+        visitor.visitMatch(keyIndex, groupIndex, row);
+      }
+      row += order <= 0 ? 1 : 0;
+      keyIndex += order > 0 ? 1 : 0;
     }
   }
 

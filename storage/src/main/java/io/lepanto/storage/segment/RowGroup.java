@@ -3,6 +3,7 @@ package io.lepanto.storage.segment;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.type.ByteString;
+import io.lepanto.storage.KeyRange;
 import io.lepanto.storage.encoding.ColumnBlock;
 import io.lepanto.storage.encoding.KeyFilter;
 import io.lepanto.storage.file.Block;
@@ -31,6 +32,10 @@ public record RowGroup(
 
   public ByteString getFirstKey() {
     return pageKeys[0];
+  }
+
+  public KeyRange getKeyRange() {
+    return new KeyRange(getFirstKey(), KeyRange.computeSuccessor(lastKey));
   }
 
   static RowGroup read(BinaryReader reader, int columnCount) {

@@ -46,6 +46,7 @@ public final class SegmentWriter {
   private final List<ColumnStatistics> statistics = new ArrayList<>();
   private final int[] stringColumns;
   private long drainedBytes;
+  private boolean hasKeyFilters = true;
 
   // The group that is being filled.
   private final RowBatch columns;
@@ -80,6 +81,11 @@ public final class SegmentWriter {
     for (int column = 0; column < columns.getColumnCount(); column++) {
       statistics.add(new ColumnStatistics(null, null, 0, DistinctSketch.createRegisters()));
     }
+  }
+
+  /** Writes filters that admit every key, for a segment that is seldom searched. */
+  void omitKeyFilters() {
+    hasKeyFilters = false;
   }
 
   /** Appends the rows {@code indexes[start, start + count)}, which belong to one slice. */
@@ -137,7 +143,7 @@ public final class SegmentWriter {
       if (groupRow++ % ColumnBlock.PAGE_ROWS == 0) {
         pageKeys.add(KeyEncoder.copyKey(keys, indexes[index]));
       }
-      long hash = keyEncoder.computeFilterHash(keys, indexes[index]);
+      long hash = hasKeyFilters ? keyEncoder.computeFilterHash(keys, indexes[index]) : 0;
       int hashCount = filterHashes.getSize();
       if (hashCount == 0 || filterHashes.getValues()[hashCount - 1] != hash) {
         filterHashes.appendLong(hash);
@@ -229,7 +235,11 @@ public final class SegmentWriter {
       }
     }
     int start = buffer.getSize();
-    KeyFilter.writeFilter(buffer, filterHashes.getValues(), filterHashes.getSize());
+    if (hasKeyFilters) {
+      KeyFilter.writeFilter(buffer, filterHashes.getValues(), filterHashes.getSize());
+    } else {
+      KeyFilter.writeSaturatedFilter(buffer);
+    }
     blocks[columnCount + 1] = finishBlock(start);
     ByteString[] keys = pageKeys.toArray(ByteString[]::new);
     groups.add(

@@ -19,7 +19,11 @@ final class SliceBuffer {
   /** Rows count as at least this fraction of their unpacked size, which bounds that too. */
   private static final int MAX_PACKING_FACTOR = 4;
 
+  /** A slice is sorted as a whole, in about four times this many bytes for each row. */
+  private static final int SORTED_ROW_BYTES = 16;
+
   private final List<Queue<byte[]>> piecesBySlice = new ArrayList<>();
+  private final int[] sliceRowCounts = new int[Partitioning.SLICE_COUNT];
   private final int[] distributionColumns;
   private final RowBatch distributionValues;
   private final RowBatch piece;
@@ -40,9 +44,13 @@ final class SliceBuffer {
         RowBatch.create(distributionColumns.stream().map(representations::get).toList());
   }
 
-  /** Returns about the packed bytes added since the last {@link #takeRows}; 0 only for no row. */
+  /**
+   * Returns about the packed bytes added since the last {@link #takeRows}; 0 only for no row. It is
+   * more if one slice has most rows, as when they come from a scan.
+   */
   long getSizeInBytes() {
-    return sizeInBytes;
+    return Math.max(
+        sizeInBytes, (long) SORTED_ROW_BYTES * IntStream.of(sliceRowCounts).max().orElseThrow());
   }
 
   /** Removes the rows of {@code slice}, and returns them in a batch that the next call reuses. */
@@ -55,6 +63,7 @@ final class SliceBuffer {
       sliceRows.appendRange(unpacked, 0, unpacked.getRowCount());
     }
     sizeInBytes = 0;
+    sliceRowCounts[slice] = 0;
     return sliceRows;
   }
 
@@ -95,6 +104,7 @@ final class SliceBuffer {
     piece.appendSelected(source, order, first, count);
     pieceWriter.truncate(0);
     piece.write(pieceWriter);
+    sliceRowCounts[slice] += count;
     piecesBySlice.get(slice).add(pieceWriter.toByteArray());
     sizeInBytes += Math.max(pieceWriter.getSize(), piece.getSizeInBytes() / MAX_PACKING_FACTOR);
   }

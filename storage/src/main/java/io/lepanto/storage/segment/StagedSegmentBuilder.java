@@ -55,6 +55,7 @@ public final class StagedSegmentBuilder {
     List<byte[]> segments = new ArrayList<>();
     if (deletedKeys.getSizeInBytes() > 0) {
       SegmentWriter writer = new SegmentWriter(schema, null, _ -> false);
+      writer.omitKeyFilters();
       writeSlices(writer, slice -> addNullColumns(deletedKeys.takeRows(slice)));
       segments.add(writer.finish(SegmentKind.DELETED_KEYS));
     }

@@ -1,19 +1,14 @@
 package io.lepanto.storage.table;
 
-import io.lepanto.common.vector.BytesVector;
-import io.lepanto.common.vector.LongVector;
 import io.lepanto.storage.file.BlockAccess;
-import io.lepanto.storage.segment.SegmentReader;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Map;
 
 /**
  * Turns {@link Tombstones} into positions in delete vectors. It blocks on the disk, so scans,
  * checkpoints and compactions do this, not the event loop. Applying a tombstone twice changes
- * nothing, so threads need no lock, and they share their results through the runs.
+ * nothing, so threads share their results through the runs without a lock.
  */
 public final class DeleteResolver {
   private DeleteResolver() {}
@@ -33,69 +28,30 @@ public final class DeleteResolver {
     long generation = source.getGeneration();
     int count = source.getCount();
     int from = count;
-    NavigableMap<Integer, List<GroupDeletes>> groupsByRun = new TreeMap<>();
-    for (int index = 0; index < runs.size(); index++) {
-      DeleteVector vector = runs.get(index).deletes();
+    List<Run> targets = new ArrayList<>();
+    for (ResolvedRun resolved : runs) {
+      DeleteVector vector = resolved.deletes();
       if (vector.precedes(generation, count)) {
         from = Math.min(from, vector.generation() == generation ? vector.tombstoneCount() : 0);
-        groupsByRun.put(index, count == 0 ? vector.groups() : new ArrayList<>(vector.groups()));
+        targets.add(resolved.run());
       }
     }
-    if (from < count) {
-      SegmentReader runReader = new SegmentReader(access);
-      source.visitBatches(
-          new SegmentReader(access),
-          from,
-          count,
-          (keys, timestamps) ->
-              groupsByRun.forEach(
-                  (index, groups) ->
-                      deleteKeys(runs.get(index).run(), runReader, keys, timestamps, groups)));
-    }
-    groupsByRun.forEach(
-        (index, groups) -> {
-          Run run = runs.get(index).run();
-          DeleteVector vector = new DeleteVector(groups, generation, count);
-          runs.set(index, new ResolvedRun(run, vector));
-          if (generation < TableState.FIRST_PRIVATE_GENERATION) {
-            run.publishDeleteVector(vector);
+    Map<Run, MatchedRows> matches =
+        from < count ? source.matchRuns(targets, from, count, access) : Map.of();
+    runs.replaceAll(
+        resolved -> {
+          if (!resolved.deletes().precedes(generation, count)) {
+            return resolved;
           }
+          MatchedRows matched = matches.get(resolved.run());
+          List<GroupDeletes> groups = resolved.deletes().groups();
+          DeleteVector vector =
+              new DeleteVector(
+                  matched == null ? groups : matched.mergeInto(groups), generation, count);
+          if (generation < TableState.FIRST_PRIVATE_GENERATION) {
+            resolved.run().publishDeleteVector(vector);
+          }
+          return new ResolvedRun(resolved.run(), vector);
         });
-  }
-
-  private static void deleteKeys(
-      Run run,
-      SegmentReader reader,
-      BytesVector keys,
-      LongVector timestamps,
-      List<GroupDeletes> groups) {
-    NavigableMap<Integer, LongVector> matchesByGroup = new TreeMap<>();
-    run.matchKeys(
-        reader,
-        keys,
-        (keyIndex, group, row) ->
-            matchesByGroup
-                .computeIfAbsent(group, _ -> new LongVector())
-                .appendLong((long) row << Integer.SIZE | keyIndex));
-    matchesByGroup.forEach(
-        (group, matches) ->
-            groups.set(group, groups.get(group).merge(sortMatches(matches, timestamps))));
-  }
-
-  /** Converts matches, each a row in the upper half and a key index in the lower, to deletions. */
-  private static GroupDeletes sortMatches(LongVector matches, LongVector keyTimestamps) {
-    Arrays.sort(matches.getValues(), 0, matches.getSize());
-    int[] rows = new int[matches.getSize()];
-    long[] timestamps = new long[rows.length];
-    int count = 0;
-    for (int index = 0; index < rows.length; index++) {
-      long match = matches.getValues()[index];
-      int row = (int) (match >>> Integer.SIZE);
-      if (count == 0 || rows[count - 1] != row) {
-        rows[count] = row;
-        timestamps[count++] = keyTimestamps.getValues()[(int) match];
-      }
-    }
-    return GroupDeletes.copyOf(rows, timestamps, count);
   }
 }

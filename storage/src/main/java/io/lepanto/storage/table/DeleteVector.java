@@ -1,12 +1,10 @@
 package io.lepanto.storage.table;
 
 import io.lepanto.common.codec.BinaryReader;
-import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.storage.file.DataFile;
 import io.lepanto.storage.file.FileFormat;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The deleted rows of a {@link Run} by position. Immutable. It reflects all {@link Tombstones} of
@@ -14,10 +12,13 @@ import java.util.List;
  *
  * <pre>
  * file  = envelope of: count:varint group*
- * group = count:varint rowGap:varint* count:varint timestampGap:varint*
+ * group = count:varint rowGap:varint* count:varint timestampGap:varint* count:varint bitmap*
+ * bitmap = timestamp:varint rowCount:varint bits:bytes      no bits stand for the first rows
  * </pre>
  */
 public record DeleteVector(List<GroupDeletes> groups, long generation, int tombstoneCount) {
+  private static final int FIRST_BITMAP_VERSION = 5;
+
   /** Returns a vector that reflects all tombstones up to and including {@code generation}. */
   public static DeleteVector create(List<GroupDeletes> groups, long generation) {
     return new DeleteVector(groups, generation, Integer.MAX_VALUE);
@@ -42,36 +43,16 @@ public record DeleteVector(List<GroupDeletes> groups, long generation, int tombs
     return FileFormat.DELETE_VECTOR.encodeEnvelope(
         writer -> {
           writer.writeVarInt(groups.size());
-          for (GroupDeletes group : groups) {
-            writeGaps(writer, Arrays.stream(group.rows()).asLongStream().toArray());
-            writeGaps(writer, group.timestamps());
-          }
+          groups.forEach(group -> group.write(writer));
         });
   }
 
   public static List<GroupDeletes> readFile(DataFile file) {
-    BinaryReader reader =
-        FileFormat.DELETE_VECTOR.decodeEnvelope(file.readContent(), file.getPath());
-    List<GroupDeletes> groups = new ArrayList<>();
-    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      int[] rows = Arrays.stream(readGaps(reader)).mapToInt(Math::toIntExact).toArray();
-      groups.add(new GroupDeletes(rows, readGaps(reader)));
-    }
-    return groups;
-  }
-
-  private static void writeGaps(BinaryWriter writer, long[] values) {
-    writer.writeVarInt(values.length);
-    for (int index = 0; index < values.length; index++) {
-      writer.writeVarLong(values[index] - (index == 0 ? 0 : values[index - 1]));
-    }
-  }
-
-  private static long[] readGaps(BinaryReader reader) {
-    long[] values = new long[reader.readVarInt()];
-    for (int index = 0; index < values.length; index++) {
-      values[index] = reader.readVarLong() + (index == 0 ? 0 : values[index - 1]);
-    }
-    return values;
+    byte[] content = file.readContent();
+    BinaryReader reader = FileFormat.DELETE_VECTOR.decodeEnvelope(content, file.getPath());
+    boolean hasBitmaps = FileFormat.getVersion(content) >= FIRST_BITMAP_VERSION;
+    return Stream.generate(() -> GroupDeletes.read(reader, hasBitmaps))
+        .limit(reader.readVarInt())
+        .toList();
   }
 }

@@ -3,6 +3,7 @@ package io.lepanto.storage.table;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.LongVector;
+import io.lepanto.storage.file.BlockAccess;
 import io.lepanto.storage.segment.SegmentReader;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,8 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * The tombstones of a {@link Memtable}. One thread adds them. Updates and point reads use a hash
  * table, and the keys are sorted only when a scan or a flush needs their order.
  */
-public final class KeyTombstones implements Tombstones {
-  private final long generation;
+public final class KeyTombstones extends Tombstones {
   private final Map<ByteString, Tombstone> tombstones = new ConcurrentHashMap<>();
   private final AtomicInteger count = new AtomicInteger();
 
@@ -26,7 +26,7 @@ public final class KeyTombstones implements Tombstones {
   private record Tombstone(ByteString key, long timestamp, int number) {}
 
   KeyTombstones(long generation) {
-    this.generation = generation;
+    super(generation);
   }
 
   /** Adds a tombstone unless the key has one: older runs can only hold what the first deleted. */
@@ -37,23 +37,19 @@ public final class KeyTombstones implements Tombstones {
   }
 
   @Override
-  public long getGeneration() {
-    return generation;
-  }
-
-  @Override
   public int getCount() {
     return count.get();
   }
 
   @Override
-  public long findTimestamp(SegmentReader reader, ByteString key) {
+  public long findTimestamp(SegmentReader reader, ByteString key, Run run, int group, int row) {
     Tombstone tombstone = tombstones.get(key);
     return tombstone == null ? GroupDeletes.NEVER : tombstone.timestamp();
   }
 
   @Override
-  public void visitBatches(SegmentReader reader, int from, int to, BatchVisitor visitor) {
+  Map<Run, MatchedRows> matchRuns(List<Run> runs, int from, int to, BlockAccess access) {
+    TombstoneMatcher matcher = new TombstoneMatcher(runs, access);
     BytesVector keys = new BytesVector();
     LongVector timestamps = new LongVector();
     for (Tombstone tombstone : sortTombstones(to)) {
@@ -62,7 +58,7 @@ public final class KeyTombstones implements Tombstones {
       }
       byte[] key = tombstone.key().getBytes();
       if (keys.getSize() > 0 && keys.getData()[0] != key[0]) {
-        visitor.visitBatch(keys, timestamps);
+        matcher.matchKeys(keys, index -> timestamps.getValues()[index]);
         keys.clear();
         timestamps.clear();
       }
@@ -70,8 +66,9 @@ public final class KeyTombstones implements Tombstones {
       timestamps.appendLong(tombstone.timestamp());
     }
     if (keys.getSize() > 0) {
-      visitor.visitBatch(keys, timestamps);
+      matcher.matchKeys(keys, index -> timestamps.getValues()[index]);
     }
+    return matcher.getMatches();
   }
 
   /** Returns at least the first {@code minCount} tombstones, in key order. */

@@ -3,15 +3,12 @@ package io.lepanto.storage.table;
 import static java.util.Objects.requireNonNull;
 
 import io.lepanto.common.table.TableSchema;
-import io.lepanto.common.vector.LongVector;
 import io.lepanto.storage.file.DataFile;
 import io.lepanto.storage.file.DataFileWriter;
 import io.lepanto.storage.file.StoreDirectory;
-import io.lepanto.storage.segment.RowGroup;
 import io.lepanto.storage.segment.Segment;
 import io.lepanto.storage.segment.SegmentKind;
 import io.lepanto.storage.segment.SegmentWriter;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,10 +27,7 @@ public final class RunMerger {
   private final SegmentWriter writer;
   private final Map<Long, DataFile> valueFiles = new TreeMap<>();
 
-  /** The position in the output and the deletion timestamp of each deleted version that is kept. */
-  private final LongVector deletedRows = new LongVector();
-
-  private final LongVector deleteTimestamps = new LongVector();
+  private final MergedDeletes deletes = new MergedDeletes();
   private long rowCount;
 
   /**
@@ -99,7 +93,8 @@ public final class RunMerger {
     Segment segment =
         new Segment(fileWriter.finishFile(), fileId -> requireNonNull(valueFiles.get(fileId)));
     segment.warmCache(directory.blockCache().getCapacityBytes() / 16);
-    return new SegmentRun(segment, SegmentRun.STORED_TIMESTAMPS, generation, splitDeletes(segment));
+    return new SegmentRun(
+        segment, SegmentRun.STORED_TIMESTAMPS, generation, deletes.splitByGroup(segment));
   }
 
   /** Gives up without modifying the directory. */
@@ -115,32 +110,10 @@ public final class RunMerger {
     for (int offset = 0; offset < count; offset++) {
       long timestamp = input.getDeleteTimestamp(offset);
       if (timestamp != GroupDeletes.NEVER) {
-        deletedRows.appendLong(rowCount + offset);
-        deleteTimestamps.appendLong(timestamp);
+        deletes.addRow(rowCount + offset, timestamp);
       }
     }
     input.writeRows(writer, count);
     rowCount += count;
-  }
-
-  private List<GroupDeletes> splitDeletes(Segment segment) {
-    List<GroupDeletes> groups = new ArrayList<>();
-    int[] rows = new int[RowGroup.MAX_ROW_COUNT];
-    long[] timestamps = new long[RowGroup.MAX_ROW_COUNT];
-    long firstRow = 0;
-    int index = 0;
-    for (RowGroup group : segment.getFooter().groups()) {
-      int count = 0;
-      for (;
-          index < deletedRows.getSize()
-              && deletedRows.getValues()[index] < firstRow + group.rowCount();
-          index++) {
-        rows[count] = (int) (deletedRows.getValues()[index] - firstRow);
-        timestamps[count++] = deleteTimestamps.getValues()[index];
-      }
-      groups.add(GroupDeletes.copyOf(rows, timestamps, count));
-      firstRow += group.rowCount();
-    }
-    return groups;
   }
 }

@@ -75,11 +75,7 @@ public final class SegmentRun extends Run {
 
   @Override
   public long estimateRowCount() {
-    long rowCount = segment.getRowCount();
-    for (GroupDeletes group : getDeleteVector().groups()) {
-      rowCount -= group.rows().length;
-    }
-    return rowCount;
+    return segment.getRowCount() - getDeleteVector().countDeletedRows(GroupDeletes.NEVER);
   }
 
   @Override
@@ -150,9 +146,7 @@ public final class SegmentRun extends Run {
   void recordRetainedBytes() {
     long byteCount = segment.getFooterBytes();
     for (GroupDeletes group : getDeleteVector().groups()) {
-      byteCount +=
-          (long) Integer.BYTES * group.rows().length
-              + (long) Long.BYTES * group.timestamps().length;
+      byteCount += group.getRetainedBytes();
     }
     segment.getFile().setMetadataBytes(byteCount);
   }

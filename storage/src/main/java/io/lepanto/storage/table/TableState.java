@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,18 +63,18 @@ public record TableState(
   /**
    * Applies one layer of uncommitted writes, which may modify the active memtable.
    *
-   * @param stagedSegments returns a complete staged segment by its id
+   * @param statements returns the statement that has the given staged ids
    */
   public TableState applyLayer(
-      WriteLayer layer, long timestamp, LongFunction<Segment> stagedSegments) {
-    return applyLayer(layer, timestamp, stagedSegments, LogValueFiles.NONE);
+      WriteLayer layer, long timestamp, Function<List<Long>, StagedStatement> statements) {
+    return applyLayer(layer, timestamp, statements, LogValueFiles.NONE);
   }
 
   /** Applies one layer of writes, whose wide values may stay in {@code logFiles}. */
   public TableState applyLayer(
       WriteLayer layer,
       long timestamp,
-      LongFunction<Segment> stagedSegments,
+      Function<List<Long>, StagedStatement> statements,
       LogValueFiles logFiles) {
     return switch (layer) {
       case WriteLayer.BufferedRows rows -> {
@@ -84,25 +84,20 @@ public record TableState(
         yield state;
       }
       case WriteLayer.StagedSegments(List<Long> stagedIds) ->
-          addSegments(stagedIds.stream().map(stagedSegments::apply).toList(), timestamp);
+          addSegments(statements.apply(stagedIds), timestamp);
     };
   }
 
   /** Adds staged segments; their deletions precede their insertions. */
-  public TableState addSegments(List<Segment> segments, long timestamp) {
+  public TableState addSegments(StagedStatement statement, long timestamp) {
     List<Run> newRuns = new ArrayList<>(runs);
     List<Tombstones> newTombstones = new ArrayList<>(tombstones);
     long last = generation;
-    for (Segment segment : segments) {
-      if (segment.getFooter().isDeletion()) {
-        newTombstones.add(new SegmentTombstones(segment, timestamp, ++last));
-      }
+    if (!statement.getDeletions().isEmpty()) {
+      newTombstones.add(new SegmentTombstones(statement, timestamp, ++last));
     }
-    for (Segment segment : segments) {
-      if (!segment.getFooter().isDeletion()) {
-        newRuns.add(
-            new SegmentRun(segment, timestamp, last, SegmentRun.createEmptyDeletes(segment)));
-      }
+    for (Segment segment : statement.getInsertions()) {
+      newRuns.add(new SegmentRun(segment, timestamp, last, SegmentRun.createEmptyDeletes(segment)));
     }
     return new TableState(schema, dropTimestamp, newRuns, newTombstones, null, last);
   }
