@@ -188,6 +188,7 @@ public final class Node implements AutoCloseable {
         configuration.nodeId(),
         configuration.getNodeCount(),
         sessionManager.isServing(),
+        NodeStatus.DiskSpace.measureDisk(environment.disk()),
         sessionManager.getSessionCount(),
         replication.getReplicaStatuses().stream().map(NodeStatus::describeReplica).toList());
   }

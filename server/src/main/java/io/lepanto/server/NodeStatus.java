@@ -3,6 +3,9 @@ package io.lepanto.server;
 import com.google.gson.FieldNamingPolicy;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
+import com.google.gson.annotations.SerializedName;
+import io.lepanto.common.io.Disk;
+import io.lepanto.common.io.DiskUse;
 import io.lepanto.replication.ReplicaStatus;
 import java.util.List;
 import java.util.Locale;
@@ -10,11 +13,16 @@ import java.util.Locale;
 /**
  * The body of {@code GET /status}, in JSON with snake-case keys.
  *
- * @param serving whether the node accepts statements; {@code /health} reports the same
+ * @param serving whether the node accepts statements
  * @param replicas the replicas that this node holds
  */
 public record NodeStatus(
-    int nodeId, int nodeCount, boolean serving, int connectionCount, List<Replica> replicas) {
+    int nodeId,
+    int nodeCount,
+    boolean serving,
+    DiskSpace diskSpace,
+    int connectionCount,
+    List<Replica> replicas) {
   private static final Gson GSON =
       new GsonBuilder()
           .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
@@ -29,6 +37,25 @@ public record NodeStatus(
    * @param detail the progress of a recovery in one line, or empty
    */
   public record Replica(int fragment, String role, long epoch, boolean inSync, String detail) {}
+
+  /** What the free space of the node's disk allows. */
+  public enum DiskSpace {
+    @SerializedName("sufficient")
+    SUFFICIENT,
+    /** Bulk writes and spills are refused. */
+    @SerializedName("low")
+    LOW,
+    /** New rows are refused, or the node is about to fail over. */
+    @SerializedName("full")
+    FULL;
+
+    static DiskSpace measureDisk(Disk disk) {
+      if (DiskUse.BULK_WRITE.hasSpace(disk)) {
+        return SUFFICIENT;
+      }
+      return DiskUse.KEYED_WRITE.hasSpace(disk) ? LOW : FULL;
+    }
+  }
 
   public static NodeStatus parseJson(String json) {
     return GSON.fromJson(json, NodeStatus.class);

@@ -72,11 +72,18 @@ final class StatusServer implements AutoCloseable {
   }
 
   private void sendHealth(HttpExchange exchange) throws IOException {
-    if (statusSupplier.get().serving()) {
-      HttpResponses.sendText(exchange, HttpURLConnection.HTTP_OK, "serving");
-    } else {
-      HttpResponses.sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, "not serving");
-    }
+    NodeStatus status = statusSupplier.get();
+    boolean isHealthy = status.serving() && status.diskSpace() != NodeStatus.DiskSpace.FULL;
+    String text =
+        switch (status.diskSpace()) {
+          case SUFFICIENT -> "serving";
+          case LOW -> "serving, but disk space is low";
+          case FULL -> "disk is full";
+        };
+    HttpResponses.sendText(
+        exchange,
+        isHealthy ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
+        status.serving() ? text : "not serving");
   }
 
   private void sendStatus(HttpExchange exchange) throws IOException {

@@ -228,6 +228,11 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public synchronized long getTotalBytes() {
+    return capacityBytes;
+  }
+
+  @Override
   public synchronized long getAvailableBytes() {
     long usedBytes =
         visibleInodes.values().stream().distinct().mapToLong(SimulatedInode::getSize).sum();

@@ -77,6 +77,12 @@ public interface FragmentStore {
    */
   void appendStagedChunk(long stagedId, StagedChunk chunk);
 
+  /**
+   * Finds, in the background, the rows that one statement's staged segments delete, so that no
+   * reader has to after its commit. Fails with 40001 if one of them is not complete.
+   */
+  CompletableFuture<?> resolveDeletions(long tableId, List<Long> stagedIds);
+
   /** Drops a staged segment, complete or not. Does nothing if {@code stagedId} is unknown. */
   void discardStagedSegment(long stagedId);
 

@@ -46,7 +46,8 @@ public interface ReadView extends AutoCloseable {
 
   /**
    * Returns the complete staged segment {@code stagedId} of any transaction, valid while this view
-   * is open, or null if the store had none when the view was created. Does not block.
+   * is open, or null if the store had none when the view was created. The view must be at {@link
+   * FragmentStore#LATEST}. Does not block.
    */
   @Nullable StagedSegment findStagedSegment(long stagedId);
 

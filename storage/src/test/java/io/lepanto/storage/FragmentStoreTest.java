@@ -230,6 +230,18 @@ final class FragmentStoreTest {
   }
 
   @Test
+  void deletesDiscardedSegmentsDespiteOpenQuery() {
+    List<Long> stagedIds = fixture.stageRows(SCHEMA, createRows(0, 10_000, 1, 1000), List.of());
+    fixture.checkpoint();
+    try (ReadView _ = fixture.store.createView(1, null)) {
+      stagedIds.forEach(fixture.store::discardStagedSegment);
+      assertThat(fixture.store.needsCheckpoint()).isTrue();
+      fixture.checkpoint();
+      assertThat(fixture.node.getDisk().listFiles()).containsExactly("store/MANIFEST");
+    }
+  }
+
+  @Test
   void deletesDiscardedSegments() {
     fixture
         .stageRows(SCHEMA, createRows(0, 10, 1, 0), createRows(0, 10, 1, 0))

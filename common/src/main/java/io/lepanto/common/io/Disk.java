@@ -52,6 +52,9 @@ public interface Disk {
   /** Returns the number of bytes that can still be written. */
   long getAvailableBytes();
 
+  /** Returns the size of the file system. */
+  long getTotalBytes();
+
   /** Returns the content of a small file. */
   default byte[] readFile(String path, IoPriority priority) {
     try (DiskFile file = openFile(path)) {

@@ -6,16 +6,22 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** A {@link Disk} in a directory of the local file system, with one limit for reads and writes. */
 public final class LocalDisk implements Disk {
+  /** How long the disk counts as full after a write has found no space. */
+  private static final Duration FULL_PERIOD = Duration.ofSeconds(1);
+
   private final Path root;
   private final RateLimiter rateLimiter;
+  private volatile long fullUntilNanos = System.nanoTime();
 
   /**
    * Opens {@code root}, creating it if necessary.
@@ -36,9 +42,8 @@ public final class LocalDisk implements Disk {
   public DiskFile createFile(String path) {
     // Unlinking first keeps the old content intact for readers that still have it open.
     deletePath(path);
-    return new LocalFile(
+    return openPath(
         root.resolve(path),
-        rateLimiter,
         StandardOpenOption.CREATE_NEW,
         StandardOpenOption.READ,
         StandardOpenOption.WRITE);
@@ -46,8 +51,7 @@ public final class LocalDisk implements Disk {
 
   @Override
   public DiskFile openFile(String path) {
-    return new LocalFile(
-        root.resolve(path), rateLimiter, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    return openPath(root.resolve(path), StandardOpenOption.READ, StandardOpenOption.WRITE);
   }
 
   @Override
@@ -130,7 +134,21 @@ public final class LocalDisk implements Disk {
 
   @Override
   public long getAvailableBytes() {
-    return root.toFile().getUsableSpace();
+    // A quota can refuse writes while the file system reports free space.
+    return System.nanoTime() - fullUntilNanos < 0 ? 0 : root.toFile().getUsableSpace();
+  }
+
+  @Override
+  public long getTotalBytes() {
+    return root.toFile().getTotalSpace();
+  }
+
+  private LocalFile openPath(Path path, OpenOption... options) {
+    return new LocalFile(
+        path,
+        rateLimiter,
+        () -> fullUntilNanos = System.nanoTime() + FULL_PERIOD.toNanos(),
+        options);
   }
 
   private void createDirectoryDurably(Path directory) {
@@ -148,7 +166,7 @@ public final class LocalDisk implements Disk {
   }
 
   private void syncDirectoryAt(Path directory) {
-    try (LocalFile file = new LocalFile(directory, rateLimiter, StandardOpenOption.READ)) {
+    try (LocalFile file = openPath(directory, StandardOpenOption.READ)) {
       file.syncWithMetadata();
     }
   }

@@ -30,12 +30,14 @@ final class LocalFile implements DiskFile {
 
   private final Path path;
   private final RateLimiter rateLimiter;
+  private final Runnable fullListener;
   private final AsynchronousFileChannel channel;
 
   /** Only files that are read by key spend a second descriptor. */
   private volatile @Nullable PageCacheReader cacheReader;
 
-  LocalFile(Path path, RateLimiter rateLimiter, OpenOption... options) {
+  LocalFile(Path path, RateLimiter rateLimiter, Runnable fullListener, OpenOption... options) {
+    this.fullListener = fullListener;
     this.path = path;
     this.rateLimiter = rateLimiter;
     try {
@@ -152,7 +154,11 @@ final class LocalFile implements DiskFile {
     try {
       return completedTransfer.get();
     } catch (ExecutionException failure) {
-      throw LocalDisk.createIoError(operation, path, failure);
+      DatabaseException error = LocalDisk.createIoError(operation, path, failure);
+      if (error.getSqlState() == SqlState.DISK_FULL) {
+        fullListener.run();
+      }
+      throw error;
     } catch (InterruptedException failure) {
       throw new IllegalStateException("a completed transfer blocked: path=" + path, failure);
     }

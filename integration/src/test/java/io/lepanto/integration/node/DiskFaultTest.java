@@ -1,6 +1,7 @@
 package io.lepanto.integration.node;
 
 import static io.lepanto.integration.Conditions.waitUntil;
+import static io.lepanto.integration.Jdbc.assertFails;
 import static io.lepanto.integration.Jdbc.executeSql;
 import static io.lepanto.integration.Jdbc.queryValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -9,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lepanto.cli.cluster.ClusterSettings;
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.cli.cluster.NodeCommandLine;
+import io.lepanto.cli.cluster.NodeFiles;
 import io.lepanto.cli.cluster.TemporaryNodeMain;
 import io.lepanto.client.RetryPolicy;
 import io.lepanto.client.TerminalClient;
@@ -18,9 +20,15 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -49,6 +57,7 @@ class DiskFaultTest {
   private static final int BATCH_ROW_COUNT = 100;
 
   private static final long LARGE_FILE_BYTES = 256 << 10;
+  private static final long SMALL_DISK_BYTES = 256 << 20;
 
   private @TempDir Path directory;
   private LocalCluster cluster;
@@ -74,7 +83,7 @@ class DiskFaultTest {
   @ValueSource(strings = {"full", "stalled"})
   void keepsCommittingDuringADiskFaultAndRecoversAfterIt(String faultName) throws Exception {
     cluster.killNodes(FAULTY_NODE_ID);
-    Process process = launchFaultyNode();
+    Process process = launchFaultyNode(FAULTY_NODE_ID);
     cluster.awaitInSync(TIMEOUT);
 
     Path faultFile = Files.createFile(directory.resolve(faultName));
@@ -95,6 +104,41 @@ class DiskFaultTest {
   }
 
   @Test
+  void failsOnlyTheStatementsThatWouldFillSmallDisks() throws Exception {
+    cluster.killNodes(0, 1, 2);
+    setCapacity(SMALL_DISK_BYTES);
+    for (int nodeId = 0; nodeId < cluster.getNodeCount(); nodeId++) {
+      launchFaultyNode(nodeId);
+    }
+    cluster.awaitInSync(TIMEOUT);
+    String rows =
+        "SELECT n, repeat(md5(n::text), 64) AS body FROM generate_series(1000, 1000000) AS n";
+    try (Connection connection = cluster.openConnection(0)) {
+      assertFails("53100", () -> runStatement("INSERT INTO notes " + rows));
+      insertRows(0);
+      waitUntil(() -> assertThat(NodeFiles.sumDataFileBytes(cluster)).isLessThan(1 << 20));
+      assertFails(
+          "53100",
+          () ->
+              runStatement(
+                  "SELECT max(r) FROM (SELECT rank() OVER (ORDER BY body) AS r FROM (%s) s) t"
+                      .formatted(rows)));
+      waitUntil(() -> assertThat(fetchHealth()).isEqualTo("200 serving"));
+
+      setCapacity(1 << 20);
+      waitUntil(
+          () ->
+              assertFails(
+                  "53100",
+                  () -> executeSql(connection, "UPDATE notes SET body = '' WHERE id = 1")));
+      assertThat(fetchHealth()).isEqualTo("503 disk is full");
+      runStatement("DELETE FROM notes WHERE id > 0");
+      assertThat(queryValue(connection, "SELECT count(*) FROM notes")).isEqualTo("1");
+      runStatement("DROP TABLE IF EXISTS notes");
+    }
+  }
+
+  @Test
   void resumesARebuildAfterARestart() throws Exception {
     // Once the log has lost its first files, an empty node cannot catch up from it.
     List<Path> firstLogFiles =
@@ -108,7 +152,7 @@ class DiskFaultTest {
     Files.createDirectories(cluster.getDataDirectory(FAULTY_NODE_ID));
 
     Files.createFile(directory.resolve("rebuild-paused"));
-    launchFaultyNode();
+    launchFaultyNode(FAULTY_NODE_ID);
     Path download = cluster.getDataDirectory(FAULTY_NODE_ID).resolve("fragment-0/state-1");
     waitUntil(
         () ->
@@ -122,6 +166,22 @@ class DiskFaultTest {
     assertThat(Files.readString(cluster.getLogFile(FAULTY_NODE_ID)))
         .containsPattern("Rebuilding fragment 0 .* copiedBytes=[1-9]\\d{5}");
     assertRowsSurviveErasure(0, rowCount);
+  }
+
+  private void setCapacity(long byteCount) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(directory.resolve("small").toFile(), "rw")) {
+      file.setLength(byteCount);
+    }
+  }
+
+  private String fetchHealth() throws IOException, InterruptedException {
+    URI address = URI.create("http://127.0.0.1:%d/health".formatted(cluster.getHttpPort(0)));
+    try (HttpClient client = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
+      HttpResponse<String> response =
+          client.send(
+              HttpRequest.newBuilder(address).build(), HttpResponse.BodyHandlers.ofString());
+      return response.statusCode() + " " + response.body().strip();
+    }
   }
 
   private void compileLibrary() throws IOException, InterruptedException {
@@ -143,8 +203,8 @@ class DiskFaultTest {
   }
 
   /** Starts the node as the cluster would, which finds it again through its pid file. */
-  private Process launchFaultyNode() throws IOException {
-    Path logFile = cluster.getLogFile(FAULTY_NODE_ID);
+  private Process launchFaultyNode(int nodeId) throws IOException {
+    Path logFile = cluster.getLogFile(nodeId);
     Path configurationFile = logFile.resolveSibling("node.properties");
     ProcessBuilder builder =
         new ProcessBuilder(

@@ -29,6 +29,7 @@ public final class SpillFile implements AutoCloseable {
 
   /** Appends {@code bytes[0, length)}. */
   public Block appendBlock(byte[] bytes, int length) {
+    space.checkSpace(length);
     long position = sizeBytes.getAndAdd(length);
     file.write(position, ByteBuffer.wrap(bytes, 0, length), IoPriority.QUERY);
     space.addSpilledBytes(length);

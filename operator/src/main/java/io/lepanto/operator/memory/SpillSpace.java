@@ -4,6 +4,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.Disk;
 import io.lepanto.common.io.DiskFile;
+import io.lepanto.common.io.DiskUse;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -65,5 +66,10 @@ public final class SpillSpace implements AutoCloseable {
       handle.close();
       disk.deletePath(path);
     }
+  }
+
+  /** Fails with 53100 unless {@code byteCount} more bytes leave the disk's reserve free. */
+  void checkSpace(int byteCount) {
+    DiskUse.SPILL.checkSpace(disk, byteCount);
   }
 }

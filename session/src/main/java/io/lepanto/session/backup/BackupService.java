@@ -100,7 +100,8 @@ public final class BackupService {
     }
     TransactionHandle handle = Futures.awaitResult(caller.getTransaction().getHandle());
     try (ReadView view = fragments.openReadView(handle, fragmentId)) {
-      DataFileSummary summary = new TableExporter(table).exportRows(view, sliceMask, file);
+      DataFileSummary summary =
+          new TableExporter(table, file, environment.disk()).exportRows(view, sliceMask);
       return createRow(summary.rowCount(), summary.byteCount(), summary.checksum());
     }
   }

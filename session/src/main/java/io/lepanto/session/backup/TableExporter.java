@@ -1,6 +1,10 @@
 package io.lepanto.session.backup;
 
 import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.Disk;
+import io.lepanto.common.io.DiskUse;
 import io.lepanto.common.io.FileModes;
 import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.table.ScanConstraint;
@@ -20,6 +24,7 @@ import io.lepanto.storage.ScanCursor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.ZoneOffset;
@@ -36,6 +41,8 @@ final class TableExporter {
   private static final int SYNC_INTERVAL_BYTES = 2 << 20;
 
   private final TableDescriptor table;
+  private final Path file;
+  private final Disk nodeDisk;
   private final int[] columnIndexes;
   private final RowEncoder encoder;
   private final RowBatch batch;
@@ -46,7 +53,9 @@ final class TableExporter {
   private long byteCount;
   private long syncedByteCount;
 
-  TableExporter(TableDescriptor table) {
+  TableExporter(TableDescriptor table, Path file, Disk nodeDisk) {
+    this.file = file;
+    this.nodeDisk = nodeDisk;
     this.table = table;
     columnIndexes =
         IntStream.range(0, table.columns().size())
@@ -69,8 +78,8 @@ final class TableExporter {
     return (Statement.Copy) Parser.parseStatements(sql).getFirst();
   }
 
-  /** Creates {@code file}, makes it durable, and reads it back. */
-  DataFileSummary exportRows(ReadView view, int sliceMask, Path file) {
+  /** Creates the file, makes it durable, and reads it back. */
+  DataFileSummary exportRows(ReadView view, int sliceMask) {
     try (FileChannel channel =
         FileModes.openChannel(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
       encoder.encodeHeader(buffer);
@@ -128,7 +137,21 @@ final class TableExporter {
     buffer.truncate(0);
     if (byteCount - syncedByteCount >= SYNC_INTERVAL_BYTES) {
       channel.force(false);
+      checkSpace();
       syncedByteCount = byteCount;
+    }
+  }
+
+  /** Fails with 53100, and deletes the file, if it may be taking the reserve of the node's disk. */
+  private void checkSpace() throws IOException {
+    long availableBytes = file.toFile().getUsableSpace();
+    long reservedBytes = DiskUse.BULK_WRITE.getReservedBytes(nodeDisk);
+    if (availableBytes < reservedBytes && !DiskUse.BULK_WRITE.hasSpace(nodeDisk)) {
+      Files.delete(file);
+      throw new DatabaseException(
+          SqlState.DISK_FULL,
+          "not enough disk space for backup file %s: availableBytes=%d, reservedBytes=%d"
+              .formatted(file, availableBytes, reservedBytes));
     }
   }
 }

@@ -11,6 +11,7 @@ import io.lepanto.storage.file.DataFileWriter;
 import io.lepanto.storage.file.FileDescription;
 import io.lepanto.storage.file.StoreDirectory;
 import io.lepanto.storage.read.StoreState;
+import io.lepanto.storage.segment.Segment;
 import io.lepanto.storage.table.DeleteResolver;
 import io.lepanto.storage.table.DeleteVector;
 import io.lepanto.storage.table.Memtable;
@@ -90,6 +91,7 @@ final class CheckpointWriter {
   long writeStep() {
     try {
       if (!isResolved) {
+        state.stagedSegments().values().forEach(Segment::persistUncommitted);
         resolveTombstones();
       }
       if (!unflushedRuns.isEmpty()) {

@@ -26,6 +26,9 @@ final class Checkpointer {
 
   private static final long MIN_RECLAIMED_BYTES = 128 << 10;
 
+  /** A rolled-back statement of this size gets a checkpoint at once. */
+  private static final long MIN_URGENT_DISCARDED_BYTES = 4 << 20;
+
   private final StoreContents contents;
   private final StoreFiles files;
   private final NodeEnvironment environment;
@@ -54,10 +57,14 @@ final class Checkpointer {
     return isRunning;
   }
 
-  /** Returns whether a checkpoint is due to return the space of deleted rows or tables. */
+  /**
+   * Returns whether a checkpoint is due to return the space of deleted rows, dropped tables or
+   * discarded segments.
+   */
   boolean isReclaimDue() {
-    return contents.getDeletedBytes() >= MIN_RECLAIMED_BYTES
-        && environment.clock().getNanos() - lastStartNanos >= RECLAIM_INTERVAL_NANOS;
+    return contents.getDiscardedBytes() >= MIN_URGENT_DISCARDED_BYTES
+        || (contents.getDeletedBytes() + contents.getDiscardedBytes() >= MIN_RECLAIMED_BYTES
+            && environment.clock().getNanos() - lastStartNanos >= RECLAIM_INTERVAL_NANOS);
   }
 
   CompletableFuture<StoreCheckpoint> createCheckpoint(long logIndex, byte[] attachment) {
@@ -88,6 +95,7 @@ final class Checkpointer {
     private final CompletableFuture<StoreCheckpoint> result = new CompletableFuture<>();
     private final long reclaimedBytes = contents.getReclaimableBytes();
     private final long deletedBytes = contents.getDeletedBytes();
+    private final long discardedBytes = contents.getDiscardedBytes();
     private final long lease = files.acquireLease();
 
     PacedCheckpoint(CheckpointWriter writer, double bytesPerNano) {
@@ -124,6 +132,7 @@ final class Checkpointer {
       isRunning = false;
       contents.addReclaimableBytes(-reclaimedBytes);
       contents.addDeletedBytes(-deletedBytes);
+      contents.addDiscardedBytes(-discardedBytes);
       StoreCheckpoint checkpoint = installResult(written);
       files.releaseLease(lease);
       result.complete(checkpoint);

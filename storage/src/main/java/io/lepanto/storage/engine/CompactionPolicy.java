@@ -42,13 +42,18 @@ final class CompactionPolicy {
 
   private CompactionPolicy() {}
 
-  /** Returns the inputs of the next compaction, or none. */
-  static List<SegmentRun> selectInputs(
-      List<SegmentRun> runs, long horizon, Set<DataFile> sparseFiles) {
+  /** Returns the segments of which no reader sees any row. Dropping them needs no disk space. */
+  static List<SegmentRun> selectDeadRuns(List<SegmentRun> runs, long horizon) {
+    return runs.stream().filter(run -> isDead(run, run.getDeleteVector(), horizon)).toList();
+  }
+
+  /** Returns the inputs of the next merge, or none. */
+  static List<SegmentRun> selectMergeInputs(List<SegmentRun> runs) {
 
     NavigableMap<Integer, List<SegmentRun>> tiers = new TreeMap<>();
     for (SegmentRun run : runs) {
-      if (run.getVersionCount() < LARGE_ROW_COUNT) {
+      if (run.getVersionCount() < LARGE_ROW_COUNT
+          && !isDead(run, run.getDeleteVector(), GroupDeletes.NEVER)) {
         tiers.computeIfAbsent(computeTier(run), _ -> new ArrayList<>()).add(run);
       }
     }
@@ -73,13 +78,15 @@ final class CompactionPolicy {
       }
     }
 
+    return List.of();
+  }
+
+  /** Returns a segment whose rewrite would free enough space, or none. */
+  static List<SegmentRun> selectPurgeInput(
+      List<SegmentRun> runs, long horizon, Set<DataFile> sparseFiles) {
     for (SegmentRun run : runs) {
       long deadCount = run.getDeleteVector().countDeletedRows(horizon);
-      if (deadCount == run.getVersionCount()) {
-        return runs.stream()
-            .filter(other -> isDead(other, other.getDeleteVector(), horizon))
-            .toList();
-      } else if (deadCount >= DEAD_SHARE * run.getVersionCount()
+      if (deadCount >= DEAD_SHARE * run.getVersionCount()
           || (deadCount > 0 && isWorthPurgingBulkDeletions(run, horizon))
           || (!sparseFiles.isEmpty() && isWorthCopyingValues(run.getSegment(), sparseFiles))) {
         return List.of(run);
@@ -102,7 +109,8 @@ final class CompactionPolicy {
 
   /** Returns whether no reader sees any row of {@code run}, so that it is dropped unread. */
   static boolean isDead(Run run, DeleteVector deletes, long horizon) {
-    return deletes.countDeletedRows(horizon) == run.getVersionCount();
+    return !deletes.groups().getFirst().isEmpty()
+        && deletes.countDeletedRows(horizon) == run.getVersionCount();
   }
 
   /**

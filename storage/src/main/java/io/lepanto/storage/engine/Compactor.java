@@ -1,9 +1,12 @@
 package io.lepanto.storage.engine;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.DiskUse;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.storage.file.BlockAccess;
 import io.lepanto.storage.file.DataFile;
+import io.lepanto.storage.file.DataFileWriter;
 import io.lepanto.storage.read.StoreState;
 import io.lepanto.storage.table.DeleteResolver;
 import io.lepanto.storage.table.GroupDeletes;
@@ -13,8 +16,10 @@ import io.lepanto.storage.table.SegmentRun;
 import io.lepanto.storage.table.TableState;
 import io.lepanto.storage.table.Tombstones;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +37,9 @@ final class Compactor {
   private final double pauseRatio;
   private @Nullable Compaction current;
   private boolean isWaitingToRetry;
+
+  /** The kinds of compaction that have recently found no disk space. The others continue. */
+  private final Set<DiskUse> suspendedUses = EnumSet.noneOf(DiskUse.class);
 
   /** The segments for which {@link #sparseFiles} holds. They have thousands of value files. */
   private List<SegmentRun> examinedRuns = List.of();
@@ -68,13 +76,29 @@ final class Compactor {
       examinedRuns = runs;
       sparseFiles = CompactionPolicy.findSparseValueFiles(runs);
     }
-    for (TableState table : tables) {
-      List<SegmentRun> inputs =
-          CompactionPolicy.selectInputs(table.getSegmentRuns(), state.horizon(), sparseFiles);
+    startFirst(
+        tables,
+        DiskUse.PURGE,
+        segments -> CompactionPolicy.selectDeadRuns(segments, state.horizon()));
+    if (!suspendedUses.contains(DiskUse.MERGE)) {
+      startFirst(tables, DiskUse.MERGE, CompactionPolicy::selectMergeInputs);
+    }
+    if (!suspendedUses.contains(DiskUse.PURGE)) {
+      startFirst(
+          tables,
+          DiskUse.PURGE,
+          segments -> CompactionPolicy.selectPurgeInput(segments, state.horizon(), sparseFiles));
+    }
+  }
+
+  /** Compacts the first inputs that {@code policy} selects, unless a compaction is running. */
+  private void startFirst(
+      List<TableState> tables, DiskUse use, UnaryOperator<List<SegmentRun>> policy) {
+    for (int index = 0; current == null && index < tables.size(); index++) {
+      List<SegmentRun> inputs = policy.apply(tables.get(index).getSegmentRuns());
       if (!inputs.isEmpty()) {
-        current = new Compaction(table, inputs, state.horizon(), sparseFiles);
+        current = new Compaction(tables.get(index), inputs, use, sparseFiles);
         current.runStep();
-        return;
       }
     }
   }
@@ -82,7 +106,8 @@ final class Compactor {
   private final class Compaction {
     private final TableState table;
     private final List<SegmentRun> inputs;
-    private final long horizon;
+    private final DiskUse use;
+    private final long horizon = contents.getState().horizon();
     private final Set<DataFile> sparseFiles;
     private final long lease = files.acquireLease();
 
@@ -91,10 +116,10 @@ final class Compactor {
     private @Nullable SegmentRun output;
     private long stepNanos;
 
-    Compaction(TableState table, List<SegmentRun> inputs, long horizon, Set<DataFile> sparseFiles) {
+    Compaction(TableState table, List<SegmentRun> inputs, DiskUse use, Set<DataFile> sparseFiles) {
       this.table = table;
       this.inputs = inputs;
-      this.horizon = horizon;
+      this.use = use;
       this.sparseFiles = sparseFiles;
     }
 
@@ -117,6 +142,7 @@ final class Compactor {
       }
       try {
         if (merger.mergeRows(STEP_ROW_COUNT)) {
+          use.checkSpace(environment.disk(), DataFileWriter.SYNC_BYTES);
           stepNanos = environment.clock().getNanos() - startNanos;
           return true;
         }
@@ -174,13 +200,15 @@ final class Compactor {
     private void retryLater(DatabaseException failure) {
       files.reportFailure(failure);
       finish();
-      isWaitingToRetry = true;
+      isWaitingToRetry = failure.getSqlState() != SqlState.DISK_FULL || !suspendedUses.add(use);
+      startIfDue();
       environment
           .eventLoop()
           .schedule(
               RETRY_DELAY,
               () -> {
                 isWaitingToRetry = false;
+                suspendedUses.remove(use);
                 startIfDue();
               });
     }

@@ -1,5 +1,7 @@
 package io.lepanto.storage.engine;
 
+import io.lepanto.common.io.Disk;
+import io.lepanto.common.io.DiskUse;
 import io.lepanto.storage.file.DataFile;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -15,9 +17,14 @@ final class FileDeleter {
 
   private final StoreFiles files;
   private final ArrayDeque<DataFile> pendingFiles = new ArrayDeque<>();
+  private final boolean isPaced;
   private boolean isRunning;
 
-  FileDeleter(StoreFiles files) {
+  private record StepResult(boolean isDeleted, boolean needsPause) {}
+
+  /** If {@code isPaced}, it pauses after each step unless disk space is low. */
+  FileDeleter(StoreFiles files, boolean isPaced) {
+    this.isPaced = isPaced;
     this.files = files;
   }
 
@@ -52,16 +59,23 @@ final class FileDeleter {
     Duration pause = Duration.ofNanos((size - newSize) * NANOS_PER_BYTE);
     Runnable nextStep = () -> shortenFile(file, newSize);
     files.runTask(
-        () -> file.shortenOrDelete(newSize),
-        isDeleted ->
+        () -> new StepResult(file.shortenOrDelete(newSize), isPaced && !isSpaceLow()),
+        step ->
             files
                 .getDirectory()
                 .environment()
                 .eventLoop()
-                .schedule(pause, isDeleted ? this::deleteNextFile : nextStep),
+                .schedule(
+                    step.needsPause() ? pause : Duration.ZERO,
+                    step.isDeleted() ? this::deleteNextFile : nextStep),
         failure -> {
           files.reportFailure(failure);
           deleteNextFile();
         });
+  }
+
+  private boolean isSpaceLow() {
+    Disk disk = files.getDirectory().getDisk();
+    return disk.getAvailableBytes() < 2 * DiskUse.BULK_WRITE.getReservedBytes(disk);
   }
 }

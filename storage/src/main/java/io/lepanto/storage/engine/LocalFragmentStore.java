@@ -21,6 +21,8 @@ import io.lepanto.storage.read.PointReader;
 import io.lepanto.storage.read.StoreState;
 import io.lepanto.storage.read.StoreView;
 import io.lepanto.storage.table.GroupDeletes;
+import io.lepanto.storage.table.Run;
+import io.lepanto.storage.table.StagedStatement;
 import io.lepanto.storage.table.TableState;
 import java.time.Duration;
 import java.util.List;
@@ -137,7 +139,10 @@ final class LocalFragmentStore implements FragmentStore {
     state.checkReadable(timestamp);
     WriteSet writes = ownWrites == null ? new WriteSet() : ownWrites.copy();
     state.registerStatements(writes);
-    long lease = files.acquireLease();
+    long lease =
+        timestamp == LATEST || !writes.getStagedIds().isEmpty()
+            ? files.acquireLease()
+            : files.acquireLeaseOnTables();
     EventLoop eventLoop = files.getDirectory().environment().eventLoop();
     return new StoreView(
         state,
@@ -185,6 +190,23 @@ final class LocalFragmentStore implements FragmentStore {
   public void appendStagedChunk(long stagedId, StagedChunk chunk) {
     checkOpen();
     contents.appendStagedChunk(stagedId, chunk);
+  }
+
+  @Override
+  public CompletableFuture<?> resolveDeletions(long tableId, List<Long> stagedIds) {
+    checkOpen();
+    StoreState state = contents.getState();
+    List<Run> runs = List.copyOf(state.getTable(tableId, LATEST, null).getSegmentRuns());
+    StagedStatement statement = state.getStatement(stagedIds);
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    files.runTask(
+        () -> {
+          statement.rememberMatches(runs);
+          return true;
+        },
+        result::complete,
+        result::completeExceptionally);
+    return result;
   }
 
   @Override

@@ -48,6 +48,7 @@ final class StoreContents {
   private long maxMemtableCount;
   private long reclaimableBytes;
   private long deletedBytes;
+  private long discardedBytes;
 
   StoreContents(StoreFiles files) {
     this.files = files;
@@ -112,6 +113,15 @@ final class StoreContents {
 
   void addDeletedBytes(long byteCount) {
     deletedBytes += byteCount;
+  }
+
+  /** Returns the bytes of the staged segments discarded since the start of the last checkpoint. */
+  long getDiscardedBytes() {
+    return discardedBytes;
+  }
+
+  void addDiscardedBytes(long byteCount) {
+    discardedBytes += byteCount;
   }
 
   void setHorizon(long horizon) {
@@ -223,14 +233,16 @@ final class StoreContents {
     files.addFile(file);
     unwrittenFiles.add(file);
     updateStagedSegments(segments -> segments.put(stagedId, segment));
-    files.runWriteTask(file::persist); // If this fails, the next checkpoint tries again.
+    files.runWriteTask(
+        segment::persistUncommitted); // If this fails, the next checkpoint tries again.
   }
 
   void discardStagedSegment(long stagedId) {
     partialSegments.remove(stagedId);
     Segment segment = state.stagedSegments().get(stagedId);
     if (segment != null) {
-      reclaimableBytes += segment.getFile().getSize();
+      discardedBytes += segment.getFile().getSize();
+      files.markDiscarded(segment.getFile());
       updateStagedSegments(segments -> segments.remove(stagedId));
     }
   }

@@ -7,14 +7,18 @@ import io.lepanto.storage.file.DataFile;
 import io.lepanto.storage.file.StoreDirectory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +29,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A file is retired once neither the durable manifest nor the current state refers to it. Every
  * view, pinned checkpoint and background task holds a lease, and a retired file is deleted when all
- * leases that began before its retirement have ended.
+ * leases that began before its retirement have ended. A discarded staged segment does not wait for
+ * the views that read no staged segments, so a long query does not keep a failed statement's space.
  */
 final class StoreFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreFiles.class);
@@ -33,8 +38,15 @@ final class StoreFiles {
   private final StoreDirectory directory;
   private final NavigableMap<Long, DataFile> liveFiles = new TreeMap<>();
   private final ArrayDeque<RetiredFile> retiredFiles = new ArrayDeque<>();
+  private final ArrayDeque<RetiredFile> retiredDiscardedFiles = new ArrayDeque<>();
+  private final Set<Long> discardedFileIds = new HashSet<>();
   private final TreeSet<Long> openLeases = new TreeSet<>();
-  private final FileDeleter deleter = new FileDeleter(this);
+
+  /** The open leases whose holders may read staged segments. */
+  private final TreeSet<Long> stagedLeases = new TreeSet<>();
+
+  private final FileDeleter deleter = new FileDeleter(this, true);
+  private final FileDeleter discardDeleter = new FileDeleter(this, false);
   private long nextLease;
   private int runningTaskCount;
   private @Nullable CompletableFuture<Void> closed;
@@ -63,7 +75,7 @@ final class StoreFiles {
 
   long getTotalBytes() {
     return liveFiles.values().stream().mapToLong(DataFile::getSize).sum()
-        + retiredFiles.stream().mapToLong(retired -> retired.file().getSize()).sum();
+        + streamRetiredFiles().mapToLong(DataFile::getSize).sum();
   }
 
   /** Retires every file whose id is not in {@code referencedIds}. */
@@ -71,19 +83,32 @@ final class StoreFiles {
     for (DataFile file : getLiveFiles()) {
       if (!referencedIds.contains(file.getFileId())) {
         liveFiles.remove(file.getFileId());
-        retiredFiles.add(new RetiredFile(file, nextLease));
+        (discardedFileIds.remove(file.getFileId()) ? retiredDiscardedFiles : retiredFiles)
+            .add(new RetiredFile(file, nextLease));
       }
     }
     releaseUnusedFiles();
   }
 
+  /** Records that a staged segment's file will never belong to a table. */
+  void markDiscarded(DataFile file) {
+    discardedFileIds.add(file.getFileId());
+  }
+
   long acquireLease() {
+    stagedLeases.add(nextLease);
+    return acquireLeaseOnTables();
+  }
+
+  /** Acquires a lease that does not keep discarded segments. */
+  long acquireLeaseOnTables() {
     openLeases.add(nextLease);
     return nextLease++;
   }
 
   void releaseLease(long lease) {
     openLeases.remove(lease);
+    stagedLeases.remove(lease);
     releaseUnusedFiles();
   }
 
@@ -150,7 +175,7 @@ final class StoreFiles {
     if (closed == null) {
       closed = new CompletableFuture<>();
       liveFiles.values().forEach(DataFile::markStoreClosed);
-      retiredFiles.forEach(retired -> retired.file().markStoreClosed());
+      streamRetiredFiles().forEach(DataFile::markStoreClosed);
     }
     CompletableFuture<Void> result = closed;
     releaseUnusedFiles();
@@ -163,16 +188,30 @@ final class StoreFiles {
     releaseLease(lease);
   }
 
-  private void releaseUnusedFiles() {
+  private Stream<DataFile> streamRetiredFiles() {
+    return Stream.concat(retiredFiles.stream(), retiredDiscardedFiles.stream())
+        .map(RetiredFile::file);
+  }
+
+  private List<DataFile> takeUnusedFiles(Deque<RetiredFile> retired, SortedSet<Long> leases) {
     List<DataFile> unused = new ArrayList<>();
-    long oldestLease = openLeases.isEmpty() ? nextLease : openLeases.first();
-    while (!retiredFiles.isEmpty() && retiredFiles.getFirst().firstLaterLease() <= oldestLease) {
-      unused.add(retiredFiles.removeFirst().file());
+    long oldestLease = leases.isEmpty() ? nextLease : leases.first();
+    while (!retired.isEmpty() && retired.getFirst().firstLaterLease() <= oldestLease) {
+      unused.add(retired.removeFirst().file());
     }
+    return unused;
+  }
+
+  private void releaseUnusedFiles() {
+    List<DataFile> unused = takeUnusedFiles(retiredFiles, openLeases);
+    List<DataFile> discarded = takeUnusedFiles(retiredDiscardedFiles, stagedLeases);
     if (closed == null) {
       deleter.deleteFiles(unused);
+      discardDeleter.deleteFiles(discarded);
       return;
     }
+    unused.addAll(discarded);
+    unused.addAll(discardDeleter.takePendingFiles());
     unused.addAll(deleter.takePendingFiles());
     if (openLeases.isEmpty()) {
       unused.addAll(liveFiles.values());

@@ -4,6 +4,7 @@ import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.Clock;
+import io.lepanto.common.io.Disk;
 import io.lepanto.common.io.DiskFile;
 import io.lepanto.common.io.IoPriority;
 import io.lepanto.storage.wal.SharedLogFile;
@@ -97,6 +98,10 @@ public final class DataFile {
 
   public String getPath() {
     return path;
+  }
+
+  public Disk getDisk() {
+    return directory.getDisk();
   }
 
   public BlockCache getBlockCache() {

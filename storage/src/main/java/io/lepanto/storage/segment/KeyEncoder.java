@@ -170,6 +170,20 @@ public final class KeyEncoder {
     return Arrays.compareUnsigned(keys.getData(), start, end, key.getBytes(), 0, key.getLength());
   }
 
+  /** Compares two keys of one slice. The eight bytes after the slice mostly decide. */
+  static int compareWithinSlice(BytesVector keys, int index, BytesVector others, int otherIndex) {
+    int length = keys.getLengths()[index];
+    int otherLength = others.getLengths()[otherIndex];
+    if (Math.min(length, otherLength) > Long.BYTES) {
+      long word = LittleEndian.getLong(keys.getData(), keys.getStarts()[index] + 1);
+      long otherWord = LittleEndian.getLong(others.getData(), others.getStarts()[otherIndex] + 1);
+      if (word != otherWord || Math.max(length, otherLength) == 1 + Long.BYTES) {
+        return Long.compareUnsigned(Long.reverseBytes(word), Long.reverseBytes(otherWord));
+      }
+    }
+    return keys.compareValues(index, others, otherIndex);
+  }
+
   public static ByteString copyKey(BytesVector keys, int index) {
     return ByteString.copyOf(keys.getData(), keys.getStarts()[index], keys.getLengths()[index]);
   }

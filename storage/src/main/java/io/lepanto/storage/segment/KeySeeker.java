@@ -156,7 +156,7 @@ public final class KeySeeker {
     reader.readKeys(segment, groupIndex, groupKeys);
     int rowCount = groupKeys.getSize();
     for (int keyIndex = from, row = 0; keyIndex < to && row < rowCount; ) {
-      int order = groupKeys.compareValues(row, keys, keyIndex);
+      int order = KeyEncoder.compareWithinSlice(groupKeys, row, keys, keyIndex);
       if (order == 0) {
         visitor.visitMatch(keyIndex, groupIndex, row);
       }

@@ -2,6 +2,7 @@ package io.lepanto.storage.segment;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lepanto.common.io.DiskUse;
 import io.lepanto.common.io.IoPriority;
 import io.lepanto.common.table.Partitioning;
 import io.lepanto.common.table.TableSchema;
@@ -90,6 +91,14 @@ public final class Segment implements ValueFileResolver {
 
   public DataFile getFile() {
     return file;
+  }
+
+  /** Persists a staged segment. If it has new rows and disk space is low, it fails with 53100. */
+  public void persistUncommitted() {
+    if (file.isInMemory() && !footer.isDeletion()) {
+      DiskUse.UNCOMMITTED_SEGMENT.checkSpace(file.getDisk(), file.getSize());
+    }
+    file.persist();
   }
 
   public SegmentFooter getFooter() {

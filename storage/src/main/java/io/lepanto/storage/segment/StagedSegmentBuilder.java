@@ -50,6 +50,11 @@ public final class StagedSegmentBuilder {
     return inserts.getSizeInBytes() + deletedKeys.getSizeInBytes();
   }
 
+  /** Returns whether it has buffered any row to insert. */
+  public boolean hasInserts() {
+    return inserts.getSizeInBytes() > 0;
+  }
+
   /** Returns up to two encoded segments, for {@link StagedChunk#splitSegment}, and resets this. */
   public List<byte[]> buildSegments() {
     List<byte[]> segments = new ArrayList<>();

@@ -25,6 +25,11 @@ public final class StagedStatement {
     deletedKeyCount = deletions.stream().mapToLong(Segment::getRowCount).sum();
   }
 
+  /** Searches the segments among {@code runs} ahead of any reader. Blocks. */
+  public void rememberMatches(List<Run> runs) {
+    matchRuns(runs, BlockAccess.BACKGROUND);
+  }
+
   List<Segment> getDeletions() {
     return deletions;
   }

@@ -99,6 +99,11 @@ public final class PrimaryRouter {
     return Objects.requireNonNull(placement).createUnavailableError(fragmentId);
   }
 
+  /** Returns the latest known backup of {@code fragmentId}. */
+  public int getBackupNodeId(int fragmentId) {
+    return Objects.requireNonNull(placement).fragments().get(fragmentId).backupNodeId();
+  }
+
   private void onPlacementChange(Placement newPlacement) {
     placement = newPlacement;
 

@@ -36,6 +36,7 @@ final class BulkWriteService {
   private static final Duration MAX_CHUNK_PAUSE = Duration.ofMillis(50);
   private static final int ROWS_PER_STEP = 32;
   private static final int MAX_SHARE_DIVISOR = 32;
+  private static final Duration SPACE_CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration BACK_PRESSURE_DELAY = Duration.ofMillis(5);
 
   /** A segment on its way into the log. */
@@ -60,6 +61,10 @@ final class BulkWriteService {
   private final Set<Participant> writers = new LinkedHashSet<>();
   private volatile int writerCount;
   private int inFlightChunkCount;
+
+  /** The size of the segments with new rows that are being checked or uploaded. */
+  private long newRowBytes;
+
   private boolean isRetryScheduled;
 
   BulkWriteService(Term term, ParticipantTable participants, SnapshotReader snapshots) {
@@ -133,13 +138,46 @@ final class BulkWriteService {
     return translateStepDown(result);
   }
 
+  /** Like {@link #stageSegment}, but aborts with 53100 if either disk has too little space. */
+  CompletableFuture<Long> stageNewRows(TransactionId id, List<StagedChunk> chunks) {
+    Upload upload = new Upload(participants.getOpenParticipant(id), chunks);
+    int byteCount = chunks.getFirst().totalBytes();
+    newRowBytes += byteCount;
+    upload.result.whenComplete((_, _) -> newRowBytes -= byteCount);
+    checkSpace(upload, () -> enqueueUpload(upload));
+    return translateStepDown(upload.result);
+  }
+
+  /** Repeats until the upload ends, since a segment that finds no space blocks those behind it. */
+  private void checkSpace(Upload upload, Runnable next) {
+    if (!upload.result.isDone()) {
+      participants.continueAfter(
+          upload.participant,
+          term.space().checkBulkWrite(newRowBytes),
+          _ -> {
+            next.run();
+            term.getScheduler().schedule(SPACE_CHECK_INTERVAL, () -> checkSpace(upload, () -> {}));
+          });
+    }
+  }
+
+  CompletableFuture<Boolean> sendDeletionHint(long tableId, List<Long> stagedIds) {
+    term.log().announceCommitIndex();
+    return new DeletionHint(term.getFragmentId(), tableId, List.copyOf(stagedIds))
+        .sendToBackup(term.node());
+  }
+
   /** Logs the chunks of a segment, and yields its staged id once both disks have them. */
   CompletableFuture<Long> stageSegment(TransactionId id, List<StagedChunk> chunks) {
     Upload upload = new Upload(participants.getOpenParticipant(id), chunks);
+    enqueueUpload(upload);
+    return translateStepDown(upload.result);
+  }
+
+  private void enqueueUpload(Upload upload) {
     uploads.add(upload);
     countWriters();
     appendChunks();
-    return translateStepDown(upload.result);
   }
 
   /**

@@ -33,6 +33,7 @@ record Primary(
     BarrierService barriers = new BarrierService(term, commits);
     commits.recoverTransactions();
     supervisor.ensureRunning();
+    term.space().sampleDisks();
     return new Primary(
         term,
         participants,

@@ -55,6 +55,13 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
 
   /** Starts to answer requests. */
   public void start() {
+    DeletionHint.registerHandler(node, replicas::get);
+    SpaceGuard.registerHandler(
+        node,
+        () ->
+            replicas.values().stream()
+                .mapToLong(replica -> replica.getStore().getMetrics().unflushedBytes())
+                .sum());
     registerHandler(Messages.EXECUTE, Primary::executeRequest);
     registerHandler(Messages.READ, Primary::executeRead);
     registerHandler(Messages.CONFIRM_LOCKS, Primary::confirmLocks);

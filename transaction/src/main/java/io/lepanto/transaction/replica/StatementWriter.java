@@ -9,9 +9,11 @@ import io.lepanto.transaction.BulkWriter;
 import io.lepanto.transaction.TransactionHandle;
 import io.lepanto.transaction.protocol.Futures;
 import io.lepanto.transaction.protocol.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
@@ -41,6 +43,7 @@ final class StatementWriter implements BulkWriter {
   private final List<RowBatch> bufferedDeletes = new ArrayList<>();
   private final List<Long> stagedIds = new CopyOnWriteArrayList<>();
   private long rowCount;
+  private long deletedKeyCount;
   private long byteCount;
 
   /** Null while the statement is small. */
@@ -73,8 +76,7 @@ final class StatementWriter implements BulkWriter {
   public synchronized @Nullable List<Object> finishStatement() {
     if (builder != null) {
       stageSegments(builder);
-      return awaitOnLoop(() -> service.writeSegments(handle, schema.tableId(), stagedIds))
-          .orElse(null);
+      return writeSegments().orElse(null);
     }
     List<List<Object>> deletedKeys = new ArrayList<>();
     for (List<@Nullable Object> key : listRows(bufferedDeletes)) {
@@ -85,8 +87,26 @@ final class StatementWriter implements BulkWriter {
         .orElse(null);
   }
 
+  private Optional<List<Object>> writeSegments() {
+    long startNanos = scheduler.getNanos();
+    CompletableFuture<Boolean> hint =
+        deletedKeyCount < DeletionHint.MIN_KEY_COUNT
+            ? CompletableFuture.completedFuture(false)
+            : scheduler.callOnLoop(() -> service.sendDeletionHint(schema.tableId(), stagedIds));
+    Optional<List<Object>> duplicate =
+        awaitOnLoop(() -> service.writeSegments(handle, schema.tableId(), stagedIds));
+    if (!hint.isDone()) {
+      // A slow backup gets as long again as this copy took.
+      Duration timeout = Duration.ofNanos(scheduler.getNanos() - startNanos);
+      scheduler.dispatch(() -> scheduler.schedule(timeout, () -> hint.complete(false)));
+      Futures.awaitResult(hint);
+    }
+    return duplicate;
+  }
+
   /** Buffers {@code batch}, and returns a builder that has become full, if any. */
   private synchronized @Nullable StagedSegmentBuilder addBatch(RowBatch batch, boolean isDeletion) {
+    deletedKeyCount += isDeletion ? batch.getRowCount() : 0;
     StagedSegmentBuilder current = builder;
     if (current == null) {
       rowCount += batch.getRowCount();
@@ -130,9 +150,15 @@ final class StatementWriter implements BulkWriter {
   }
 
   private void stageSegments(StagedSegmentBuilder fullBuilder) {
+    boolean hasInserts = fullBuilder.hasInserts();
     for (byte[] segment : fullBuilder.buildSegments()) {
       List<StagedChunk> chunks = StagedChunk.splitSegment(segment);
-      stagedIds.add(awaitOnLoop(() -> service.stageSegment(handle.id(), chunks)));
+      stagedIds.add(
+          awaitOnLoop(
+              () ->
+                  hasInserts
+                      ? service.stageNewRows(handle.id(), chunks)
+                      : service.stageSegment(handle.id(), chunks)));
     }
   }
 

@@ -9,7 +9,11 @@ import io.lepanto.transaction.protocol.TransactionErrors;
 import java.util.List;
 
 /** What the parts of a {@link Primary} share, from its election until it steps down. */
-record Term(NodeContext node, FragmentState state, RecordLog log) {
+record Term(NodeContext node, FragmentState state, RecordLog log, SpaceGuard space) {
+  Term(NodeContext node, FragmentState state, RecordLog log) {
+    this(node, state, log, new SpaceGuard(node, log));
+  }
+
   int getFragmentId() {
     return log.getFragmentId();
   }

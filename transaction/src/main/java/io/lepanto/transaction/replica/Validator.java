@@ -1,5 +1,6 @@
 package io.lepanto.transaction.replica;
 
+import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.table.ScanConstraint;
 import io.lepanto.storage.FragmentStore;
 import io.lepanto.storage.ReadView;
@@ -46,6 +47,11 @@ final class Validator {
   void validateParticipant(Participant participant, ReadSet reads, Runnable next) {
     if (participant.getPhase() == Phase.SEALED) {
       next.run();
+      return;
+    }
+    DatabaseException refusal = term.space().findRefusal(participant.writes);
+    if (refusal != null) {
+      participants.abortParticipant(participant, refusal);
       return;
     }
     runner.runSteps(

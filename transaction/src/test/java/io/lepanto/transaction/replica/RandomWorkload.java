@@ -38,6 +38,7 @@ final class RandomWorkload {
           SqlState.DIVISION_BY_ZERO,
           SqlState.QUERY_CANCELED,
           SqlState.SNAPSHOT_TOO_OLD,
+          SqlState.DISK_FULL,
           SqlState.DATA_CORRUPTED);
 
   private final TransactionCluster cluster;
