@@ -34,7 +34,10 @@ final class OverloadTest {
 
   @TempDir Path directory;
 
-  /** Hashing a parameter makes each transaction cost its gateway a millisecond or more. */
+  /**
+   * Hashing a parameter makes each transaction cost its gateway about a millisecond, within its
+   * budget.
+   */
   @Test
   @Timeout(180)
   void refusesWhenEventLoopIsSaturatedAndAppliesOnlyAcknowledgedTransactions() throws Exception {
@@ -67,7 +70,7 @@ final class OverloadTest {
       WireClient client, AtomicLong lastId, AtomicInteger refusalCount) throws IOException {
     long idSum = 0;
     try (client) {
-      client.sendLines("Parse s INSERT INTO entries VALUES ($1, md5(repeat($2, 100000)))", "Sync");
+      client.sendLines("Parse s INSERT INTO entries VALUES ($1, md5(repeat($2, 40000)))", "Sync");
       assertThat(client.readUntilReady()).containsExactly("1", "Z I");
       while (refusalCount.get() < REFUSAL_COUNT) {
         long id = lastId.incrementAndGet();
