@@ -1,6 +1,7 @@
 package io.lepanto.transaction.protocol;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.ErrorReport;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.transaction.TransactionId;
 
@@ -37,7 +38,9 @@ public final class TransactionErrors {
   /** Returns {@code error} as a client should see it. */
   public static DatabaseException translateRefusal(DatabaseException error) {
     return error.getSqlState() == SqlState.LOCK_NOT_AVAILABLE
-        ? new DatabaseException(SqlState.CANNOT_CONNECT_NOW, error.getMessage())
+        ? new DatabaseException(
+            new ErrorReport(
+                SqlState.CANNOT_CONNECT_NOW, error.getMessage(), error.getReport().fields()))
         : error;
   }
 

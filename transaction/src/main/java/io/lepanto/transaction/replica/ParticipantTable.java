@@ -1,6 +1,7 @@
 package io.lepanto.transaction.replica;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.storage.FragmentStore;
 import io.lepanto.storage.ReadView;
@@ -62,8 +63,9 @@ final class ParticipantTable {
   Participant addParticipant(TransactionId id, long priority) {
     if (participants.size() >= MAX_PARTICIPANT_COUNT) {
       throw TransactionErrors.createRefusal(
-          "fragment %d is overloaded: transactionCount=%d"
-              .formatted(term.getFragmentId(), participants.size()));
+              "fragment %d is overloaded: transactionCount=%d"
+                  .formatted(term.getFragmentId(), participants.size()))
+          .withField(ErrorField.ROUTINE, "RefuseFragmentOverload");
     }
     Participant participant = new Participant(id, priority);
     participants.put(id, participant);
