@@ -5,6 +5,7 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.table.Partitioning;
 import io.lepanto.common.table.ScanConstraint;
+import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.replication.Placement;
@@ -12,6 +13,7 @@ import io.lepanto.replication.ReplicaStatus;
 import io.lepanto.replication.ReplicationOptions;
 import io.lepanto.replication.ReplicationService;
 import io.lepanto.rpc.NetworkRpc;
+import io.lepanto.rpc.Rpc;
 import io.lepanto.simulation.FaultInjector;
 import io.lepanto.simulation.SimulatedNode;
 import io.lepanto.simulation.Simulation;
@@ -24,6 +26,7 @@ import io.lepanto.storage.engine.StorageEngine;
 import io.lepanto.storage.segment.StagedSegmentBuilder;
 import io.lepanto.transaction.Cancellation;
 import io.lepanto.transaction.ProcedureCall;
+import io.lepanto.transaction.ProcedureHandler;
 import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.TransactionHandle;
 import io.lepanto.transaction.TransactionManager;
@@ -50,7 +53,7 @@ import java.util.stream.IntStream;
  * The production transaction, replication and storage code on simulated nodes. Sizes are tiny, so
  * that checkpoints, cache misses and rebuilds happen within seconds.
  */
-final class TransactionCluster implements FaultInjector.Cluster {
+public final class TransactionCluster implements FaultInjector.Cluster {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   /**
@@ -72,8 +75,11 @@ final class TransactionCluster implements FaultInjector.Cluster {
           ReplicationOptions.DEFAULTS.scrubInterval());
 
   /** The services of a node since its last start. */
-  record Process(
-      NodeEnvironment environment, ReplicationService replication, TransactionService service) {
+  public record Process(
+      NodeEnvironment environment,
+      Rpc rpc,
+      ReplicationService replication,
+      TransactionService service) {
     ReplicaHost getHost() {
       return (ReplicaHost) service.getFragmentAccess();
     }
@@ -87,19 +93,33 @@ final class TransactionCluster implements FaultInjector.Cluster {
   record BulkWrite(int fragmentId, List<RowId> deletes, List<Row> inserts, boolean isStaged) {}
 
   private final ReplicationOptions options;
+  private final TableSchema bootstrapTable;
+  private final Supplier<ProcedureHandler> handlerFactory;
   private final Simulation simulation;
   private final Map<Integer, Process> processes = new TreeMap<>();
   private Consumer<Process> startListener = _ -> {};
   private boolean hasDiskFault;
 
   TransactionCluster(long seed, int nodeCount, Duration scrubInterval) {
+    this(seed, nodeCount, scrubInterval, Ledger.SCHEMA, () -> Ledger::runProcedure);
+  }
+
+  /** Every fragment starts with {@code bootstrapTable}, and every process with a new handler. */
+  public TransactionCluster(
+      long seed,
+      int nodeCount,
+      Duration scrubInterval,
+      TableSchema bootstrapTable,
+      Supplier<ProcedureHandler> handlerFactory) {
+    this.bootstrapTable = bootstrapTable;
+    this.handlerFactory = handlerFactory;
     options = REPLICATION.withTimers(REPLICATION.suspicionTimeout(), scrubInterval);
     simulation = new Simulation(seed, nodeCount);
     IntStream.range(0, nodeCount).forEach(this::startNode);
     waitUntilRecovered();
   }
 
-  Simulation getSimulation() {
+  public Simulation getSimulation() {
     return simulation;
   }
 
@@ -107,7 +127,7 @@ final class TransactionCluster implements FaultInjector.Cluster {
     return simulation.getNodes().size();
   }
 
-  Process getProcess(int nodeId) {
+  public Process getProcess(int nodeId) {
     return Objects.requireNonNull(processes.get(nodeId));
   }
 
@@ -140,7 +160,7 @@ final class TransactionCluster implements FaultInjector.Cluster {
   }
 
   /** Passes every current and future process to {@code listener}. */
-  void setStartListener(Consumer<Process> listener) {
+  public void setStartListener(Consumer<Process> listener) {
     startListener = listener;
     processes.values().forEach(listener);
   }
@@ -150,7 +170,7 @@ final class TransactionCluster implements FaultInjector.Cluster {
     hasDiskFault = true;
   }
 
-  boolean hasDiskFault() {
+  public boolean hasDiskFault() {
     return hasDiskFault;
   }
 
@@ -173,7 +193,7 @@ final class TransactionCluster implements FaultInjector.Cluster {
     }
   }
 
-  <T> T awaitResult(CompletableFuture<T> future) {
+  public <T> T awaitResult(CompletableFuture<T> future) {
     return simulation.runUntilComplete(future, TIMEOUT);
   }
 
@@ -301,13 +321,13 @@ final class TransactionCluster implements FaultInjector.Cluster {
     StorageEngine storage = new StorageEngine(environment, STORAGE);
     TransactionService service =
         new TransactionService(
-            environment, rpc, storage, List.of(Ledger.SCHEMA), Ledger::runProcedure);
+            environment, rpc, storage, List.of(bootstrapTable), handlerFactory.get());
     ReplicationService replication =
         new ReplicationService(environment, rpc, options, service.getStateMachineFactory());
     service.start(replication.getPlacementMap());
     rpc.start();
     replication.start();
-    Process process = new Process(environment, replication, service);
+    Process process = new Process(environment, rpc, replication, service);
     processes.put(environment.nodeId(), process);
     startListener.accept(process);
   }

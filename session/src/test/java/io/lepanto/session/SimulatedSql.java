@@ -1,0 +1,47 @@
+package io.lepanto.session;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** The statements of the simulated clients. All parameters and result columns are integers. */
+enum SimulatedSql {
+  BEGIN("BEGIN"),
+  COMMIT("COMMIT"),
+  ROLLBACK("ROLLBACK"),
+  INSERT_ENTRY("INSERT INTO entries VALUES ($1, $2)"),
+  UPDATE_ACCOUNT(
+      "UPDATE accounts SET balance = balance + $2, version = version + 1 WHERE id = $1 RETURNING version"),
+  INSERT_ACCOUNT("INSERT INTO accounts VALUES ($1, 0, 0)"),
+  READ_ATTEMPT("SELECT attempt FROM entries WHERE id = $1"),
+  READ_BALANCE("SELECT balance FROM accounts WHERE id = $1"),
+  READ_VERSION("SELECT version FROM accounts WHERE id = $1");
+
+  static final String SCHEMA =
+      """
+      CREATE TABLE entries (id bigint PRIMARY KEY, attempt bigint);
+      CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint CHECK (balance >= 0), version bigint)
+      """;
+
+  private final String text;
+
+  SimulatedSql(String text) {
+    this.text = text;
+  }
+
+  String getText() {
+    return text;
+  }
+
+  /** Returns the Parse, Bind and Execute requests of one execution. */
+  List<Request> createRequests(long... parameters) {
+    byte[][] values =
+        LongStream.of(parameters)
+            .mapToObj(value -> Long.toString(value).getBytes(StandardCharsets.UTF_8))
+            .toArray(byte[][]::new);
+    return List.of(
+        new Request.Parse("", text, new int[0]),
+        new Request.Bind("", "", Formats.TEXT, values, Formats.TEXT),
+        new Request.Execute("", 0));
+  }
+}
