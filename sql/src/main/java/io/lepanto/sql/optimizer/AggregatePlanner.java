@@ -9,6 +9,7 @@ import io.lepanto.sql.plan.Expression.Call;
 import io.lepanto.sql.plan.Expression.Cast;
 import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression.Constant;
+import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.Aggregate;
 import io.lepanto.sql.plan.PlanNode.Expand;
@@ -169,9 +170,9 @@ final class AggregatePlanner {
   }
 
   /**
-   * Makes one copy of each row for each list of distinct arguments, and one for the other calls. A
-   * copy has NULL in the columns of the others, so one grouping removes the duplicates of all
-   * lists.
+   * Makes one numbered copy of each row for each list of distinct arguments, and one for the other
+   * calls. The lists share their columns, so a copy is as wide as the longest list, and one
+   * grouping removes the duplicates of all.
    */
   private PlanNode splitWithCopies(
       List<AggregateCall> distinctCalls,
@@ -179,27 +180,55 @@ final class AggregatePlanner {
       List<List<Column>> distinctInputs) {
     List<Column> groupColumns = context.copyColumns(aggregate.groupColumns());
     results.putAll(Plans.createRenaming(aggregate.groupColumns(), groupColumns));
-    List<RowCopy> copies = new ArrayList<>(distinctInputs.stream().map(this::createCopy).toList());
+    List<Column> sharedColumns = new ArrayList<>();
+    List<RowCopy> copies = new ArrayList<>();
+    for (List<Column> inputs : distinctInputs) {
+      copies.add(new RowCopy(inputs, assignSharedColumns(inputs, sharedColumns)));
+    }
+    Column copyNumber = context.createColumn("copy_number", DataType.BIGINT);
     List<Column> innerKeys = new ArrayList<>(groupColumns);
-    copies.forEach(copy -> innerKeys.addAll(copy.getDefinitions().keySet()));
+    innerKeys.add(copyNumber);
+    innerKeys.addAll(sharedColumns);
+    List<Column> columns = new ArrayList<>(innerKeys);
+    Map<Column, Expression> filters = new LinkedHashMap<>();
     for (AggregateCall call : distinctCalls) {
-      outerCalls.add(copies.get(distinctInputs.indexOf(call.listInputs())).redirectCall(call));
+      int number = distinctInputs.indexOf(call.listInputs());
+      AggregateCall redirected = copies.get(number).redirectCall(call);
+      Expression condition = Expressions.createBigintEquality(copyNumber, number);
+      if (redirected.filter() != null) {
+        condition =
+            new Expression.And(List.of(condition, new ColumnReference(redirected.filter())));
+      }
+      Column filter = context.createColumn("is_input", DataType.BOOLEAN);
+      filters.put(filter, condition);
+      outerCalls.add(redirected.withFilter(filter));
     }
+    Column isPlainCopy = context.createColumn("is_plain_copy", DataType.BOOLEAN);
     if (!plainCalls.isEmpty()) {
-      RowCopy copy =
-          createCopy(
-              plainCalls.stream().flatMap(call -> call.listInputs().stream()).distinct().toList());
+      List<Column> inputs =
+          plainCalls.stream().flatMap(call -> call.listInputs().stream()).distinct().toList();
+      RowCopy copy = new RowCopy(inputs, context.copyColumns(inputs));
       copies.add(copy);
-      innerKeys.add(copy.isPresent());
+      columns.addAll(copy.columns());
+      columns.add(isPlainCopy);
+      innerKeys.add(isPlainCopy);
       plainCalls.forEach(
-          call -> addTwoLevelCall(copy.redirectCall(call), "any_value", copy.isPresent()));
+          call ->
+              addTwoLevelCall(
+                  copy.redirectCall(call).withDefaultFilter(isPlainCopy),
+                  "any_value",
+                  isPlainCopy));
     }
-    List<Column> columns = new ArrayList<>(groupColumns);
-    copies.forEach(copy -> columns.addAll(copy.getDefinitions().keySet()));
+
     List<List<Expression>> projections = new ArrayList<>();
     for (RowCopy copy : copies) {
       Map<Column, Expression> values = Plans.createRenaming(groupColumns, aggregate.groupColumns());
-      values.putAll(copy.getDefinitions());
+      values.putAll(Plans.createRenaming(copy.columns(), copy.inputs()));
+      long number = projections.size();
+      values.put(copyNumber, new Constant(DataType.BIGINT, number));
+      if (number == distinctInputs.size()) {
+        values.put(isPlainCopy, Constant.TRUE);
+      }
       projections.add(
           columns.stream()
               .map(column -> values.getOrDefault(column, new Constant(column.type(), null)))
@@ -207,27 +236,33 @@ final class AggregatePlanner {
     }
     PlanNode expanded =
         new Expand(aggregate.input(), List.copyOf(columns), List.copyOf(projections));
-    return buildSecondLevel(
-        new Aggregate(expanded, List.copyOf(innerKeys), List.copyOf(innerCalls)), groupColumns);
+    PlanNode firstLevel = new Aggregate(expanded, List.copyOf(innerKeys), List.copyOf(innerCalls));
+    return buildSecondLevel(Plans.appendColumns(firstLevel, filters), groupColumns);
   }
 
-  private RowCopy createCopy(List<Column> inputs) {
-    return new RowCopy(
-        inputs, context.copyColumns(inputs), context.createColumn("is_copy", DataType.BOOLEAN));
-  }
-
-  /** One copy of a row: it has {@code inputs} in {@code columns}, and true in {@code isPresent}. */
-  private record RowCopy(List<Column> inputs, List<Column> columns, Column isPresent) {
-    Map<Column, Expression> getDefinitions() {
-      Map<Column, Expression> definitions = Plans.createRenaming(columns, inputs);
-      definitions.put(isPresent, Constant.TRUE);
-      return definitions;
+  /**
+   * Returns a different one of {@code sharedColumns} for each input, and adds any that is missing.
+   */
+  private List<Column> assignSharedColumns(List<Column> inputs, List<Column> sharedColumns) {
+    List<Column> assigned = new ArrayList<>();
+    for (Column input : inputs) {
+      Column column =
+          sharedColumns.stream()
+              .filter(shared -> shared.type().equals(input.type()) && !assigned.contains(shared))
+              .findFirst()
+              .orElseGet(() -> context.createColumn("distinct_value", input.type()));
+      assigned.add(column);
+      if (!sharedColumns.contains(column)) {
+        sharedColumns.add(column);
+      }
     }
+    return assigned;
+  }
 
+  /** One copy of a row, which has {@code inputs} in {@code columns}. */
+  private record RowCopy(List<Column> inputs, List<Column> columns) {
     AggregateCall redirectCall(AggregateCall call) {
-      return call.withDistinct(false)
-          .mapInputs(column -> columns.get(inputs.indexOf(column)))
-          .withDefaultFilter(isPresent);
+      return call.withDistinct(false).mapInputs(column -> columns.get(inputs.indexOf(column)));
     }
   }
 }

@@ -55,6 +55,10 @@ public record AggregateCall(
     return new AggregateCall(output, function, arguments, isDistinct, filter, newOrderBy);
   }
 
+  public AggregateCall withFilter(@Nullable Column newFilter) {
+    return new AggregateCall(output, function, arguments, isDistinct, newFilter, orderBy);
+  }
+
   public AggregateCall withOutput(Column newOutput) {
     return new AggregateCall(newOutput, function, arguments, isDistinct, filter, orderBy);
   }
@@ -67,8 +71,6 @@ public record AggregateCall(
 
   /** Returns this call with {@code defaultFilter} as its filter, unless it already has one. */
   public AggregateCall withDefaultFilter(@Nullable Column defaultFilter) {
-    return filter != null
-        ? this
-        : new AggregateCall(output, function, arguments, isDistinct, defaultFilter, orderBy);
+    return filter != null ? this : withFilter(defaultFilter);
   }
 }
