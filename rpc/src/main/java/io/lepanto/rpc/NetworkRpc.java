@@ -101,7 +101,7 @@ public final class NetworkRpc implements Rpc {
           CompletableFuture<R> response;
           try {
             response = handler.handleRequest(sourceNodeId, codec.read(body));
-          } catch (RuntimeException failure) {
+          } catch (RuntimeException | StackOverflowError failure) {
             response = CompletableFuture.failedFuture(failure);
           }
           sendResponse(sourceNodeId, type, requestId, response);
@@ -162,7 +162,7 @@ public final class NetworkRpc implements Rpc {
                     ? encodeEnvelope(
                         Kind.RESPONSE, type.name(), requestId, type.responseClass(), response)
                     : encodeFailure(type.name(), requestId, failure);
-          } catch (RuntimeException encodingFailure) {
+          } catch (RuntimeException | StackOverflowError encodingFailure) {
             envelope = encodeFailure(type.name(), requestId, encodingFailure);
           }
           sendEnvelope(destinationNodeId, type.trafficClass(), envelope);
@@ -238,12 +238,15 @@ public final class NetworkRpc implements Rpc {
               new BinaryReader(buffer, carrierBytes, endOffset - carrierBytes));
         }
         dispatchEnvelope(sourceNodeId, trafficClass, new BinaryReader(buffer, 0, carrierBytes));
-      } catch (RuntimeException failure) {
-        // A defect in one query is that query's problem. One in a protocol leaves unknown state.
+      } catch (RuntimeException | StackOverflowError failure) {
+        // A defect in a protocol leaves unknown state. Any other message counts as lost, which
+        // fails
+        // whatever waits for it.
         if (trafficClass.isUrgent()) {
           environment.fatalErrorHandler().accept(failure);
         } else {
           LOGGER.error("Message handler failed: sourceNodeId={}", sourceNodeId, failure);
+          onConnectionLost(sourceNodeId, trafficClass);
         }
       }
     }

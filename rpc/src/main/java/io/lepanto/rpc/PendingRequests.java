@@ -75,7 +75,7 @@ final class PendingRequests {
       } else {
         request.readResponse(body);
       }
-    } catch (RuntimeException failure) {
+    } catch (RuntimeException | StackOverflowError failure) {
       request.response().completeExceptionally(failure);
     }
   }

@@ -88,6 +88,32 @@ class NetworkRpcTest {
   }
 
   @Test
+  void returnsStackOverflowOfHandler() {
+    registerHandler(
+        (_, _) -> {
+          throw new StackOverflowError();
+        });
+    assertThat(getFailure(sendRequest())).hasMessageContaining("StackOverflowError");
+  }
+
+  @Test
+  void reportsMessageWhoseHandlerFailsAsLost() {
+    MessageType<Value> type = new MessageType<>("test.failing", Value.class, TrafficClass.QUERY);
+    List<String> losses = new ArrayList<>();
+    endpoints.get(1).addConnectionListener((peerId, kind) -> losses.add(peerId + " " + kind));
+    endpoints
+        .get(1)
+        .registerMessageHandler(
+            type,
+            (_, _) -> {
+              throw new IllegalStateException("expected by the test");
+            });
+    endpoints.get(0).sendMessage(1, type, new Value(1));
+    simulation.runFor(TIMEOUT);
+    assertThat(losses).containsExactly("0 QUERY");
+  }
+
+  @Test
   void refusesRequestWithoutHandler() {
     assertThat(getFailure(sendRequest()).getSqlState()).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
   }
