@@ -10,7 +10,6 @@ import io.lepanto.operator.expression.ExpressionEvaluator;
 import io.lepanto.operator.expression.Projection;
 import io.lepanto.operator.expression.RowFilter;
 import io.lepanto.operator.function.StatementContext;
-import io.lepanto.operator.memory.MemoryReservation;
 import io.lepanto.operator.table.TableFunctions;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.PlanNode;
@@ -72,7 +71,7 @@ final class ExpressionOperators {
     return input.withSource(
         input.mapBatches(
             () -> {
-              RowFilter filter = RowFilter.compile(condition, input.columns(), createReservation());
+              RowFilter filter = RowFilter.compile(condition, input.columns());
               return batch -> filter.filter(batch, statement);
             }));
   }
@@ -82,8 +81,7 @@ final class ExpressionOperators {
     RowSource source =
         input.mapBatches(
             () -> {
-              Projection projection =
-                  Projection.compile(node.expressions(), input.columns(), createReservation());
+              Projection projection = Projection.compile(node.expressions(), input.columns());
               return batch -> projection.project(batch, statement);
             });
     return new DistributedRows(
@@ -98,9 +96,7 @@ final class ExpressionOperators {
             .addOperator(
                 consumer -> {
                   List<Projection> projections =
-                      node.projections().stream()
-                          .map(expressions -> Projection.compile(expressions, input.columns()))
-                          .toList();
+                      Projection.compileAlternatives(node.projections(), input.columns());
                   return new ForwardingConsumer(consumer) {
                     @Override
                     public void accept(RowBatch batch) {
@@ -126,11 +122,6 @@ final class ExpressionOperators {
 
   private ZoneId getTimeZone() {
     return TimeZones.parseZone(task.getStatementContext().timeZone());
-  }
-
-  /** Returns a reservation that lasts until the query ends. */
-  private MemoryReservation createReservation() {
-    return task.getContext().getMemoryAccount().createReservation();
   }
 
   private DistributedRows placeOnGateway(PlanNode.Leaf node, RowSource source) {

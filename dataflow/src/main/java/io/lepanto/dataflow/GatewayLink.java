@@ -2,6 +2,8 @@ package io.lepanto.dataflow;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.memory.AllocationMeter;
+import io.lepanto.common.memory.PeakReservation;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.operator.RowSource;
 import io.lepanto.transaction.Transaction;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class GatewayLink {
 
   private static final int MAX_QUEUED_BATCHES = 4;
+
+  /** Batches above this size are queued one at a time. */
+  private static final int LARGE_BATCH_BYTES = 1 << 20;
 
   private final QueryOrigin origin;
   private final Transaction transaction;
@@ -58,14 +63,18 @@ final class GatewayLink {
     return Objects.requireNonNull(inputs.get(name), name);
   }
 
-  /** Queues a copy of {@code batch}, and waits while the client is behind. */
-  void putResult(RowBatch batch) {
+  /** Queues a copy of {@code batch} in {@code memory}, and waits while the client is behind. */
+  void putResult(RowBatch batch, PeakReservation memory) {
     if (batch.getRowCount() == 0) {
       return;
     }
-    RowBatch copy = batch.copy();
+    long batchBytes = batch.getSizeInBytes();
+    int maxQueuedCount = batchBytes > LARGE_BATCH_BYTES ? 1 : MAX_QUEUED_BATCHES;
+    memory.growTo((maxQueuedCount + 1) * batchBytes); // The session holds one more.
+    AllocationMeter.reserveTemporaryBytes(batchBytes);
+    RowBatch copy = AllocationMeter.callUnmetered(batch::copy);
     synchronized (this) {
-      while (failure == null && results.size() >= MAX_QUEUED_BATCHES) {
+      while (failure == null && results.size() >= maxQueuedCount) {
         awaitChange();
       }
       throwIfFailed();

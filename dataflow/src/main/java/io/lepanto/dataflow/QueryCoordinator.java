@@ -3,6 +3,7 @@ package io.lepanto.dataflow;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.memory.HeapBudget;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.dataflow.TaskMessages.ProgressRequest;
 import io.lepanto.dataflow.TaskMessages.TaskDescriptor;
@@ -205,6 +206,10 @@ public final class QueryCoordinator {
             .toList();
     return CompletableFuture.allOf(queries.toArray(CompletableFuture[]::new))
         .thenApply(_ -> queries.stream().map(CompletableFuture::join).toList());
+  }
+
+  public HeapBudget getHeapBudget() {
+    return taskManager.getHeapBudget();
   }
 
   /** Returns the bytes that this node's ended tasks have written to temporary files. */

@@ -102,8 +102,7 @@ final class ScanDriver {
     representations = Columns.getRepresentations(scan.tableColumns());
     for (Expression conjunct : Expressions.splitConjuncts(scan.filter())) {
       List<Column> usedColumns = Expressions.listColumns(List.of(conjunct));
-      RowFilter filter =
-          RowFilter.compile(conjunct, usedColumns, context.getMemoryAccount().createReservation());
+      RowFilter filter = RowFilter.compile(conjunct, usedColumns);
       steps.add(
           new FilterStep(
               new RowView(representations, Columns.findIndexes(scan.tableColumns(), usedColumns)),

@@ -13,7 +13,6 @@ import io.lepanto.operator.Columns;
 import io.lepanto.operator.RowSource;
 import io.lepanto.operator.expression.ScanConstraints;
 import io.lepanto.operator.filter.RuntimeFilter;
-import io.lepanto.operator.memory.MemoryReservation;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.Scan;
 import io.lepanto.storage.Morsel;
@@ -32,9 +31,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class ScanExecutor implements AutoCloseable {
   /** Below this many rows for each driver, starting another costs more than it saves. */
   private static final int MIN_ROWS_PER_DRIVER = 4 * RowBatch.TARGET_ROW_COUNT;
-
-  /** A block of numbers, and the vectors that a pipeline makes of it. */
-  private static final int COLUMN_BUFFER_BYTES = 256 << 10;
 
   private record FragmentMorsel(ReadView view, Morsel morsel) {}
 
@@ -132,13 +128,12 @@ final class ScanExecutor implements AutoCloseable {
         (int)
             Math.min(
                 context.getDriverCount(), Math.ceilDiv(countRows(morsels), MIN_ROWS_PER_DRIVER));
+
     AtomicInteger nextMorselIndex = new AtomicInteger();
     return consumers ->
         context.runDrivers(
             driverCount,
             _ -> {
-              MemoryReservation buffers = context.getMemoryAccount().createReservation();
-              buffers.forceReserve(COLUMN_BUFFER_BYTES * (scan.columns().size() + 1L));
               BatchConsumer consumer = consumers.get();
               ScanDriver driver = new ScanDriver(specification, context, consumer);
               IdentityHashMap<ReadView, ScanCursor> cursors = new IdentityHashMap<>();
@@ -149,7 +144,7 @@ final class ScanExecutor implements AutoCloseable {
                 driver.scanMorsel(
                     cursors.computeIfAbsent(next.view(), ReadView::createCursor), next.morsel());
               }
-              buffers.close();
+
               consumer.finish();
               for (ScanCursor cursor : cursors.values()) {
                 statistics.addCount(Counter.READ_BYTES, cursor.getBytesRead());

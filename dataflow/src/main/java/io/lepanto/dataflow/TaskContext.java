@@ -4,6 +4,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.AdmissionController;
 import io.lepanto.common.io.StatementThreads;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.operator.OperatorContext;
 import io.lepanto.operator.memory.MemoryAccount;
 import io.lepanto.operator.memory.SpillSpace;
@@ -44,6 +45,8 @@ final class TaskContext implements OperatorContext, AutoCloseable {
     this.memoryAccount = memoryAccount;
     this.spillDirectories = spillDirectories;
     this.profiler = profiler;
+    memoryAccount.getHeapAccount().addFailureListener(this::abort);
+    addAbortListener(memoryAccount.getHeapAccount()::failStatement);
   }
 
   /** Makes every driver fail at its next checkpoint or wait. Only the first cause is kept. */
@@ -154,7 +157,7 @@ final class TaskContext implements OperatorContext, AutoCloseable {
 
   private void runDriver(Runnable body) {
     try {
-      body.run();
+      AllocationMeter.runMetered(memoryAccount.getHeapAccount(), body);
     } catch (RuntimeException | Error cause) {
       abort(cause);
     }

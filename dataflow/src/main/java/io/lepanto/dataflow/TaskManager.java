@@ -4,6 +4,8 @@ import io.lepanto.common.codec.Codec;
 import io.lepanto.common.codec.RecordCodec;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.memory.HeapAccount;
+import io.lepanto.common.memory.HeapBudget;
 import io.lepanto.dataflow.TaskMessages.ProgressRequest;
 import io.lepanto.dataflow.TaskMessages.TaskDescriptor;
 import io.lepanto.dataflow.TaskMessages.TaskFailure;
@@ -30,6 +32,9 @@ final class TaskManager {
   private static final String SPILL_DIRECTORY = "spill";
   private static final Codec<TaskDescriptor> DESCRIPTOR_CODEC =
       RecordCodec.of(TaskDescriptor.class);
+
+  /** A decoded plan with its statistics is about this many times as large as its message. */
+  private static final long DECODED_PLAN_FACTOR = 8;
 
   /** An exchange may hold this fraction of the node's query memory for sending, within limits. */
   private static final int SEND_BUFFER_DIVISOR = 16;
@@ -114,6 +119,10 @@ final class TaskManager {
     return tasks.values().stream().filter(task -> task.getTree().isRoot()).toList();
   }
 
+  HeapBudget getHeapBudget() {
+    return memoryPool.getBudget();
+  }
+
   long getSpilledBytes() {
     return spilledBytes.sum();
   }
@@ -139,6 +148,12 @@ final class TaskManager {
           TaskMessages.FAILURE,
           new TaskFailure(start.queryId(), TaskContext.convertFailure(failure).getReport()));
       return;
+    }
+    try {
+      HeapAccount account = task.getState().getContext().getMemoryAccount().getHeapAccount();
+      account.reserveWithoutWait(DECODED_PLAN_FACTOR * start.descriptor().length);
+    } catch (DatabaseException refusal) {
+      task.fail(refusal);
     }
     startTask(task, () -> start);
   }
@@ -168,13 +183,19 @@ final class TaskManager {
             environment.clock(),
             options.measuresTime(),
             statistics.getStatistics(descriptor.request().plan().root()));
+    TaskContext context = createContext(descriptor, profiler);
     QueryChannels channels =
-        exchanges.openChannels(queryId, tree, createExchangeOptions(options), profiler);
+        exchanges.openChannels(
+            queryId,
+            tree,
+            createExchangeOptions(options),
+            profiler,
+            context.getMemoryAccount().getHeapAccount());
     TaskState state =
         new TaskState(
             environment.nodeId(),
             descriptor,
-            createContext(descriptor, profiler),
+            context,
             statistics,
             channels,
             fragments,

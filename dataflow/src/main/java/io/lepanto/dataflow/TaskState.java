@@ -1,10 +1,12 @@
 package io.lepanto.dataflow;
 
+import io.lepanto.common.memory.PeakReservation;
 import io.lepanto.dataflow.TaskMessages.TaskDescriptor;
 import io.lepanto.dataflow.exchange.Exchange;
 import io.lepanto.dataflow.exchange.QueryChannels;
 import io.lepanto.operator.BatchConsumer;
 import io.lepanto.operator.BatchSink;
+import io.lepanto.operator.Batches;
 import io.lepanto.operator.RowSource;
 import io.lepanto.operator.function.StatementContext;
 import io.lepanto.replication.PlacementMap;
@@ -25,6 +27,7 @@ final class TaskState {
   private final PlacementMap placementMap;
   private final @Nullable GatewayLink gateway;
   private final Exchange exchange;
+  private final PeakReservation resultMemory;
   private final Redistributor redistributor;
   private final PlanStatistics statistics;
   private StatementContext statementContext;
@@ -50,6 +53,7 @@ final class TaskState {
     this.fragments = fragments;
     this.placementMap = placementMap;
     this.gateway = gateway;
+    resultMemory = new PeakReservation(context.getMemoryAccount().getHeapAccount());
     WorkAssignment assignment = descriptor.assignment();
     exchange = new Exchange(channels, context, assignment.sliceOwners());
     redistributor = new Redistributor(context, exchange, nodeId, assignment.gatewayNodeId());
@@ -121,10 +125,12 @@ final class TaskState {
 
   /** Returns a consumer of the query's result, which has rows only on the gateway. */
   BatchConsumer createResultConsumer() {
-    return new BatchSink(
-        gateway == null
-            ? _ -> {}
-            : batch -> context.getProfiler().runWait(() -> gateway.putResult(batch)));
+    return gateway == null
+        ? new BatchSink(_ -> {})
+        : Batches.limitBatchSize(
+            new BatchSink(
+                batch ->
+                    context.getProfiler().runWait(() -> gateway.putResult(batch, resultMemory))));
   }
 
   NodeStatistics getStatistics(PlanNode node) {

@@ -6,6 +6,7 @@ import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.codec.RecordCodec;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.operator.function.StatementContext;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +26,9 @@ final class CompiledProgram {
       return rows;
     }
   }
+
+  /** The budget of the event loop thus bounds a response, and a larger result is streamed. */
+  private static final int RESULT_BYTES_PER_WORK_UNIT = 2;
 
   private final Program program;
   private final int encodedLength;
@@ -127,7 +131,9 @@ final class CompiledProgram {
     for (List<@Nullable Object> row : rows) {
       response.writeVarInt(Rows.getOrdinal(row));
       for (int index : root.outputIndexes()) {
+        int previousSize = response.getSize();
         response.writeValue(row.get(index));
+        WorkMeter.addWork((response.getSize() - previousSize) / RESULT_BYTES_PER_WORK_UNIT);
       }
     }
   }

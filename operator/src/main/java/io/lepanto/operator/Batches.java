@@ -1,5 +1,6 @@
 package io.lepanto.operator;
 
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.simd.Selections;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.ColumnVector;
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
 public final class Batches {
   private static final int[] IDENTITY = IntStream.range(0, 2 * RowBatch.TARGET_ROW_COUNT).toArray();
 
-  /** An operator copies at most this many bytes of rows before it next checks its memory. */
+  /** An operator copies about this many bytes of strings before it next checks its memory. */
   private static final long MAX_COPIED_BYTES = 2 << 20;
 
   private Batches() {}
@@ -25,12 +26,22 @@ public final class Batches {
 
   /** Returns {@code array} if it has {@code count} elements, and otherwise a new, larger array. */
   public static int[] ensureLength(int[] array, int count) {
-    return array.length >= count ? array : new int[Math.max(count, 2 * array.length)];
+    if (array.length >= count) {
+      return array;
+    }
+    int[] larger = new int[Math.max(count, 2 * array.length)];
+    AllocationMeter.reserveBytes(larger, (long) Integer.BYTES * larger.length);
+    return larger;
   }
 
   /** Returns {@code array} if it has {@code count} elements, and otherwise a new, larger array. */
   public static long[] ensureLength(long[] array, int count) {
-    return array.length >= count ? array : new long[Math.max(count, 2 * array.length)];
+    if (array.length >= count) {
+      return array;
+    }
+    long[] larger = new long[Math.max(count, 2 * array.length)];
+    AllocationMeter.reserveBytes(larger, (long) Long.BYTES * larger.length);
+    return larger;
   }
 
   /** Returns a batch that shares the vectors of {@code batch} and then has {@code columns}. */
@@ -43,20 +54,37 @@ public final class Batches {
   }
 
   /**
-   * Passes the two halves of {@code batch} to {@code consumer} and returns true if it is too large
-   * to copy at once. Rows may share one long string, so a copy can be far larger than the batch.
+   * Passes {@code batch} in parts to {@code consumer} and returns true if it is too large to copy
+   * at once. Rows may share one long string, so a copy can be far larger than the batch.
    */
   public static boolean splitIfLarge(RowBatch batch, BatchConsumer consumer) {
     int rowCount = batch.getRowCount();
-    if (rowCount < 2 || batch.getSizeInBytes() <= MAX_COPIED_BYTES) {
+    long variableBytes =
+        batch.getSizeInBytes() - (long) Long.BYTES * rowCount * batch.getColumnCount();
+    if (rowCount < 2 || variableBytes <= MAX_COPIED_BYTES) {
       return false;
     }
-    RowView half = new RowView(batch.getRepresentations());
-    int middle = rowCount / 2;
-    consumer.accept(half.selectRows(batch, getIdentity(middle), middle));
-    consumer.accept(
-        half.selectRows(batch, IntStream.range(middle, rowCount).toArray(), rowCount - middle));
+    RowView part = new RowView(batch.getRepresentations());
+    int[] partRows =
+        new int[Math.clamp(MAX_COPIED_BYTES * rowCount / variableBytes, 1, rowCount / 2)];
+    for (int start = 0; start < rowCount; start += partRows.length) {
+      int count = Math.min(partRows.length, rowCount - start);
+      System.arraycopy(getIdentity(rowCount), start, partRows, 0, count);
+      consumer.accept(part.selectRows(batch, partRows, count));
+    }
     return true;
+  }
+
+  /** Returns {@code consumer}, which copies its batches, behind {@link #splitIfLarge}. */
+  public static BatchConsumer limitBatchSize(BatchConsumer consumer) {
+    return new ForwardingConsumer(consumer) {
+      @Override
+      public void accept(RowBatch batch) {
+        if (!splitIfLarge(batch, this)) {
+          downstream.accept(batch);
+        }
+      }
+    };
   }
 
   /** Returns an empty batch that holds {@code capacity} rows without growing. */

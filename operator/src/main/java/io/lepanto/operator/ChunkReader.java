@@ -1,6 +1,7 @@
 package io.lepanto.operator;
 
 import io.lepanto.common.codec.BinaryReader;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.simd.Packing;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
@@ -25,7 +26,9 @@ public final class ChunkReader {
       // The slack lets the decoder use its widest loads to the end.
       int requiredBytes = block.getLength() + 2 * Packing.SLACK_BYTES;
       if (bytes.length < requiredBytes) {
-        bytes = new byte[requiredBytes + requiredBytes / 4];
+        int capacity = requiredBytes + requiredBytes / 4;
+        AllocationMeter.reserveBytes(this, capacity - bytes.length);
+        bytes = new byte[capacity];
       }
       block.readBytes(bytes);
       blockRows.read(new BinaryReader(bytes, 0, block.getLength()), stringPool);

@@ -2,6 +2,7 @@ package io.lepanto.operator;
 
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.operator.ChunkStore.Block;
 import io.lepanto.operator.memory.MemoryFile;
@@ -23,6 +24,10 @@ public final class RowBuffer implements RowSource, AutoCloseable {
   private final boolean ownsStore;
   private final List<Representation> representations;
   private final List<Chunk> chunks = new ArrayList<>();
+
+  /** The part of {@link #sizeInBytes} that each column has; empty until there is a row. */
+  private long[] columnBytes = new long[0];
+
   private long rowCount;
   private long sizeInBytes;
   private long storedBytes;
@@ -98,6 +103,17 @@ public final class RowBuffer implements RowSource, AutoCloseable {
     return getChunk(chunkIndex).sizeInBytes;
   }
 
+  /** Returns an empty batch that holds {@code capacity} rows of the mean width without growing. */
+  public synchronized RowBatch allocateBatch(int capacity) {
+    RowBatch batch = Batches.allocateBatch(representations, capacity);
+    for (int column = 0; column < columnBytes.length; column++) {
+      if (batch.getColumn(column) instanceof BytesVector strings) {
+        strings.expectDataBytes((long) ((double) columnBytes[column] / rowCount * capacity));
+      }
+    }
+    return batch;
+  }
+
   /** Returns a non-empty chunk for reading, which is valid until {@code reader} is used again. */
   public RowBatch readChunk(int chunkIndex, ChunkReader reader) {
     return reader.readBlocks(getChunk(chunkIndex).blocks, store.getStringPool());
@@ -133,6 +149,8 @@ public final class RowBuffer implements RowSource, AutoCloseable {
     taken.sizeInBytes = sizeInBytes;
     taken.storedBytes = storedBytes;
     taken.memoryFile = memoryFile;
+    taken.columnBytes = columnBytes;
+    columnBytes = new long[0];
     chunks.clear();
     memoryFile = null;
     storedBytes = 0;
@@ -184,7 +202,15 @@ public final class RowBuffer implements RowSource, AutoCloseable {
   }
 
   private synchronized void addBlock(Block block, RowBatch batch, long chunkBytes) {
-    long batchBytes = batch.getSizeInBytes();
+    if (columnBytes.length == 0) {
+      columnBytes = new long[batch.getColumnCount()];
+    }
+    long batchBytes = 0;
+    for (int column = 0; column < columnBytes.length; column++) {
+      long byteCount = batch.getColumn(column).getSizeInBytes();
+      columnBytes[column] += byteCount;
+      batchBytes += byteCount;
+    }
     if (chunks.isEmpty()
         || chunks.getLast().rowCount + batch.getRowCount() > RowBatch.TARGET_ROW_COUNT
         || chunks.getLast().sizeInBytes + batchBytes >= chunkBytes) {

@@ -69,7 +69,7 @@ class RowBufferTest {
 
   @Test
   void closingAccountReturnsMemoryToPool() {
-    MemoryPool pool = new MemoryPool(900);
+    MemoryPool pool = TestContext.createPool(900);
     MemoryAccount account = pool.openAccount(Long.MAX_VALUE);
     MemoryReservation first = account.createReservation();
     assertThat(first.tryReserve(601)).isFalse();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.io.LocalDisk;
 import io.lepanto.common.io.RateLimiter;
+import io.lepanto.common.memory.HeapBudget;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.LongVector;
@@ -36,8 +37,13 @@ public final class TestContext implements OperatorContext, AutoCloseable {
 
   public TestContext(Path directory, int driverCount, long memoryBytes) {
     this.driverCount = driverCount;
-    account = new MemoryPool(memoryBytes).openAccount(memoryBytes);
+    account = createPool(memoryBytes).openAccount(memoryBytes);
     spillSpace = new SpillSpace(new LocalDisk(directory, RateLimiter.UNLIMITED), "spill");
+  }
+
+  /** Returns a pool whose node never lacks memory. */
+  static MemoryPool createPool(long limitBytes) {
+    return new MemoryPool(new HeapBudget(Long.MAX_VALUE), limitBytes, 0);
   }
 
   @Override

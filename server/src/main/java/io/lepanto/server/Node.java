@@ -10,7 +10,6 @@ import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.dataflow.LocalStatisticsProvider;
 import io.lepanto.dataflow.QueryCoordinator;
 import io.lepanto.keyed.KeyedProcedures;
-import io.lepanto.operator.memory.MemoryPool;
 import io.lepanto.replication.ReplicationService;
 import io.lepanto.rpc.NetworkRpc;
 import io.lepanto.rpc.netty.NettyNetwork;
@@ -118,8 +117,8 @@ public final class Node implements AutoCloseable {
             rpc,
             replication.getPlacementMap(),
             transactions.getFragmentAccess(),
-            new MemoryPool(memory.queryBytes()),
-            memory.getDriverCount());
+            memory.createMemoryPool(),
+            memory.driverCount());
     ClusterMonitor monitor = new ClusterMonitor(rpc, replication.getPlacementMap());
     sessionManager = createSessionManager(rpc, transactions, coordinator, monitor, memory);
     NodeSampler sampler =

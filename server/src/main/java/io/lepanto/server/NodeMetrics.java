@@ -4,6 +4,7 @@ import io.lepanto.catalog.monitor.LatencyHistogram;
 import io.lepanto.common.io.AdmissionController;
 import io.lepanto.common.io.LocalDisk;
 import io.lepanto.common.io.RateLimiter;
+import io.lepanto.common.memory.HeapBudget;
 import io.lepanto.dataflow.QueryCoordinator;
 import io.lepanto.replication.Placement;
 import io.lepanto.replication.PlacementMap;
@@ -68,6 +69,7 @@ final class NodeMetrics {
         "spilled_bytes",
         "Bytes that ended queries wrote to temporary files",
         coordinator::getSpilledBytes);
+    metrics.addBudgetMetrics(coordinator.getHeapBudget());
     metrics.addLimiterCounters("disk", "read from and written to the disk", disk.getRateLimiter());
     metrics.addLimiterCounters("network_sent", "sent to other nodes", network.getSendLimiter());
     metrics.addLimiterCounters(
@@ -105,6 +107,15 @@ final class NodeMetrics {
     metrics.registry.register(
         () -> describeCommits(sessionManager.getMetrics().getCommitLatencies()));
     return metrics.registry;
+  }
+
+  private void addBudgetMetrics(HeapBudget budget) {
+    addGauge("statement_memory_bytes", "Heap that statements have reserved", budget::getUsedBytes);
+    addGauge("statement_memory_limit_bytes", "Heap that statements may use", budget::getLimitBytes);
+    addCounter(
+        "memory_shortages",
+        "Times that statements had to wait for memory",
+        budget::getShortageCount);
   }
 
   private void addPlacementGauges(PlacementMap map) {

@@ -3,10 +3,13 @@ package io.lepanto.session;
 import static java.util.Objects.requireNonNull;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.memory.HeapAccount;
 import io.lepanto.keyed.Invocation;
 import io.lepanto.keyed.KeyedExecutor;
 import io.lepanto.keyed.KeyedOutcome;
 import io.lepanto.keyed.KeyedResult;
+import io.lepanto.session.response.Response;
+import io.lepanto.session.response.RowChunk;
 import io.lepanto.transaction.Cancellation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -128,8 +131,12 @@ final class KeyedPipeline {
     Deque<ResponseQueue.Tail> tails = new ArrayDeque<>(batch.size());
     batch.reversed().forEach(entry -> tails.push(state.responses.removeTail(entry.mark())));
     int resultCount = outcome.results().size();
+    boolean hasWrite = false;
+    for (Entry entry : batch) {
+      hasWrite |= entry.portal().getQuery().isWrite();
+    }
     for (int index = 0; index < resultCount; index++) {
-      addResult(batch.get(index).portal(), outcome.results().get(index));
+      addResult(batch.get(index).portal(), outcome.results().get(index), hasWrite);
       state.responses.restoreTail(tails.pop());
     }
     DatabaseException error = outcome.error();
@@ -144,7 +151,23 @@ final class KeyedPipeline {
     }
   }
 
-  private void addResult(Portal portal, KeyedResult result) {
+  /**
+   * Charges large rows until they are sent. Only a read may fail, as a write may have committed.
+   */
+  private Response reserveResponse(Response response, boolean mayHaveCommitted) {
+    if (response instanceof Response.DataRows(RowChunk rows) && rows.isLarge()) {
+      HeapAccount account = state.services.coordinator().getHeapBudget().getSessionAccount();
+      if (mayHaveCommitted) {
+        account.addBytes(rows.getByteCount());
+      } else {
+        account.reserveWithoutWait(rows.getByteCount());
+      }
+      account.assignOwner(rows.offsets(), rows.getByteCount());
+    }
+    return response;
+  }
+
+  private void addResult(Portal portal, KeyedResult result, boolean mayHaveCommitted) {
     PortalOutput output = portal.output();
     StatementShape shape = portal.prepared().shape();
     if (shape.returnsRows()) {
@@ -152,7 +175,7 @@ final class KeyedPipeline {
           result.rows(),
           portal.resultFormats(),
           state.getSettings().getTimeZone(),
-          output::addResponse);
+          response -> output.addResponse(reserveResponse(response, mayHaveCommitted)));
     }
     output.finishOutput(portal.getQuery().formatTag(result.rowCount()));
     output.transferResponses(state.responses);

@@ -11,6 +11,7 @@ final class ParsedStatement {
   private final String text;
   private final @Nullable Statement syntax;
   private final List<DataType> declaredTypes;
+  private final StatementMemory memory;
   private volatile @Nullable CompiledQuery lastQuery;
   private volatile @Nullable ParsedStatement typedVariant;
 
@@ -21,10 +22,19 @@ final class ParsedStatement {
    * @param syntax null for an empty text
    * @param declaredTypes the parameter types that the client declared, some perhaps unknown
    */
-  ParsedStatement(String text, @Nullable Statement syntax, List<DataType> declaredTypes) {
+  ParsedStatement(
+      String text,
+      @Nullable Statement syntax,
+      List<DataType> declaredTypes,
+      StatementMemory memory) {
     this.text = text;
     this.syntax = syntax;
     this.declaredTypes = declaredTypes;
+    this.memory = memory;
+  }
+
+  StatementMemory getMemory() {
+    return memory;
   }
 
   String getText() {
@@ -59,7 +69,7 @@ final class ParsedStatement {
     }
     ParsedStatement variant = typedVariant;
     if (variant == null || !variant.declaredTypes.equals(types)) {
-      variant = new ParsedStatement(text, syntax, types);
+      variant = new ParsedStatement(text, syntax, types, memory);
       typedVariant = variant;
     }
     variant.setLastQuery(query);

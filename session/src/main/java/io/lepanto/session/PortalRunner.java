@@ -142,6 +142,7 @@ final class PortalRunner {
 
   private CompletableFuture<Void> startWorker(
       Portal portal, boolean isWrite, Function<WorkerStatement, String> task) {
+    StatementMemory memory = portal.prepared().statement().getMemory();
     return (isWrite ? prepareWrite().thenCompose(_ -> lockFence()) : Session.DONE)
         .thenRun(
             () -> {
@@ -154,7 +155,9 @@ final class PortalRunner {
                   .output()
                   .startWorker(
                       state.services.environment(),
-                      sink -> task.apply(new WorkerStatement(inputs, sink)));
+                      sink ->
+                          memory.callWithAccount(
+                              () -> task.apply(new WorkerStatement(inputs, sink))));
               state.portals.addWorker(portal);
             });
   }

@@ -16,6 +16,9 @@ final class PreparedStatements {
   private static final int MAX_STATEMENT_COUNT = 10_000;
   private static final long MAX_TEXT_LENGTH = 64 << 20;
 
+  /** A session may prepare this much even if the node lacks memory, so that sales always can. */
+  private static final long GUARANTEED_TEXT_LENGTH = 16 << 10;
+
   /** The replacement of the statement {@code name}. Null means that there is none. */
   record Change(
       String name, @Nullable PreparedStatement previous, @Nullable PreparedStatement next) {}
@@ -23,6 +26,7 @@ final class PreparedStatements {
   private final Map<String, PreparedStatement> statementsByName = new HashMap<>();
   private final List<Change> undoLog = new ArrayList<>();
   private long textLength;
+  private boolean isReleased;
 
   PreparedStatement getStatement(String name) {
     PreparedStatement statement = statementsByName.get(name);
@@ -49,6 +53,9 @@ final class PreparedStatements {
           "a session can prepare at most %d statements with %d characters in all"
               .formatted(MAX_STATEMENT_COUNT, MAX_TEXT_LENGTH));
     }
+    if (!name.isEmpty() && textLength > GUARANTEED_TEXT_LENGTH) {
+      statement.statement().getMemory().checkRetainable();
+    }
     applyChange(new Change(name, null, statement));
   }
 
@@ -64,6 +71,12 @@ final class PreparedStatements {
     List.copyOf(statementsByName.keySet()).stream()
         .filter(name -> !name.isEmpty())
         .forEach(this::removeStatement);
+  }
+
+  /** Releases the memory of all statements, at the end of the session. */
+  void releaseStatements() {
+    List.copyOf(statementsByName.keySet()).forEach(name -> replaceStatement(name, null));
+    isReleased = true;
   }
 
   int getChangeCount() {
@@ -94,9 +107,18 @@ final class PreparedStatements {
   }
 
   private void replaceStatement(String name, @Nullable PreparedStatement statement) {
+    if (isReleased) {
+      return; // The outcome of a keyed statement may still undo and repeat changes.
+    }
     PreparedStatement previous =
         statement == null ? statementsByName.remove(name) : statementsByName.put(name, statement);
     textLength += getTextLength(statement) - getTextLength(previous);
+    if (statement != null) {
+      statement.statement().getMemory().addReference();
+    }
+    if (previous != null) {
+      previous.statement().getMemory().removeReference();
+    }
   }
 
   private static int getTextLength(@Nullable PreparedStatement statement) {

@@ -123,6 +123,7 @@ public final class Session {
       isClosed = true;
       state.stopWork();
       state.closeTimers();
+      state.statements.releaseStatements();
       state.requests.discardRequests();
       statementTimer.close();
       onClose.run();

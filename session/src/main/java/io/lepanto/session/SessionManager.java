@@ -73,7 +73,12 @@ public final class SessionManager {
             catalogCache,
             new CatalogWriter(transactions, copies, environment.nodeCount()),
             new StatementCompiler(
-                environment, catalogCache, statistics, metrics, limits.planCacheBytes()),
+                environment,
+                catalogCache,
+                statistics,
+                metrics,
+                coordinator.getHeapBudget(),
+                limits.planCacheBytes()),
             new KeyedExecutor(
                 transactions, copies::selectFragment, environment.clock(), environment.nodeCount()),
             coordinator,

@@ -13,6 +13,8 @@ import io.lepanto.catalog.security.SessionRole;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.memory.AllocationMeter;
+import io.lepanto.common.memory.HeapBudget;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeOids;
 import io.lepanto.keyed.KeyedStatement;
@@ -75,6 +77,7 @@ final class StatementCompiler {
   private final NodeEnvironment environment;
   private final CatalogCache catalogCache;
   private final SessionMetrics metrics;
+  private final HeapBudget budget;
   private final Analyzer analyzer = new Analyzer(SIGNATURES);
   private final Optimizer optimizer;
   private final Cache<CacheKey, List<ParsedStatement>> cache;
@@ -84,7 +87,9 @@ final class StatementCompiler {
       CatalogCache catalogCache,
       StatisticsProvider statistics,
       SessionMetrics metrics,
+      HeapBudget budget,
       long cacheBytes) {
+    this.budget = budget;
     this.environment = environment;
     this.catalogCache = catalogCache;
     this.metrics = metrics;
@@ -118,7 +123,7 @@ final class StatementCompiler {
     }
     return text.length() <= MAX_INLINE_TEXT_LENGTH
         ? CompletableFuture.completedFuture(parseStatements(key))
-        : Worker.startTask(environment, () -> parseStatements(key));
+        : Worker.startTask(environment, () -> budget.callWithAccount(() -> parseStatements(key)));
   }
 
   /** Returns the cached plan if the cached catalog agrees with it and permits it. Does not wait. */
@@ -158,7 +163,7 @@ final class StatementCompiler {
             return getPermittedQuery(statement, readCatalog(transaction), transaction.getRole());
           }
         };
-    return Worker.startTask(environment, task);
+    return Worker.startTask(environment, () -> statement.getMemory().callWithAccount(task));
   }
 
   /** Returns the catalog with all DDL that has been acknowledged so far. Blocks. */
@@ -253,11 +258,16 @@ final class StatementCompiler {
     } catch (DatabaseException e) {
       throw ErrorFilter.hidePassword(e, key.text());
     }
+    long byteCount =
+        key.text().length() <= MAX_INLINE_TEXT_LENGTH
+            ? BYTES_PER_CHARACTER * (long) key.text().length()
+            : AllocationMeter.getStatementBytes();
+    StatementMemory memory = new StatementMemory(budget, ENTRY_BYTES + byteCount);
     List<ParsedStatement> statements =
         syntaxTrees.isEmpty()
-            ? List.of(new ParsedStatement(key.text(), null, declaredTypes))
+            ? List.of(new ParsedStatement(key.text(), null, declaredTypes, memory))
             : syntaxTrees.stream()
-                .map(syntax -> new ParsedStatement(key.text(), syntax, declaredTypes))
+                .map(syntax -> new ParsedStatement(key.text(), syntax, declaredTypes, memory))
                 .toList();
     if (isCacheable(key.text())) {
       cache.put(key, statements);

@@ -83,6 +83,8 @@ public final class NodeCommandLine {
                 "-XX:ErgoHeapSizeLimit=30g")
             : List.of("-Xms" + heapMegabytes + "m", "-Xmx" + heapMegabytes + "m"));
     options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15"));
+    // A statement that lacks memory requests a collection, which must not pause sales.
+    options.add("-XX:+ExplicitGCInvokesConcurrent");
     // A heap that has shrunk is touched again when it grows, inside a pause.
     options.add("-XX:MaxHeapFreeRatio=100");
     // What survives one collection is mostly memtables and cached blocks, so it is copied only once

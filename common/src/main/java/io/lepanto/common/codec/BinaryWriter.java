@@ -2,6 +2,7 @@ package io.lepanto.common.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.simd.ArrayKernels;
 import io.lepanto.common.simd.Packing;
 import io.lepanto.common.type.ByteString;
@@ -29,6 +30,9 @@ public final class BinaryWriter {
   private static final int DEFAULT_CAPACITY = 128;
   private static final int MAX_RETAINED_CAPACITY = 4 << 20;
 
+  /** Smaller buffers encode messages, whose senders may hold a lock and must not wait or fail. */
+  private static final int MIN_METERED_CAPACITY = 256 << 10;
+
   private byte[] buffer;
   private int size;
 
@@ -50,6 +54,9 @@ public final class BinaryWriter {
   }
 
   public byte[] toByteArray() {
+    if (size >= MIN_METERED_CAPACITY) {
+      AllocationMeter.reserveTemporaryBytes(size);
+    }
     return Arrays.copyOf(buffer, size);
   }
 
@@ -72,11 +79,19 @@ public final class BinaryWriter {
    */
   public int reserveBytes(int byteCount) {
     int offset = size;
-    size = Math.addExact(offset, byteCount);
-    if (size > buffer.length) {
-      buffer = Arrays.copyOf(buffer, Math.max(size, buffer.length * 2));
+    int newSize = Math.addExact(offset, byteCount);
+    if (newSize > buffer.length) {
+      growBuffer(Math.max(newSize, buffer.length * 2));
     }
+    size = newSize;
     return offset;
+  }
+
+  private void growBuffer(int capacity) {
+    if (capacity >= MIN_METERED_CAPACITY) {
+      AllocationMeter.reserveGrowth(this, buffer.length, capacity);
+    }
+    buffer = Arrays.copyOf(buffer, capacity);
   }
 
   public void writeByte(int value) {

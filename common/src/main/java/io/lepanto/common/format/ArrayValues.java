@@ -3,6 +3,7 @@ package io.lepanto.common.format;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.io.WorkMeter;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.table.RowKeys;
 import io.lepanto.common.type.ByteString;
 import java.math.BigDecimal;
@@ -57,6 +58,7 @@ public final class ArrayValues {
     BinaryReader input = new BinaryReader(array.getBytes());
     while (input.getRemainingBytes() > 0) {
       WorkMeter.addWork(ELEMENT_WORK_UNITS);
+      AllocationMeter.reserveTemporaryObjects(elements.size());
       switch (input.readByte()) {
         case LONG_TAG -> elements.add(Long.reverseBytes(input.readLong()) ^ Long.MIN_VALUE);
         case BYTES_TAG -> elements.add(readBytes(input));

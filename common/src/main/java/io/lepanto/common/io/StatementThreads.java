@@ -1,5 +1,6 @@
 package io.lepanto.common.io;
 
+import io.lepanto.common.memory.AllocationMeter;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.lang.reflect.Constructor;
@@ -89,7 +90,7 @@ public final class StatementThreads implements Executor {
   /** Runs {@code task} on a new thread, which belongs to the caller's statement if it has one. */
   public static void forkThread(Runnable task) {
     if (CURRENT.isBound()) {
-      CURRENT.get().owner.execute(task);
+      CURRENT.get().owner.execute(AllocationMeter.inheritAccount(task));
     } else {
       Thread.startVirtualThread(task);
     }

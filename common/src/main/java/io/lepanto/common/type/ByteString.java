@@ -2,6 +2,7 @@ package io.lepanto.common.type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lepanto.common.memory.AllocationMeter;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ public final class ByteString implements Comparable<ByteString> {
   }
 
   public static ByteString copyOf(byte[] source, int offset, int length) {
+    AllocationMeter.reserveTemporaryBytes(length);
     return new ByteString(Arrays.copyOfRange(source, offset, offset + length));
   }
 

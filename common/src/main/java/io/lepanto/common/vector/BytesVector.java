@@ -6,6 +6,7 @@ import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Hashing;
 import io.lepanto.common.type.Representation;
@@ -14,7 +15,6 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +31,6 @@ public final class BytesVector extends ColumnVector {
   private static final int MAX_DATA_BYTES =
       (int) Math.min(Integer.MAX_VALUE - 16, Runtime.getRuntime().maxMemory() / 3);
 
-  /** The capacity that a batch of ordinary rows needs, which no listener is asked about. */
-  private static final int UNREPORTED_BYTES = 16 << 20;
-
   /** A value of up to this many bytes is copied or compared as two longs, if the arrays allow. */
   private static final int SHORT_BYTES = 2 * Long.BYTES;
 
@@ -47,6 +44,7 @@ public final class BytesVector extends ColumnVector {
   private int[] lengths = new int[0];
   private byte[] ownedData = new byte[0];
   private int ownedSize;
+  private long expectedDataBytes;
 
   /** Either {@code ownedData} or an array that this vector must not modify. */
   private byte[] data = ownedData;
@@ -57,8 +55,6 @@ public final class BytesVector extends ColumnVector {
   private @Nullable StringPool pool;
 
   private int pooledCount;
-
-  private @Nullable LongConsumer growthListener;
 
   /** Whether {@code lengths} has yet to be derived from the starts of a pooled vector. */
   private volatile boolean areLengthsStale;
@@ -182,9 +178,9 @@ public final class BytesVector extends ColumnVector {
     shareData(sharedData);
   }
 
-  /** Passes each later growth of a large vector, in bytes, to a listener that may refuse it. */
-  public void setGrowthListener(LongConsumer listener) {
-    growthListener = listener;
+  /** Makes the first growth of the data, if there is any, reach {@code byteCount} at once. */
+  public void expectDataBytes(long byteCount) {
+    expectedDataBytes = byteCount;
   }
 
   void shareData(byte[] sharedData) {
@@ -332,11 +328,12 @@ public final class BytesVector extends ColumnVector {
           "column vector is too large: requiredBytes=%d, limitBytes=%d"
               .formatted(requiredBytes, MAX_DATA_BYTES));
     }
-    int capacity = Math.clamp(2L * ownedData.length, (int) requiredBytes, MAX_DATA_BYTES);
-    if (growthListener != null && capacity > UNREPORTED_BYTES) {
-      // The old and the new array exist at once.
-      growthListener.accept(2L * (capacity - Math.max(ownedData.length, UNREPORTED_BYTES)));
-    }
+    int capacity =
+        Math.clamp(
+            Math.max(2L * ownedData.length, expectedDataBytes),
+            (int) requiredBytes,
+            MAX_DATA_BYTES);
+    AllocationMeter.reserveGrowth(this, ownedData.length, capacity);
     ownedData = Arrays.copyOf(ownedData, capacity);
     data = ownedData;
   }

@@ -2,6 +2,7 @@ package io.lepanto.common.vector;
 
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.simd.Packing;
 import io.lepanto.common.type.Hashing;
 import io.lepanto.common.type.Representation;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract sealed class ColumnVector permits LongVector, DecimalVector, BytesVector {
   private static final int MAX_SMALL_SIZE = 768;
+
+  /** A NULL flag, and either a long or a start and a length. */
+  private static final long BYTES_PER_VALUE = 1 + Long.BYTES;
 
   int size;
 
@@ -83,16 +87,21 @@ public abstract sealed class ColumnVector permits LongVector, DecimalVector, Byt
   /** Appends {@code count} non-null values for the caller to set; returns the first index. */
   public final int extend(int count) {
     int offset = size;
-    size += count;
-    if (size > nulls.length) {
-      // A vector that passes a few hundred values usually fills a batch, so it skips the steps
-      // between.
-      int leastCapacity = size > MAX_SMALL_SIZE ? RowBatch.TARGET_ROW_COUNT : 0;
-      int capacity = Math.max(Math.max(size, leastCapacity), nulls.length * 2);
-      nulls = Arrays.copyOf(nulls, capacity);
-      growValues(capacity);
+    if (offset + count > nulls.length) {
+      growCapacity(offset + count);
     }
+    size = offset + count;
     return offset;
+  }
+
+  private void growCapacity(int requiredSize) {
+    // A vector that passes a few hundred values usually fills a batch, so it skips the steps
+    // between.
+    int leastCapacity = requiredSize > MAX_SMALL_SIZE ? RowBatch.TARGET_ROW_COUNT : 0;
+    int capacity = Math.max(Math.max(requiredSize, leastCapacity), nulls.length * 2);
+    AllocationMeter.reserveGrowth(this, BYTES_PER_VALUE * nulls.length, BYTES_PER_VALUE * capacity);
+    nulls = Arrays.copyOf(nulls, capacity);
+    growValues(capacity);
   }
 
   /** Returns the scalar at {@code index}, or null for NULL. It allocates, unlike the arrays. */

@@ -2,6 +2,7 @@ package io.lepanto.common.vector;
 
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.Hashing;
 import io.lepanto.common.type.Numerics;
 import io.lepanto.common.type.Representation;
@@ -23,6 +24,12 @@ public final class DecimalVector extends ColumnVector {
   private long[] unscaledValues = new long[0];
   private int scale = NO_SCALE;
   private BigDecimal @Nullable [] wideValues;
+
+  /** The bytes of the values that are too long for {@link #WIDE_VALUE_BYTES}. */
+  private long digitBytes;
+
+  /** The most bytes that the objects have needed, which stay reserved over a reset. */
+  private long reservedWideBytes;
 
   @Override
   public Representation getRepresentation() {
@@ -74,6 +81,7 @@ public final class DecimalVector extends ColumnVector {
       unscaledValues[index] = normalized.unscaledValue().longValue();
     } else {
       convertToWide()[index] = normalized;
+      addDigitBytes(normalized);
     }
   }
 
@@ -116,7 +124,7 @@ public final class DecimalVector extends ColumnVector {
 
   @Override
   public long getSizeInBytes() {
-    return (long) size * (isCompact() ? Long.BYTES : WIDE_VALUE_BYTES);
+    return (long) size * (isCompact() ? Long.BYTES : WIDE_VALUE_BYTES) + digitBytes;
   }
 
   /** Returns whether values of {@code valueScale} can be stored in compact form. */
@@ -127,8 +135,25 @@ public final class DecimalVector extends ColumnVector {
     return wideValues == null && scale == valueScale;
   }
 
+  private void addDigitBytes(BigDecimal value) {
+    int byteCount = value.unscaledValue().bitLength() / Byte.SIZE;
+    if (byteCount > 2 * Long.BYTES) {
+      digitBytes += byteCount;
+      reserveWideBytes(nulls.length);
+    }
+  }
+
+  private void reserveWideBytes(int capacity) {
+    long requiredBytes = (long) capacity * WIDE_VALUE_BYTES + digitBytes;
+    if (requiredBytes > reservedWideBytes) {
+      AllocationMeter.reserveBytes(this, requiredBytes - reservedWideBytes);
+      reservedWideBytes = requiredBytes;
+    }
+  }
+
   private BigDecimal[] convertToWide() {
     if (wideValues == null) {
+      reserveWideBytes(nulls.length);
       BigDecimal[] converted = new BigDecimal[nulls.length];
       for (int index = 0; index < size; index++) {
         converted[index] = getDecimal(index);
@@ -147,12 +172,14 @@ public final class DecimalVector extends ColumnVector {
   void discardValues() {
     scale = NO_SCALE;
     wideValues = null;
+    digitBytes = 0;
   }
 
   @Override
   void growValues(int capacity) {
     unscaledValues = Arrays.copyOf(unscaledValues, capacity);
     if (wideValues != null) {
+      reserveWideBytes(capacity);
       wideValues = Arrays.copyOf(wideValues, capacity);
     }
   }

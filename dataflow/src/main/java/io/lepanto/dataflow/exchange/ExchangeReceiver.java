@@ -3,6 +3,8 @@ package io.lepanto.dataflow.exchange;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.memory.HeapAccount;
+import io.lepanto.common.memory.PeakReservation;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
@@ -38,6 +40,9 @@ final class ExchangeReceiver {
 
   /** What each sender may have in flight or queued if credit is not shared. */
   private static final int SENDER_WINDOW_BYTES = 256 << 10;
+
+  /** Only a chunk with a very wide row is larger. */
+  private static final int LARGE_OFFER_BYTES = 1 << 20;
 
   private static final long UNKNOWN = -1;
 
@@ -75,6 +80,7 @@ final class ExchangeReceiver {
   private final ExchangeService service;
   private final CreditFlowController controller;
   private final ExchangeMonitor monitor;
+  private final PeakReservation memory;
   private final boolean sharesCredit;
   private final long creditBytes;
   private final boolean adaptsCredit;
@@ -93,6 +99,9 @@ final class ExchangeReceiver {
   /** The bytes of other nodes that are granted or queued. */
   private long bufferedBytes;
 
+  /** The bytes of the offers above {@link #LARGE_OFFER_BYTES} that await a grant. */
+  private long largeOfferBytes;
+
   private long peakBufferedBytes;
   private long receivedRowCount;
   private int endedSenderCount;
@@ -102,7 +111,12 @@ final class ExchangeReceiver {
   private @Nullable DatabaseException failure;
 
   ExchangeReceiver(
-      ExchangeId id, ExchangeService service, ExchangeMonitor monitor, ExchangeOptions options) {
+      ExchangeId id,
+      ExchangeService service,
+      ExchangeMonitor monitor,
+      ExchangeOptions options,
+      HeapAccount account) {
+    memory = new PeakReservation(account);
     this.id = id;
     this.service = service;
     this.monitor = monitor;
@@ -185,9 +199,16 @@ final class ExchangeReceiver {
         });
   }
 
+  void releaseMemory() {
+    memory.close();
+  }
+
   void handleOffer(int senderId, Offer offer) {
     runLocked(
         () -> {
+          // Any thread may grant the offer, so its memory is reserved now.
+          largeOfferBytes += offer.byteCount() > LARGE_OFFER_BYTES ? offer.byteCount() : 0;
+          memory.growWithoutWait(bufferedBytes + Math.max(largeOfferBytes, offer.byteCount()));
           Inflow inflow = getInflow(senderId);
           inflow.offeredSizes.add(offer.byteCount());
           offeringInflows.put(senderId, inflow);
@@ -309,6 +330,7 @@ final class ExchangeReceiver {
       offeringInflows.remove(inflow.senderId);
     }
 
+    largeOfferBytes -= byteCount > LARGE_OFFER_BYTES ? byteCount : 0;
     grantCount++;
     grantedBytes += byteCount;
     addBufferedBytes(inflow, byteCount);

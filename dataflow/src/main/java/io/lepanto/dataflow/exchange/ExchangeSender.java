@@ -1,6 +1,9 @@
 package io.lepanto.dataflow.exchange;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.Network;
+import io.lepanto.common.memory.PeakReservation;
 import io.lepanto.dataflow.exchange.ExchangeMessage.Chunk;
 import io.lepanto.dataflow.exchange.ExchangeMessage.End;
 import io.lepanto.dataflow.exchange.ExchangeMessage.ExchangeId;
@@ -29,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * so that link's queue stays as short as a receiver's. Thread-safe.
  */
 final class ExchangeSender {
+  /** Leaves room for the envelope and the lengths of the pages. */
+  private static final int MAX_CHUNK_BYTES = Network.MAX_MESSAGE_BYTES - (64 << 10);
+
   /** Enough to keep a single flow busy. */
   private static final int MAX_OFFERS_PER_RECEIVER = 4;
 
@@ -71,6 +77,7 @@ final class ExchangeSender {
   private final ExchangeId id;
   private final Rpc rpc;
   private final ExchangeMonitor monitor;
+  private final PeakReservation memory;
   private final long maxUnsolicitedBytes;
   private final long maxQueuedBytes;
   private final long maxChunkBytes;
@@ -101,20 +108,19 @@ final class ExchangeSender {
       ExchangeId id,
       List<Integer> receiverIds,
       Rpc rpc,
-      ExchangeMonitor monitor,
       long maxUnsolicitedBytes,
-      LongSupplier chunkBytes,
-      LongSupplier creditBytes,
-      ExchangeOptions options) {
+      QueryChannels channels) {
+    ExchangeOptions options = channels.getOptions();
     long bufferBytes = options.sendBufferBytes();
     this.id = id;
     this.rpc = rpc;
-    this.monitor = monitor;
+    monitor = channels.getMonitor();
+    memory = new PeakReservation(channels.getAccount());
     this.maxUnsolicitedBytes = maxUnsolicitedBytes;
     limitsOffers = options.sharesCredit();
     maxQueuedBytes = bufferBytes / 2;
-    this.chunkBytes = chunkBytes;
-    this.creditBytes = creditBytes;
+    chunkBytes = channels::getChunkBytes;
+    creditBytes = channels::getPeerCreditBytes;
     maxChunkBytes = bufferBytes / 2 / Math.max(1, receiverIds.size());
     for (int receiverId : receiverIds) {
       double firstChunkScale = 0.5 + (outflows.size() + 0.5) / receiverIds.size();
@@ -124,6 +130,8 @@ final class ExchangeSender {
 
   /** Queues encoded batches. Pages reach one receiver in the order of these calls. */
   void addPages(int receiverId, int rowCount, List<byte[]> pages) {
+    // Outside the lock, which the transport thread needs while this waits for memory.
+    memory.growTo(getBufferedBytes() + Chunk.countBytes(pages));
     lock.lock();
     try {
       waitUntil(() -> queuedBytes < maxQueuedBytes);
@@ -264,9 +272,28 @@ final class ExchangeSender {
     }
   }
 
+  void releaseMemory() {
+    memory.close();
+  }
+
+  private long getBufferedBytes() {
+    lock.lock();
+    try {
+      return bufferedBytes;
+    } finally {
+      lock.unlock();
+    }
+  }
+
   private void closeChunk(Outflow outflow) {
     if (outflow.openPages.isEmpty()) {
       return;
+    }
+    if (outflow.openBytes > MAX_CHUNK_BYTES) {
+      throw new DatabaseException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a row is too large to send between nodes: bytes=%d, limitBytes=%d"
+              .formatted(outflow.openBytes, MAX_CHUNK_BYTES));
     }
     boolean usesCredit =
         !outflow.chunks.isEmpty()

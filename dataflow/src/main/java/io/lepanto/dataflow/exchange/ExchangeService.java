@@ -1,6 +1,7 @@
 package io.lepanto.dataflow.exchange;
 
 import io.lepanto.common.io.Clock;
+import io.lepanto.common.memory.HeapAccount;
 import io.lepanto.dataflow.exchange.ExchangeMessage.Grant;
 import io.lepanto.rpc.Rpc;
 import java.time.Duration;
@@ -50,8 +51,12 @@ public final class ExchangeService {
 
   /** Starts to accept a query's messages. A node must do so before its children do. */
   public QueryChannels openChannels(
-      long queryId, NodeTree tree, ExchangeOptions options, ExchangeMonitor monitor) {
-    QueryChannels channels = new QueryChannels(queryId, this, tree, options, monitor);
+      long queryId,
+      NodeTree tree,
+      ExchangeOptions options,
+      ExchangeMonitor monitor,
+      HeapAccount account) {
+    QueryChannels channels = new QueryChannels(queryId, this, tree, options, monitor, account);
     queries.put(queryId, channels);
     return channels;
   }

@@ -1,6 +1,7 @@
 package io.lepanto.dataflow.exchange;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.memory.HeapAccount;
 import io.lepanto.dataflow.exchange.ExchangeMessage.Chunk;
 import io.lepanto.dataflow.exchange.ExchangeMessage.End;
 import io.lepanto.dataflow.exchange.ExchangeMessage.ExchangeId;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,7 @@ public final class QueryChannels {
   private final Map<ExchangeId, ExchangeSender> senders = new HashMap<>();
   private final Map<ExchangeId, ExchangeReceiver> receivers = new HashMap<>();
   private final Map<ExchangeId, TreeReduction> reductions = new HashMap<>();
+  private final HeapAccount account;
   private int nextSequenceNumber;
   private @Nullable DatabaseException failure;
 
@@ -37,7 +40,9 @@ public final class QueryChannels {
       ExchangeService service,
       NodeTree tree,
       ExchangeOptions options,
-      ExchangeMonitor monitor) {
+      ExchangeMonitor monitor,
+      HeapAccount account) {
+    this.account = account;
     this.queryId = queryId;
     this.service = service;
     this.tree = tree;
@@ -69,6 +74,10 @@ public final class QueryChannels {
     return options;
   }
 
+  HeapAccount getAccount() {
+    return account;
+  }
+
   ExchangeMonitor getMonitor() {
     return monitor;
   }
@@ -91,15 +100,7 @@ public final class QueryChannels {
             ? Math.min(MAX_UNSOLICITED_BYTES, getPeerCreditBytes() / 4 / Math.max(1, fanIn))
             : MAX_UNSOLICITED_BYTES;
     ExchangeSender sender =
-        new ExchangeSender(
-            id,
-            receiverIds,
-            service.getRpc(),
-            monitor,
-            unsolicitedBytes,
-            this::getChunkBytes,
-            this::getPeerCreditBytes,
-            options);
+        new ExchangeSender(id, receiverIds, service.getRpc(), unsolicitedBytes, this);
     senders.put(id, sender);
     if (failure != null) {
       sender.abort(failure);
@@ -109,7 +110,8 @@ public final class QueryChannels {
 
   synchronized ExchangeReceiver getReceiver(ExchangeId id) {
     ExchangeReceiver receiver =
-        receivers.computeIfAbsent(id, _ -> new ExchangeReceiver(id, service, monitor, options));
+        receivers.computeIfAbsent(
+            id, _ -> new ExchangeReceiver(id, service, monitor, options, account));
     if (failure != null) {
       receiver.abort(failure);
     }
@@ -127,12 +129,21 @@ public final class QueryChannels {
 
   /** Forgets an exchange that is complete on this node. */
   synchronized void removeExchange(ExchangeId id) {
-    senders.remove(id);
-    receivers.remove(id);
+    Optional.ofNullable(senders.remove(id)).ifPresent(ExchangeSender::releaseMemory);
+    Optional.ofNullable(receivers.remove(id)).ifPresent(ExchangeReceiver::releaseMemory);
     reductions.remove(id);
   }
 
+  /** Handles a message on a transport thread. A failure ends the query. */
   void handleMessage(int sourceNodeId, ExchangeMessage message) {
+    try {
+      dispatchMessage(sourceNodeId, message);
+    } catch (RuntimeException cause) {
+      account.failStatement(DatabaseException.fromThrowable(cause));
+    }
+  }
+
+  private void dispatchMessage(int sourceNodeId, ExchangeMessage message) {
     switch (message) {
       case Offer offer -> getReceiver(offer.id()).handleOffer(sourceNodeId, offer);
       case Chunk chunk -> getReceiver(chunk.id()).handleChunk(sourceNodeId, chunk);
@@ -143,7 +154,7 @@ public final class QueryChannels {
     }
   }
 
-  private long getPeerCreditBytes() {
+  long getPeerCreditBytes() {
     return options.adaptsCredit() ? service.getPeerBudgetBytes() : options.creditBytes();
   }
 

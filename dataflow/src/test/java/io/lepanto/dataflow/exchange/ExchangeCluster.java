@@ -2,6 +2,7 @@ package io.lepanto.dataflow.exchange;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.io.Clock;
+import io.lepanto.common.memory.HeapBudget;
 import io.lepanto.common.table.Partitioning;
 import io.lepanto.operator.TestContext;
 import java.nio.file.Path;
@@ -84,7 +85,12 @@ final class ExchangeCluster {
       channels.add(
           new ExchangeService(
                   nodeId, network.connectNode(nodeId), STOPPED_CLOCK, creditBytes, lossTimeout)
-              .openChannels(1, NodeTree.create(nodeIds, 0, nodeId, fanOut), options, peaks));
+              .openChannels(
+                  1,
+                  NodeTree.create(nodeIds, 0, nodeId, fanOut),
+                  options,
+                  peaks,
+                  new HeapBudget(Long.MAX_VALUE).openAccount(Long.MAX_VALUE)));
     }
     try (network;
         TestContext context = new TestContext(directory, 3, TestContext.AMPLE_BYTES)) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.io.Network;
 import io.lepanto.common.table.Partitioning;
+import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Hashing;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
@@ -234,6 +236,25 @@ class ExchangeTest {
         .rootCause()
         .isInstanceOf(DatabaseException.class)
         .hasMessageContaining("sentRows=1, receivedRows=0");
+  }
+
+  @Test
+  void failsInsteadOfWaitingForeverWhenARowExceedsTheMessageLimit() {
+    RowBatch row = RowBatch.create(List.of(Representation.BYTES));
+    row.appendValues(List.of(ByteString.wrap(new byte[Network.MAX_MESSAGE_BYTES])));
+    cluster.nodeCount = 2;
+    assertThatThrownBy(
+            () ->
+                runOnAllNodes(
+                    (nodeId, exchange) ->
+                        exchange.gather(
+                            new Exchange.Input(
+                                row.getRepresentations(),
+                                nodeId == 0 ? RowSource.EMPTY : RowSource.of(row)),
+                            List.of(),
+                            ExchangeTest::countRows)))
+        .rootCause()
+        .hasMessageContaining("a row is too large to send between nodes");
   }
 
   @Test

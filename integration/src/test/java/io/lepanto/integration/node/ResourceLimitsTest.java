@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,8 +82,34 @@ class ResourceLimitsTest {
                 error ->
                     assertThat(error.getSQLState()).as("%s: %s", query, error).isEqualTo("53200"));
       }
-      assertThat(queryValue(connection, "SELECT count(*) FROM numbers")).isEqualTo("6000");
+      assertAnswersWideExpressions(connection);
     }
+  }
+
+  /** With a vector for each operand, each of these would need more than the heap. */
+  private static void assertAnswersWideExpressions(Connection connection) throws SQLException {
+    Map<String, String> expectedValues =
+        Map.of(
+            "sum(CASE n " + repeatItem(4000, " ", "WHEN # THEN n + #") + " ELSE 1 END)",
+            "16006000",
+            "max(CASE " + repeatItem(4000, " ", "WHEN n::text = '#' THEN 'a#' || n") + " END)",
+            "a999999",
+            "count(*) FILTER (WHERE " + repeatItem(4000, " OR ", "(n + 1 = 2 * # AND n > 9)") + ")",
+            "2995",
+            "sum(coalesce(" + repeatItem(4000, ", ", "CASE WHEN n <= # THEN # END") + "))",
+            "8002000",
+            repeatItem(100, " + ", "count(DISTINCT n % #)"),
+            "5050");
+    for (Map.Entry<String, String> entry : expectedValues.entrySet()) {
+      assertThat(queryValue(connection, "SELECT " + entry.getKey() + " FROM numbers"))
+          .isEqualTo(entry.getValue());
+    }
+  }
+
+  /** Joins copies of {@code item} in which # is each number from 1 to {@code count}. */
+  private static String repeatItem(int count, String separator, String item) {
+    return ExpensiveStatements.joinItems(
+        count, separator, number -> item.replace("#", Integer.toString(number)));
   }
 
   /** A transfer above the burst size is delayed, however slowly the transfers follow each other. */

@@ -55,10 +55,18 @@ final class AccountedTable {
       reservation.forceReserve(growthBytes);
     } else if (reservedBytes + growthBytes > MAX_TABLE_BYTES
         || !reservation.tryReserve(growthBytes)) {
+
       return false;
     }
     reservedBytes += growthBytes;
     return true;
+  }
+
+  /** Accounts for the growth of a table that is about to be flushed, which may block. */
+  void forceReserveGrowth() {
+    long growthBytes = table.getRetainedBytes() - reservedBytes;
+    reservation.forceReserve(growthBytes);
+    reservedBytes += growthBytes;
   }
 
   /** Accounts for the growth of a table that cannot be divided, or fails with 53200. */

@@ -1,6 +1,7 @@
 package io.lepanto.operator.aggregate;
 
 import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.operator.Batches;
@@ -149,9 +150,15 @@ final class AggregationTable {
     int count = Math.min(RowBatch.TARGET_ROW_COUNT, getGroupCount() - startGroup);
     target.clear();
     for (int column : stateKeyColumns) {
-      target
-          .getColumn(column)
-          .appendRange(groupTable.getGroupKeys().getColumn(column), startGroup, count);
+      ColumnVector keys = groupTable.getGroupKeys().getColumn(column);
+      if (keys instanceof BytesVector strings && strings.getPool() == null) {
+        // This shares the bytes. A copy of long keys could be as large as the table.
+        target
+            .getColumn(column)
+            .gather(keys, IntStream.range(startGroup, startGroup + count).toArray(), count);
+      } else {
+        target.getColumn(column).appendRange(keys, startGroup, count);
+      }
     }
     target.setRowCount(count);
     return startGroup;

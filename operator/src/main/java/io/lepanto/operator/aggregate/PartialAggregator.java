@@ -86,6 +86,7 @@ final class PartialAggregator implements BatchConsumer {
     AggregationTable table = groups.getTable();
     if ((table.collectsRows() && table.getRetainedBytes() > MAX_COLLECTED_BYTES)
         || !groups.tryReserveGrowth()) {
+      groups.forceReserveGrowth();
       flushTable();
       groups.releaseTable();
     }

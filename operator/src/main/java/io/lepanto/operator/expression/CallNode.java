@@ -2,6 +2,7 @@ package io.lepanto.operator.expression;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.io.WorkMeter;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
@@ -26,13 +27,14 @@ final class CallNode extends Node {
       List<Node> operands,
       Kernel kernel,
       Kernel.NullHandling nullHandling,
-      Representation representation) {
+      Representation representation,
+      BufferAllocator buffers) {
     this.operands = operands.toArray(Node[]::new);
     this.kernel = kernel;
     this.nullHandling = nullHandling;
     arguments = new ColumnVector[operands.size()];
-    result = ColumnVector.create(representation);
-    nonNullResult = ColumnVector.create(representation);
+    result = buffers.allocateVector(representation);
+    nonNullResult = buffers.allocateVector(representation);
   }
 
   @Override
@@ -57,11 +59,6 @@ final class CallNode extends Node {
     return result;
   }
 
-  @Override
-  List<ColumnVector> getResultVectors() {
-    return List.of(result, nonNullResult);
-  }
-
   private boolean applySpeculatively(StatementContext context) {
     try {
       kernel.apply(arguments, result, context);
@@ -73,6 +70,7 @@ final class CallNode extends Node {
 
   private void applyToNonNullRows(StatementContext context, int count) {
     if (positions.length < count) {
+      AllocationMeter.reserveBytes(this, (long) Integer.BYTES * (count - positions.length));
       positions = new int[count];
     }
     boolean[] nulls = result.getNulls();

@@ -7,36 +7,30 @@ import java.util.List;
 
 /** CASE. Each condition and result sees only the rows that reach it. */
 final class CaseNode extends Node {
-  private final List<Node> conditions;
-  private final List<Node> results;
-  private final Node otherwise;
-  private final ColumnVector result;
-  private final RowSubset pending = new RowSubset();
-  private final RowSubset matched = new RowSubset();
+  /** Each condition followed by its result, and then the ELSE result. */
+  private final List<Node> operands;
 
-  CaseNode(
-      List<Node> conditions, List<Node> results, Node otherwise, Representation representation) {
-    this.conditions = conditions;
-    this.results = results;
-    this.otherwise = otherwise;
-    result = ColumnVector.create(representation);
+  private final ColumnVector result;
+  private final RowSubset pending;
+  private final RowSubset matched;
+
+  CaseNode(List<Node> operands, Representation representation, BufferAllocator buffers) {
+    this.operands = operands;
+    result = buffers.allocateVector(representation);
+    pending = buffers.allocateSubset();
+    matched = buffers.allocateSubset();
   }
 
   @Override
   ColumnVector evaluate(Frame frame, int[] rows, int count) {
     result.reset(count);
     pending.setRows(rows, count);
-    for (int branch = 0; branch < conditions.size() && !pending.isEmpty(); branch++) {
-      pending.removeEqual((LongVector) pending.evaluate(conditions.get(branch), frame), 1, matched);
-      evaluateBranch(results.get(branch), frame, matched);
+    for (int index = 0; index < operands.size() - 1 && !pending.isEmpty(); index += 2) {
+      pending.removeEqual((LongVector) pending.evaluate(operands.get(index), frame), 1, matched);
+      evaluateBranch(operands.get(index + 1), frame, matched);
     }
-    evaluateBranch(otherwise, frame, pending);
+    evaluateBranch(operands.getLast(), frame, pending);
     return result;
-  }
-
-  @Override
-  List<ColumnVector> getResultVectors() {
-    return List.of(result);
   }
 
   private void evaluateBranch(Node branch, Frame frame, RowSubset subset) {

@@ -8,11 +8,12 @@ import java.util.List;
 final class CoalesceNode extends Node {
   private final List<Node> operands;
   private final ColumnVector result;
-  private final RowSubset pending = new RowSubset();
+  private final RowSubset pending;
 
-  CoalesceNode(List<Node> operands, Representation representation) {
+  CoalesceNode(List<Node> operands, Representation representation, BufferAllocator buffers) {
     this.operands = operands;
-    result = ColumnVector.create(representation);
+    result = buffers.allocateVector(representation);
+    pending = buffers.allocateSubset();
   }
 
   @Override
@@ -31,10 +32,5 @@ final class CoalesceNode extends Node {
       pending.retainNulls(values);
     }
     return result;
-  }
-
-  @Override
-  List<ColumnVector> getResultVectors() {
-    return List.of(result);
   }
 }

@@ -1,6 +1,5 @@
 package io.lepanto.operator.expression;
 
-import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.ColumnVector;
 
 /** A column of the batch. */
@@ -8,9 +7,9 @@ final class ColumnNode extends Node {
   private final int columnIndex;
   private final ColumnVector selectedValues;
 
-  ColumnNode(int columnIndex, Representation representation) {
+  ColumnNode(int columnIndex, ColumnVector selectedValues) {
     this.columnIndex = columnIndex;
-    selectedValues = ColumnVector.create(representation);
+    this.selectedValues = selectedValues;
   }
 
   @Override

@@ -20,15 +20,21 @@ final class ComparisonNode extends Node {
   private final Node left;
   private final Node right;
   private final DataType type;
-  private final LongVector result = new LongVector();
+  private final LongVector result;
 
   /** Compares operands of {@code type}, and puts one that is a scalar on the right. */
-  ComparisonNode(Expression.ComparisonOperator operator, Node left, Node right, DataType type) {
+  ComparisonNode(
+      Expression.ComparisonOperator operator,
+      Node left,
+      Node right,
+      DataType type,
+      BufferAllocator buffers) {
     boolean swapsOperands = left instanceof ScalarNode;
     this.operator = swapsOperands ? Comparisons.mirror(operator) : operator;
     this.left = swapsOperands ? right : left;
     this.right = swapsOperands ? left : right;
     this.type = type;
+    result = buffers.allocateLongVector();
   }
 
   @Override

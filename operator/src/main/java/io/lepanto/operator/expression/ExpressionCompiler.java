@@ -2,6 +2,7 @@ package io.lepanto.operator.expression;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.format.ArrayValues;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.Representation;
@@ -9,21 +10,23 @@ import io.lepanto.operator.function.Casts;
 import io.lepanto.operator.function.FunctionRegistry;
 import io.lepanto.operator.function.Kernel;
 import io.lepanto.operator.function.ScalarFunction;
-import io.lepanto.operator.memory.MemoryReservation;
 import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.KeyTypes;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /** Turns one {@link Expression} into a tree of {@link Node}s. */
 final class ExpressionCompiler {
+  /** A node with its kernel and its empty vectors. */
+  private static final int NODE_BYTES = 256;
+
   private final List<Column> layout;
-  private final LongConsumer growthListener;
+  private final BufferAllocator buffers = new BufferAllocator();
   private final BitSet usedColumns = new BitSet();
 
   /** Counts the column references and volatile calls compiled so far. */
@@ -35,14 +38,6 @@ final class ExpressionCompiler {
   /** Compiles against batches whose columns are {@code layout}. */
   ExpressionCompiler(List<Column> layout) {
     this.layout = layout;
-    growthListener = _ -> {};
-  }
-
-  /** The nodes reserve memory when their string results grow large. */
-  ExpressionCompiler(List<Column> layout, MemoryReservation reservation) {
-    this.layout = layout;
-    growthListener =
-        byteCount -> reservation.reserve(byteCount, "the strings that an expression computes");
   }
 
   /** Returns the ascending indexes in the layout of the columns that compiled nodes read. */
@@ -51,7 +46,7 @@ final class ExpressionCompiler {
   }
 
   Node compile(Expression expression) {
-    if (isInStringPredicate || !expression.type().equals(DataType.BOOLEAN)) {
+    if (isInStringPredicate || buffers.isSharing() || !expression.type().equals(DataType.BOOLEAN)) {
       return compileUncached(expression);
     }
     List<Column> columns = Expressions.listColumns(List.of(expression));
@@ -69,10 +64,10 @@ final class ExpressionCompiler {
   private Node compileUncached(Expression expression) {
     int previousDependencyCount = rowDependencyCount;
     Node node = createNode(expression);
-    node.setGrowthListener(growthListener);
+    AllocationMeter.reserveBytes(node, NODE_BYTES);
     boolean isInvariant = rowDependencyCount == previousDependencyCount;
     return isInvariant && !(node instanceof ScalarNode)
-        ? ScalarNode.wrap(expression.type().getRepresentation(), node)
+        ? ScalarNode.wrap(expression.type().getRepresentation(), node, buffers)
         : node;
   }
 
@@ -80,36 +75,38 @@ final class ExpressionCompiler {
     return expressions.stream().map(this::compile).toList();
   }
 
+  private List<Node> compileExclusive(List<Expression> expressions) {
+    return buffers.compileExclusive(expressions, this::compile);
+  }
+
   private Node createNode(Expression expression) {
     Representation representation = expression.type().getRepresentation();
     return switch (expression) {
       case Expression.ColumnReference reference -> compileColumn(reference.column());
-      case Expression.Constant constant -> new ScalarNode(representation, _ -> constant.value());
+      case Expression.Constant constant ->
+          new ScalarNode(representation, _ -> constant.value(), buffers);
       case Expression.Parameter parameter ->
-          new ScalarNode(representation, context -> context.parameters().get(parameter.index()));
+          new ScalarNode(
+              representation, context -> context.parameters().get(parameter.index()), buffers);
       case Expression.Call call -> compileCall(call);
       case Expression.Cast cast -> compileCast(cast);
-      case Expression.Case conditional ->
-          new CaseNode(
-              compileAll(conditional.branches().stream().map(Expression.When::condition).toList()),
-              compileAll(conditional.branches().stream().map(Expression.When::result).toList()),
-              compile(conditional.otherwise()),
-              representation);
+      case Expression.Case conditional -> compileCase(conditional);
       case Expression.Coalesce coalesce ->
-          new CoalesceNode(compileAll(coalesce.operands()), representation);
+          new CoalesceNode(compileExclusive(coalesce.operands()), representation, buffers);
       case Expression.Comparison(var operator, var left, var right) ->
-          new ComparisonNode(operator, compile(left), compile(right), left.type());
-      case Expression.And and -> new JunctionNode(compileAll(and.operands()), true);
-      case Expression.Or or -> new JunctionNode(compileAll(or.operands()), false);
+          new ComparisonNode(operator, compile(left), compile(right), left.type(), buffers);
+      case Expression.And and -> new JunctionNode(compileExclusive(and.operands()), true, buffers);
+      case Expression.Or or -> new JunctionNode(compileExclusive(or.operands()), false, buffers);
       case Expression.Not(Expression.IsNull isNull) ->
-          new NullTestNode(compile(isNull.operand()), true);
+          new NullTestNode(compile(isNull.operand()), true, buffers);
       case Expression.Not not ->
           new CallNode(
               List.of(compile(not.operand())),
               PredicateKernels::negate,
               Kernel.NullHandling.SPECULATIVE,
-              representation);
-      case Expression.IsNull isNull -> new NullTestNode(compile(isNull.operand()), false);
+              representation,
+              buffers);
+      case Expression.IsNull isNull -> new NullTestNode(compile(isNull.operand()), false, buffers);
       case Expression.InList inList -> compileInList(inList);
       case Expression.ArrayAny any -> compileArrayAny(any);
       case Expression.ScalarSubquery _, Expression.ExistsSubquery _, Expression.AnySubquery _ ->
@@ -117,12 +114,23 @@ final class ExpressionCompiler {
     };
   }
 
+  private Node compileCase(Expression.Case conditional) {
+    List<Expression> operands = new ArrayList<>();
+    for (Expression.When branch : conditional.branches()) {
+      operands.add(branch.condition());
+      operands.add(branch.result());
+    }
+    operands.add(conditional.otherwise());
+    return new CaseNode(
+        compileExclusive(operands), conditional.type().getRepresentation(), buffers);
+  }
+
   private ColumnNode compileColumn(Column column) {
     for (int index = 0; index < layout.size(); index++) {
       if (layout.get(index).id() == column.id()) {
         rowDependencyCount++;
         usedColumns.set(index);
-        return new ColumnNode(index, column.type().getRepresentation());
+        return new ColumnNode(index, buffers.allocateVector(column.type().getRepresentation()));
       }
     }
     throw new IllegalArgumentException(
@@ -138,7 +146,8 @@ final class ExpressionCompiler {
         compileAll(call.arguments()),
         function.kernelFactory().apply(call),
         function.nullHandling(),
-        call.type().getRepresentation());
+        call.type().getRepresentation(),
+        buffers);
   }
 
   private Node compileCast(Expression.Cast cast) {
@@ -151,7 +160,8 @@ final class ExpressionCompiler {
         List.of(operand),
         Casts.createKernel(sourceType, cast.type(), cast.isExplicit()),
         Casts.getNullHandling(sourceType, cast.type()),
-        cast.type().getRepresentation());
+        cast.type().getRepresentation(),
+        buffers);
   }
 
   private Node compileInList(Expression.InList inList) {
@@ -183,8 +193,8 @@ final class ExpressionCompiler {
     return createPredicate(PredicateKernels.createArrayAny(any), operand, array);
   }
 
-  private static Node createPredicate(Kernel kernel, Node... operands) {
+  private Node createPredicate(Kernel kernel, Node... operands) {
     return new CallNode(
-        List.of(operands), kernel, Kernel.NullHandling.VISIBLE, Representation.LONG);
+        List.of(operands), kernel, Kernel.NullHandling.VISIBLE, Representation.LONG, buffers);
   }
 }

@@ -1,6 +1,7 @@
 package io.lepanto.operator.expression;
 
 import io.lepanto.common.io.WorkMeter;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
 import java.util.Arrays;
@@ -10,18 +11,21 @@ import java.util.List;
 final class JunctionNode extends Node {
   private final Node[] operands;
   private final boolean isConjunction;
-  private final LongVector result = new LongVector();
-  private final RowSubset pending = new RowSubset();
-  private final RowSubset decided = new RowSubset();
+  private final LongVector result;
+  private final RowSubset pending;
+  private final RowSubset decided;
   private int[] unmatchedRows = new int[0];
   private int[] matchedRows = new int[0];
 
   /** For each row of the batch, 1 once an operand of OR has selected it, and otherwise 0. */
   private byte[] marks = new byte[0];
 
-  JunctionNode(List<Node> operands, boolean isConjunction) {
+  JunctionNode(List<Node> operands, boolean isConjunction, BufferAllocator buffers) {
     this.operands = operands.toArray(Node[]::new);
     this.isConjunction = isConjunction;
+    result = buffers.allocateLongVector();
+    pending = buffers.allocateSubset();
+    decided = buffers.allocateSubset();
   }
 
   @Override
@@ -69,6 +73,7 @@ final class JunctionNode extends Node {
   private int selectUnion(Frame frame, int[] rows, int count, int[] output) {
     int rowCount = frame.batch().getRowCount();
     if (marks.length < rowCount) {
+      AllocationMeter.reserveBytes(this, (1L + 2 * Integer.BYTES) * (rowCount - marks.length));
       marks = new byte[rowCount];
       unmatchedRows = new int[rowCount];
       matchedRows = new int[rowCount];

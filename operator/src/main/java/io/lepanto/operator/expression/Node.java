@@ -1,14 +1,11 @@
 package io.lepanto.operator.expression;
 
 import io.lepanto.common.simd.Selections;
-import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
-import java.util.List;
-import java.util.function.LongConsumer;
 
 /**
- * One operation of a compiled expression. It owns its buffers, so it belongs to one thread.
+ * One operation of a compiled expression. It has buffers, so it belongs to one thread.
  *
  * <p>Every method works on the rows {@code rows[0, count)} of the batch, which are ascending and
  * not empty. It computes nothing for other rows, so they cannot cause an error.
@@ -26,20 +23,6 @@ abstract class Node {
    */
   int selectRows(Frame frame, int[] rows, int count, int[] output) {
     return selectRange((LongVector) evaluate(frame, rows, count), 1, 1, rows, output);
-  }
-
-  /** Reports the growth of the string vectors that this node fills to {@code listener}. */
-  final void setGrowthListener(LongConsumer listener) {
-    for (ColumnVector vector : getResultVectors()) {
-      if (vector instanceof BytesVector strings) {
-        strings.setGrowthListener(listener);
-      }
-    }
-  }
-
-  /** Returns the vectors into which this node copies or computes values of any length. */
-  List<ColumnVector> getResultVectors() {
-    return List.of();
   }
 
   /**

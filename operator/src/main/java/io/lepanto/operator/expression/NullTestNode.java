@@ -11,10 +11,11 @@ final class NullTestNode extends Node {
   /** The result for a value that is not NULL: 0 or 1. */
   private final int nonNullResult;
 
-  private final LongVector result = new LongVector();
+  private final LongVector result;
 
-  NullTestNode(Node operand, boolean isNegated) {
+  NullTestNode(Node operand, boolean isNegated, BufferAllocator buffers) {
     this.operand = operand;
+    result = buffers.allocateLongVector();
     nonNullResult = isNegated ? 1 : 0;
   }
 

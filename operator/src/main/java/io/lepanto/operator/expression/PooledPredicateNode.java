@@ -1,5 +1,6 @@
 package io.lepanto.operator.expression;
 
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.simd.ArrayKernels;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
@@ -70,6 +71,7 @@ final class PooledPredicateNode extends Node {
       return null;
     }
     if (pool != cachedPool || frame.context() != cachedContext) {
+      AllocationMeter.reserveBytes(this, StringPool.CODE_LIMIT - outcomes.length);
       outcomes = new byte[StringPool.CODE_LIMIT];
       cachedPool = pool;
       cachedContext = frame.context();
@@ -79,6 +81,7 @@ final class PooledPredicateNode extends Node {
 
   private void evaluateUnknown(Frame frame, int[] starts, int[] rows, int count) {
     if (unknownRows.length < count) {
+      AllocationMeter.reserveBytes(this, 2L * Integer.BYTES * (count - unknownRows.length));
       unknownRows = new int[count];
       unknownPositions = new int[count];
     }

@@ -4,10 +4,12 @@ import io.lepanto.common.vector.ColumnLoader;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.operator.function.StatementContext;
-import io.lepanto.operator.memory.MemoryReservation;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 
 /** Evaluates a list of expressions on batches, as {@link ExpressionEvaluator} does for one. */
 public final class Projection implements ColumnLoader {
@@ -23,20 +25,27 @@ public final class Projection implements ColumnLoader {
 
   /** Compiles {@code expressions} for batches whose columns are {@code layout}. */
   public static Projection compile(List<Expression> expressions, List<Column> layout) {
-    return compile(expressions, new ExpressionCompiler(layout));
+    return compileAlternatives(List.of(expressions), layout).getFirst();
   }
 
-  /** Like the other overload, but large string results fail with 53200 unless they get memory. */
-  public static Projection compile(
-      List<Expression> expressions, List<Column> layout, MemoryReservation reservation) {
-    return compile(expressions, new ExpressionCompiler(layout, reservation));
-  }
-
-  private static Projection compile(List<Expression> expressions, ExpressionCompiler compiler) {
-    return new Projection(
-        expressions.stream()
-            .map(expression -> ExpressionEvaluator.compile(expression, compiler))
-            .toList());
+  /**
+   * Compiles projections that share the vectors of equal constants. A result is valid only until
+   * the next call to any of them.
+   */
+  public static List<Projection> compileAlternatives(
+      List<List<Expression>> alternatives, List<Column> layout) {
+    ExpressionCompiler compiler = new ExpressionCompiler(layout);
+    Map<Expression, ExpressionEvaluator> constants = new HashMap<>();
+    Function<Expression, ExpressionEvaluator> factory =
+        expression -> ExpressionEvaluator.compile(expression, compiler);
+    Function<Expression, ExpressionEvaluator> sharingFactory =
+        expression ->
+            expression instanceof Expression.Constant
+                ? constants.computeIfAbsent(expression, factory)
+                : factory.apply(expression);
+    return alternatives.stream()
+        .map(expressions -> new Projection(expressions.stream().map(sharingFactory).toList()))
+        .toList();
   }
 
   /** Returns a read-only batch that is valid until the next call or until {@code batch} changes. */

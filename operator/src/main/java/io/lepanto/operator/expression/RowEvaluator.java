@@ -1,5 +1,7 @@
 package io.lepanto.operator.expression;
 
+import io.lepanto.common.io.WorkMeter;
+import io.lepanto.common.type.ByteString;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.operator.function.Casts;
@@ -47,6 +49,9 @@ public interface RowEvaluator {
     }
     return (row, context) -> {
       for (int index : usedColumns) {
+        if (row.get(index) instanceof ByteString bytes) {
+          WorkMeter.addWork(bytes.getLength() / Long.BYTES);
+        }
         batch.getColumn(index).fill(row.get(index), 1);
       }
       Frame frame = new Frame(batch, context);

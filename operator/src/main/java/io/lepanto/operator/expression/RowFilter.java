@@ -3,7 +3,6 @@ package io.lepanto.operator.expression;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.common.vector.RowView;
 import io.lepanto.operator.function.StatementContext;
-import io.lepanto.operator.memory.MemoryReservation;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import java.util.List;
@@ -28,17 +27,7 @@ public final class RowFilter {
 
   /** Compiles {@code condition} for batches whose columns are {@code layout}. */
   public static RowFilter compile(Expression condition, List<Column> layout) {
-    return compile(condition, layout, new ExpressionCompiler(layout));
-  }
-
-  /** Like the other overload, but large string results fail with 53200 unless they get memory. */
-  public static RowFilter compile(
-      Expression condition, List<Column> layout, MemoryReservation reservation) {
-    return compile(condition, layout, new ExpressionCompiler(layout, reservation));
-  }
-
-  private static RowFilter compile(
-      Expression condition, List<Column> layout, ExpressionCompiler compiler) {
+    ExpressionCompiler compiler = new ExpressionCompiler(layout);
     return new RowFilter(compiler.compile(condition), compiler.getUsedColumns(), layout);
   }
 

@@ -1,6 +1,7 @@
 package io.lepanto.operator.expression;
 
 import io.lepanto.common.io.WorkMeter;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.simd.Selections;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
@@ -65,6 +66,7 @@ final class RowSubset {
 
   private void reset(int capacity) {
     if (rows.length < capacity) {
+      AllocationMeter.reserveBytes(this, 2L * Integer.BYTES * (capacity - rows.length));
       rows = new int[capacity];
       positions = new int[capacity];
     }

@@ -1,5 +1,7 @@
 package io.lepanto.operator.expression;
 
+import io.lepanto.common.memory.AllocationMeter;
+import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
@@ -21,22 +23,29 @@ final class ScalarNode extends Node {
 
   private final Source source;
   private final ColumnVector repeatedValue;
+  private final boolean sharesVector;
   private @Nullable StatementContext cachedContext;
   private @Nullable Object value;
 
-  ScalarNode(Representation representation, Source source) {
+  ScalarNode(Representation representation, Source source, BufferAllocator buffers) {
     this.source = source;
-    repeatedValue = ColumnVector.create(representation);
+    repeatedValue = buffers.allocateVector(representation);
+    sharesVector = buffers.isSharing();
   }
 
   /** Returns the scalar of {@code node}, which reads no column and is not volatile. */
-  static ScalarNode wrap(Representation representation, Node node) {
+  static ScalarNode wrap(Representation representation, Node node, BufferAllocator buffers) {
     return new ScalarNode(
         representation,
         context -> {
           Frame frame = Frame.createSingleRow(context);
-          return node.evaluate(frame, frame.getAllRows(), 1).getValue(0);
-        });
+          Object scalar = node.evaluate(frame, frame.getAllRows(), 1).getValue(0);
+          if (scalar instanceof ByteString bytes) {
+            AllocationMeter.reserveBytes(bytes, bytes.getLength());
+          }
+          return scalar;
+        },
+        buffers);
   }
 
   /** Returns the values of {@code nodes}, all of which are instances of this class. */
@@ -62,7 +71,7 @@ final class ScalarNode extends Node {
   @Override
   ColumnVector evaluate(Frame frame, int[] rows, int count) {
     Object scalar = getValue(frame.context());
-    if (repeatedValue.getSize() != count) {
+    if (sharesVector || repeatedValue.getSize() != count) {
       if (scalar instanceof Long number) {
         ((LongVector) repeatedValue).fillConstant(number, count);
       } else {

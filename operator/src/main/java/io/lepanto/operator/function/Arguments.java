@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.lepanto.common.format.ArrayValues;
 import io.lepanto.common.format.TypeCodec;
 import io.lepanto.common.io.WorkMeter;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.Interval;
@@ -32,6 +33,11 @@ final class Arguments {
     T apply(byte[] bytes, int offset, int length);
   }
 
+  private static final int BYTES_COPY_COUNT = 2;
+
+  /** A string and a builder of its size, both with up to two bytes for each byte of text. */
+  private static final int TEXT_COPY_COUNT = 6;
+
   private final List<DataType> types;
   private final @Nullable TypeCodec[] codecs;
   private final @Nullable ByteString[] parsedTexts;
@@ -40,6 +46,9 @@ final class Arguments {
   private StatementContext context = StatementContext.DEFAULT;
   private ZoneId timeZone = ZoneOffset.UTC;
   private int row;
+
+  /** The temporary memory for the copies of the current row's arguments. */
+  private long copiedBytes;
 
   Arguments(List<DataType> types) {
     this.types = types;
@@ -60,6 +69,7 @@ final class Arguments {
 
   void setRow(int row) {
     this.row = row;
+    copiedBytes = 0;
   }
 
   StatementContext getContext() {
@@ -83,6 +93,7 @@ final class Arguments {
   }
 
   @Nullable Object getScalar(int index) {
+    reserveCopies(index, BYTES_COPY_COUNT);
     return vectors[index].getValue(row);
   }
 
@@ -110,6 +121,7 @@ final class Arguments {
   }
 
   ByteString getByteString(int index) {
+    reserveCopies(index, BYTES_COPY_COUNT);
     return applyToBytes(index, ByteString::copyOf);
   }
 
@@ -118,6 +130,7 @@ final class Arguments {
   }
 
   String getText(int index) {
+    reserveCopies(index, TEXT_COPY_COUNT);
     return applyToBytes(index, (bytes, offset, length) -> new String(bytes, offset, length, UTF_8));
   }
 
@@ -163,5 +176,12 @@ final class Arguments {
       parsedTexts[index] = getByteString(index);
     }
     return (T) requireNonNull(parsedValues[index]);
+  }
+
+  private void reserveCopies(int index, long copyCount) {
+    if (vectors[index] instanceof BytesVector strings && !strings.isNull(row)) {
+      copiedBytes += copyCount * strings.getLengths()[row];
+      AllocationMeter.reserveTemporaryBytes(copiedBytes);
+    }
   }
 }

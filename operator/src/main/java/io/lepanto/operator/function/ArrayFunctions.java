@@ -3,6 +3,7 @@ package io.lepanto.operator.function;
 import static java.util.Objects.requireNonNull;
 
 import io.lepanto.common.format.TypeCodec;
+import io.lepanto.common.memory.AllocationMeter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -11,7 +12,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions of one-dimensional arrays, whose first subscript is 1. */
@@ -149,13 +149,18 @@ final class ArrayFunctions {
     return StringFunctions.joinWithLimit(parts, call.getText(1));
   }
 
+  private static List<String> splitCharacters(String text) {
+    AllocationMeter.reserveTemporaryObjects(2L * text.length());
+    return text.codePoints().mapToObj(Character::toString).toList();
+  }
+
   private static List<?> convertToArray(Arguments call) {
     String text = call.getText(0);
     String nullText = getNullText(call);
-    Stream<String> parts =
+    List<String> parts =
         call.isNull(1) || text.isEmpty()
-            ? text.codePoints().mapToObj(Character::toString)
-            : StringFunctions.split(text, call.getText(1)).stream();
-    return parts.map(part -> part.equals(nullText) ? null : part).toList();
+            ? splitCharacters(text)
+            : StringFunctions.split(text, call.getText(1));
+    return parts.stream().map(part -> part.equals(nullText) ? null : part).toList();
   }
 }

@@ -1,5 +1,6 @@
 package io.lepanto.operator.function;
 
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
@@ -20,6 +21,7 @@ final class DistinctValueKernel implements Kernel {
   private static final int MAX_VALUE_COUNT = 8192;
   private static final long MAX_RESULT_BYTES = 1 << 20;
   private static final int SLOT_BITS = 14;
+  private static final int TABLE_BYTES = 128 << 10;
 
   private final Kernel kernel;
   private final int varyingIndex;
@@ -71,6 +73,7 @@ final class DistinctValueKernel implements Kernel {
       return;
     }
     if (context != lastContext || pool != lastPool) {
+      AllocationMeter.reserveBytes(this, slots.length == 0 ? TABLE_BYTES : 0);
       slots = new short[1 << SLOT_BITS];
       keys = new long[MAX_VALUE_COUNT];
       results.clear();

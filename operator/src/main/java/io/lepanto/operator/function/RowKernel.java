@@ -4,6 +4,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.format.ArrayValues;
 import io.lepanto.common.io.WorkMeter;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.Interval;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class RowKernel implements Kernel {
   /** The longest string or array, in bytes, that a function may build. */
   static final int MAX_VALUE_BYTES = 64 << 20;
+
+  /** A result exists in a builder, as a string and encoded. */
+  private static final int RESULT_COPY_COUNT = 3;
 
   private static final int ROW_WORK_UNITS = 32;
 
@@ -54,6 +58,7 @@ final class RowKernel implements Kernel {
           "requested length too large: length=%d, limit=%d".formatted(length, MAX_VALUE_BYTES));
     }
     WorkMeter.addWork(length);
+    AllocationMeter.reserveTemporaryBytes(RESULT_COPY_COUNT * length);
     return (int) length;
   }
 

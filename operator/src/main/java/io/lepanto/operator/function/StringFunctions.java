@@ -3,6 +3,7 @@ package io.lepanto.operator.function;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.WorkMeter;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Utf8;
 import io.lepanto.common.vector.BytesVector;
@@ -117,11 +118,17 @@ final class StringFunctions {
     int start = 0;
     int end = delimiter.isEmpty() ? -1 : findText(text, delimiter, 0);
     for (; end >= 0; end = findText(text, delimiter, start)) {
-      parts.add(text.substring(start, end));
+      addPart(parts, text.substring(start, end));
       start = end + delimiter.length();
     }
     parts.add(text.substring(start));
     return parts;
+  }
+
+  /** Adds a part of a split text, and reserves memory for it as a string and as a scalar. */
+  static void addPart(List<String> parts, String part) {
+    AllocationMeter.reserveTemporaryObjects(2L * parts.size());
+    parts.add(part);
   }
 
   /** Like {@link String#indexOf}, in steps, because its time can be the product of the lengths. */
@@ -212,6 +219,12 @@ final class StringFunctions {
         .toString();
   }
 
+  private static int[] listCodePoints(String text) {
+    // The stream buffers its elements, and the text and a result exist beside the array.
+    AllocationMeter.reserveTemporaryBytes(3L * Integer.BYTES * text.length());
+    return text.codePoints().toArray();
+  }
+
   private static int countCharacters(Arguments call, int index) {
     return call.applyToBytes(index, Utf8::countCharacters);
   }
@@ -264,7 +277,7 @@ final class StringFunctions {
   }
 
   private static String createPadding(Arguments call) {
-    int[] fill = call.getText(2, " ").codePoints().toArray();
+    int[] fill = listCodePoints(call.getText(2, " "));
     int length = RowKernel.checkLength(Math.max(0, call.getLong(1) - countCharacters(call, 0)));
     return join(
         IntStream.range(0, fill.length == 0 ? 0 : length).map(index -> fill[index % fill.length]));
@@ -273,7 +286,7 @@ final class StringFunctions {
   private static String capitalizeWords(String text) {
     StringBuilder result = new StringBuilder(text.length());
     boolean isInWord = false;
-    for (int character : text.codePoints().toArray()) {
+    for (int character : listCodePoints(text)) {
       result.appendCodePoint(
           isInWord ? Character.toLowerCase(character) : Character.toUpperCase(character));
       isInWord = Character.isLetterOrDigit(character);
@@ -305,9 +318,9 @@ final class StringFunctions {
 
   private static String translate(Arguments call) {
     String sources = call.getText(1);
-    int[] targets = call.getText(2).codePoints().toArray();
+    int[] targets = listCodePoints(call.getText(2));
     StringBuilder result = new StringBuilder();
-    for (int character : call.getText(0).codePoints().toArray()) {
+    for (int character : listCodePoints(call.getText(0))) {
       WorkMeter.addWork(sources.length() / Long.BYTES);
       int offset = sources.indexOf(character);
       int index = offset < 0 ? -1 : sources.codePointCount(0, offset);

@@ -1,5 +1,6 @@
 package io.lepanto.operator.hash;
 
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.simd.ArrayKernels;
 import io.lepanto.common.simd.Selections;
 import io.lepanto.common.type.Hashing;
@@ -65,7 +66,11 @@ public final class GroupTable {
     boolean isResolved;
     do {
       int addedCount = index.findOrAddIds(words, nulls, rowCount, groups, selectedRows, scratch);
-      groupKeys.appendSelected(keys, selectedRows, 0, addedCount);
+      if (addedCount > 0) {
+        // The user of this table reserves its retained bytes.
+        AllocationMeter.runUnmetered(
+            () -> groupKeys.appendSelected(keys, selectedRows, 0, addedCount));
+      }
       isResolved =
           isSingleLong
               || verifier.areAllEqual(

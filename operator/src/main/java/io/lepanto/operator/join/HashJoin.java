@@ -1,9 +1,9 @@
 package io.lepanto.operator.join;
 
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.operator.BatchConsumer;
-import io.lepanto.operator.Batches;
 import io.lepanto.operator.ChunkReader;
 import io.lepanto.operator.ChunkStore;
 import io.lepanto.operator.OperatorContext;
@@ -151,12 +151,12 @@ public final class HashJoin {
             .mapToLong(chunk -> estimateChunkBytes(build, chunk))
             .sum());
     int rowCount = IntStream.range(startChunk, endChunk).map(build::getChunkRowCount).sum();
-    RowBatch rows = Batches.allocateBatch(build.getRepresentations(), rowCount);
+    RowBatch rows = AllocationMeter.callUnmetered(() -> build.allocateBatch(rowCount));
     ChunkReader reader = new ChunkReader(build.getRepresentations());
     for (int chunk = startChunk; chunk < endChunk; chunk++) {
       context.checkpoint();
       RowBatch batch = build.readChunk(chunk, reader);
-      rows.appendRange(batch, 0, batch.getRowCount());
+      AllocationMeter.runUnmetered(() -> rows.appendRange(batch, 0, batch.getRowCount()));
     }
     return new JoinTable(context, specification, rows);
   }

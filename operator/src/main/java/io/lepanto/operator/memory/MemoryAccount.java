@@ -1,5 +1,6 @@
 package io.lepanto.operator.memory;
 
+import io.lepanto.common.memory.HeapAccount;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -9,13 +10,15 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class MemoryAccount implements AutoCloseable {
   private final MemoryPool pool;
+  private final HeapAccount heapAccount;
   private final long limitBytes;
   private final Set<MemoryFile> files = ConcurrentHashMap.newKeySet();
   private long reservedBytes;
   private long peakBytes;
   private boolean isClosed;
 
-  MemoryAccount(MemoryPool pool, long limitBytes) {
+  MemoryAccount(MemoryPool pool, HeapAccount heapAccount, long limitBytes) {
+    this.heapAccount = heapAccount;
     this.pool = pool;
     this.limitBytes = limitBytes;
   }
@@ -23,6 +26,11 @@ public final class MemoryAccount implements AutoCloseable {
   /** Returns an empty reservation for one operator. */
   public MemoryReservation createReservation() {
     return new MemoryReservation(this);
+  }
+
+  /** Returns the account of all the query's memory, of which the reservations are a part. */
+  public HeapAccount getHeapAccount() {
+    return heapAccount;
   }
 
   public long getLimitBytes() {
@@ -39,7 +47,7 @@ public final class MemoryAccount implements AutoCloseable {
 
   /** Returns the bytes that both this account and the pool have left; negative if overcommitted. */
   public synchronized long getAvailableBytes() {
-    return Math.min(limitBytes - reservedBytes, pool.getLimitBytes() - pool.getReservedBytes());
+    return Math.min(limitBytes - reservedBytes, pool.getAvailableBytes());
   }
 
   @Override
@@ -49,6 +57,7 @@ public final class MemoryAccount implements AutoCloseable {
       addReservedBytes(-reservedBytes);
       isClosed = true;
     }
+    heapAccount.close();
   }
 
   PagePool getPagePool() {
@@ -70,6 +79,7 @@ public final class MemoryAccount implements AutoCloseable {
       reservedBytes += deltaBytes;
       peakBytes = Math.max(peakBytes, reservedBytes);
       pool.addReservedBytes(deltaBytes);
+      heapAccount.setOperatorBytes(reservedBytes);
     }
   }
 }

@@ -1,21 +1,41 @@
 package io.lepanto.operator.memory;
 
+import io.lepanto.common.memory.HeapAccount;
+import io.lepanto.common.memory.HeapBudget;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The memory that all queries on one node share. Thread-safe. */
+/**
+ * The part of a node's {@link HeapBudget} that operators may fill before they spill. Thread-safe.
+ */
 public final class MemoryPool {
   private final long limitBytes;
+  private final HeapBudget budget;
+  private final long workingBytes;
   private final PagePool pagePool;
   private final AtomicLong reservedBytes = new AtomicLong();
 
-  public MemoryPool(long limitBytes) {
+  /**
+   * Creates the pool of one node.
+   *
+   * @param workingBytes what a query may use beyond its limit, for vectors and exchange buffers
+   */
+  public MemoryPool(HeapBudget budget, long limitBytes, long workingBytes) {
+    this.budget = budget;
+    this.workingBytes = workingBytes;
     this.limitBytes = limitBytes;
     pagePool = new PagePool(limitBytes);
   }
 
   /** Opens the account of a query that may use up to {@code queryLimitBytes} of this pool. */
   public MemoryAccount openAccount(long queryLimitBytes) {
-    return new MemoryAccount(this, Math.min(queryLimitBytes, limitBytes));
+    HeapAccount heapAccount =
+        budget.openAccount(
+            queryLimitBytes < limitBytes ? queryLimitBytes + workingBytes : Long.MAX_VALUE);
+    return new MemoryAccount(this, heapAccount, Math.min(queryLimitBytes, limitBytes));
+  }
+
+  public HeapBudget getBudget() {
+    return budget;
   }
 
   public long getLimitBytes() {
@@ -24,6 +44,11 @@ public final class MemoryPool {
 
   public long getReservedBytes() {
     return reservedBytes.get();
+  }
+
+  /** Lasting memory outside the reservations counts too, so that operators spill to make room. */
+  long getAvailableBytes() {
+    return limitBytes - getReservedBytes() - budget.getSurvivingBytes();
   }
 
   PagePool getPagePool() {

@@ -54,8 +54,16 @@ public final class MemoryReservation implements AutoCloseable {
     forceReserve(byteCount);
   }
 
-  /** Reserves memory even beyond the limit, for the bounded working set that progress requires. */
+  /**
+   * Reserves memory even beyond the limit, for the bounded working set that progress requires. If
+   * the node has none, it waits or fails with 53200.
+   */
   public synchronized void forceReserve(long byteCount) {
+    if (byteCount > 0) {
+      account.getHeapAccount().reserveBytes(byteCount);
+    } else {
+      account.getHeapAccount().addBytes(byteCount);
+    }
     reservedBytes += byteCount;
     account.addReservedBytes(byteCount);
   }

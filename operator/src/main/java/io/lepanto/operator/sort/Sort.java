@@ -1,5 +1,6 @@
 package io.lepanto.operator.sort;
 
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.operator.BatchConsumer;
@@ -159,14 +160,17 @@ public final class Sort {
       if (Batches.splitIfLarge(batch, this)) {
         return;
       }
-      rows.appendRange(batch, 0, batch.getRowCount());
+      AllocationMeter.runUnmetered(() -> rows.appendRange(batch, 0, batch.getRowCount()));
       long requiredBytes = rows.getRetainedBytes() + BatchSorter.estimateBytes(rows.getRowCount());
       if (rows.getRowCount() < MAX_RUN_ROW_COUNT
           && requiredBytes < MAX_RUN_BYTES
           && reservation.tryReserve(requiredBytes - reservedBytes)) {
         reservedBytes = requiredBytes;
-      } else if (rows.getRowCount() >= RUN_CHUNK_ROW_COUNT
-          || requiredBytes >= MAX_UNGRANTED_BYTES) {
+        return;
+      }
+      reservation.forceReserve(requiredBytes - reservedBytes);
+      reservedBytes = requiredBytes;
+      if (rows.getRowCount() >= RUN_CHUNK_ROW_COUNT || requiredBytes >= MAX_UNGRANTED_BYTES) {
         writeRun();
       }
     }

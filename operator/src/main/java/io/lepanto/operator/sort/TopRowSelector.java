@@ -1,5 +1,6 @@
 package io.lepanto.operator.sort;
 
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.simd.Selections;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.ColumnVector;
@@ -58,17 +59,13 @@ final class TopRowSelector extends ForwardingConsumer {
     if (Batches.splitIfLarge(batch, this)) {
       return;
     }
-    if (hasThreshold) {
-      selection = Batches.ensureLength(selection, batch.getRowCount());
-      candidates.appendSelected(batch, selection, 0, selectBeforeThreshold(batch));
-    } else {
-      candidates.appendRange(batch, 0, batch.getRowCount());
-    }
+    AllocationMeter.runUnmetered(() -> addCandidates(batch));
     if (candidates.getRowCount() >= topRowCount + Math.max(topRowCount, MIN_SURPLUS_ROW_COUNT)) {
       dropSurplusRows();
       hasThreshold = true;
     }
-    long retainedBytes = candidates.getRetainedBytes() + spare.getRetainedBytes();
+    // The spare batch may grow to the size of the candidates.
+    long retainedBytes = 2 * Math.max(candidates.getRetainedBytes(), spare.getRetainedBytes());
     if (retainedBytes > reservedBytes) {
       reserveOrFlush(retainedBytes);
     }
@@ -80,6 +77,15 @@ final class TopRowSelector extends ForwardingConsumer {
     downstream.accept(candidates);
     reservation.close();
     downstream.finish();
+  }
+
+  private void addCandidates(RowBatch batch) {
+    if (hasThreshold) {
+      selection = Batches.ensureLength(selection, batch.getRowCount());
+      candidates.appendSelected(batch, selection, 0, selectBeforeThreshold(batch));
+    } else {
+      candidates.appendRange(batch, 0, batch.getRowCount());
+    }
   }
 
   /** Without memory, the candidates go to the sort that follows, which can spill them. */
@@ -142,7 +148,8 @@ final class TopRowSelector extends ForwardingConsumer {
     int[] sortedRows = BatchSorter.sortRows(candidates, ordering, context::checkpoint);
     RowBatch survivors = spare;
     survivors.clear();
-    survivors.appendSelected(candidates, sortedRows, 0, Math.min(topRowCount, sortedRows.length));
+    int count = Math.min(topRowCount, sortedRows.length);
+    AllocationMeter.runUnmetered(() -> survivors.appendSelected(candidates, sortedRows, 0, count));
     spare = candidates;
     candidates = survivors;
   }

@@ -6,8 +6,12 @@ import io.lepanto.session.OverloadRefusal;
 import io.lepanto.session.Request;
 import io.lepanto.session.Session;
 import io.lepanto.session.response.Response;
+import io.lepanto.session.response.RowChunk;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelPromise;
+import java.lang.ref.Reference;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
@@ -164,7 +168,7 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
         progress.endWait(this);
       }
     }
-    channel.write(buffer, channel.voidPromise());
+    channel.write(buffer, createPromise(responses));
     events.scheduleFlush(channel);
   }
 
@@ -223,6 +227,21 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
                 channel.eventLoop().execute(channel::flush);
               });
     }
+  }
+
+  /** Keeps large chunks reachable, and so charged, while their copy waits for the socket. */
+  private ChannelPromise createPromise(List<Response> responses) {
+    for (Response response : responses) {
+      if ((response instanceof Response.DataRows(RowChunk rows) && rows.isLarge())
+          || response instanceof Response.CopyRows) {
+        List<Response> unsent = List.copyOf(responses);
+        return channel
+            .newPromise()
+            .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE)
+            .addListener(_ -> Reference.reachabilityFence(unsent));
+      }
+    }
+    return channel.voidPromise();
   }
 
   private static long estimateHeapBytes(List<Request> requests) {

@@ -2,6 +2,7 @@ package io.lepanto.session.response;
 
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.io.WorkMeter;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
@@ -74,6 +75,7 @@ public final class RowChunkBuilder {
   private void emitChunk() {
     WorkMeter.addWork(writer.getSize());
     int[] chunkOffsets = Arrays.copyOf(offsets, messageCount + 1);
+    AllocationMeter.reserveResultBytes(chunkOffsets, writer.getSize());
     output.accept(new RowChunk(writer.toByteArray(), chunkOffsets, 0, messageCount));
     writer.truncate(0);
     messageCount = 0;

@@ -2,6 +2,7 @@ package io.lepanto.sql.optimizer;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.AggregateCall;
@@ -53,6 +54,7 @@ final class PlanningContext {
   }
 
   Column createColumn(String name, DataType type) {
+    AllocationMeter.reserveBytes(this, Column.PLAN_BYTES);
     return new Column(allocateId(), name, type);
   }
 

@@ -2,6 +2,7 @@ package io.lepanto.sql.parser;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.sql.parser.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,11 @@ final class Lexer {
   private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
   private static final String NON_STANDARD_OPERATOR_CHARACTERS = "~!@#%^&|`?";
   private static final int MAX_QUOTED_SOURCE_LENGTH = 200;
+
+  /** What a text needs as tokens and a syntax tree, and later as that tree and a plan. */
+  private static final long BYTES_PER_TOKEN = 128;
+
+  private static final long BYTES_PER_CHARACTER = 4;
 
   private final String text;
   private final List<Token> tokens = new ArrayList<>();
@@ -30,6 +36,7 @@ final class Lexer {
           "SQL text is too long: length=%d, maxLength=%d"
               .formatted(text.length(), SyntaxLimits.MAX_TEXT_LENGTH));
     }
+    AllocationMeter.reserveBytes(text, BYTES_PER_CHARACTER * text.length());
     Lexer lexer = new Lexer(text);
     for (lexer.skipToToken(); lexer.index < text.length(); lexer.skipToToken()) {
       lexer.readToken();
@@ -62,6 +69,7 @@ final class Lexer {
   }
 
   private void addToken(Kind kind, String value) {
+    AllocationMeter.reserveBytes(text, BYTES_PER_TOKEN);
     if (tokens.size() > SyntaxLimits.MAX_TOKEN_COUNT) {
       throw new DatabaseException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

@@ -1,6 +1,7 @@
 package io.lepanto.sql.plan;
 
 import io.lepanto.common.io.WorkMeter;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.sql.plan.Expression.And;
 import io.lepanto.sql.plan.Expression.AnySubquery;
 import io.lepanto.sql.plan.Expression.ArrayAny;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class ExpressionTrees {
   /** Every pass of the planner visits trees, so metering the visits lets planning be cancelled. */
   static final int VISIT_WORK_UNITS = 16;
+
+  /** A rewrite copies shared operands, so a tree can grow far beyond the text of its statement. */
+  private static final long OPERAND_BYTES = 48;
 
   private ExpressionTrees() {}
 
@@ -103,6 +107,8 @@ public final class ExpressionTrees {
     for (T element : elements) {
       mapped.add(mapper.apply(element));
     }
-    return List.copyOf(mapped);
+    List<T> copy = List.copyOf(mapped);
+    AllocationMeter.reserveBytes(copy, OPERAND_BYTES * copy.size());
+    return copy;
   }
 }

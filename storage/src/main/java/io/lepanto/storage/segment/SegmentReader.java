@@ -2,6 +2,7 @@ package io.lepanto.storage.segment;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.simd.Packing;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.vector.BytesVector;
@@ -226,7 +227,9 @@ public final class SegmentReader {
   private byte[] getBuffer(int slot, int length) {
     byte[] buffer = buffers[slot];
     if (buffer == null || buffer.length < length) {
-      buffer = new byte[length + length / 8 + 2 * Packing.SLACK_BYTES];
+      int capacity = length + length / 8 + 2 * Packing.SLACK_BYTES;
+      AllocationMeter.reserveBytes(this, capacity - (buffer == null ? 0 : buffer.length));
+      buffer = new byte[capacity];
       buffers[slot] = buffer;
     }
     return buffer;
@@ -234,6 +237,7 @@ public final class SegmentReader {
 
   /** Returns one wide value, for a point read. */
   public ByteString readValue(ValueFileResolver source, ValueReference reference) {
+    AllocationMeter.reserveTemporaryBytes(reference.block().length());
     bytesRead += reference.block().length();
     return ByteString.wrap(
         getAccess().loadBlock(source.getValueFile(reference), reference.block(), byte[]::new));

@@ -3,6 +3,7 @@ package io.lepanto.sql.analyzer.scope;
 import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
 
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.analyzer.result.AnalysisErrors;
 import io.lepanto.sql.analyzer.result.AnalyzedStatement;
@@ -80,6 +81,7 @@ public final class AnalysisContext {
   }
 
   public Column createColumn(String name, DataType type) {
+    AllocationMeter.reserveBytes(this, Column.PLAN_BYTES);
     return new Column(allocateId(), name, type);
   }
 
