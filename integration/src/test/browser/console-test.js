@@ -37,7 +37,7 @@ function waitForText(selector, text) {
 /** @param {string} password */
 async function signIn(password) {
   await page.fill("#password", password);
-  await page.click("button");
+  await page.click("#login button");
 }
 
 /** @param {string} name */
@@ -72,6 +72,8 @@ async function checkRealCluster() {
   assert.equal(await page.locator("#queries img, #queries b").count(), 0);
   assert.equal(await measureCoveringShare(), 0);
   await saveScreenshot("8-nodes");
+  await page.click("#queries .cancel");
+  await page.locator("#no-queries").waitFor();
 
   process.kill(Number(nodePids[3]), "SIGKILL");
   await waitForText("#problems", "Down: node 3");
@@ -86,11 +88,14 @@ async function checkRealCluster() {
 
   process.kill(Number(nodePids[0]), "SIGKILL");
   await waitForText("#summary", "This node does not answer");
+  await waitForText("#source", /\d+ s ago/);
 }
 
 async function checkLargeCluster() {
   await signIn(process.env.PGPASSWORD ?? "");
   await waitForText("#problems", "Down: nodes 250, 640");
+  await waitForText("#summary", "Unknown: fragments 899–900");
+  assert.doesNotMatch(await page.innerText("#problems"), /Refusing/);
   await waitForText("#recoveries", "Fragment 640 on node 642: rebuilding, 60 GB of 160 GB");
   await waitForText("#queries .skew", /memory 2\d\.\d×/);
   assert.ok((await measureCoveringShare()) > 0);
@@ -102,6 +107,12 @@ async function checkLargeCluster() {
   await waitForText("#node-detail", /Node\s(249|250|251):/);
   await page.selectOption("#measure", "cpu");
   await saveScreenshot("1000-nodes-cpu");
+
+  const token = await page.evaluate(() => sessionStorage.getItem("token") ?? "");
+  await page.click("#sign-out");
+  await page.locator("#login").waitFor();
+  await page.evaluate((value) => sessionStorage.setItem("token", value), token);
+  await waitForText("#login-error", "The login has ended");
 }
 
 try {

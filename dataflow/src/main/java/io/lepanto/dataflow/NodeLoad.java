@@ -6,7 +6,7 @@ import java.util.function.ToDoubleFunction;
 /**
  * What one node has done for a query so far.
  *
- * @param progress the share of the plan's operators that have produced all their rows, from 0 to 1
+ * @param progress the share of its rows that it has scanned, from 0 to 1
  * @param exchangedBytes what it has sent to other nodes in completed exchanges
  * @param peakMemoryBytes the most that the query's operators have reserved
  * @param receivedRowCount the rows that it has taken from exchanges, its own included

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,8 @@ final class NodeStatistics {
     }
   }
 
+  static final long NOT_PLANNED = -1;
+
   /** An operator that runs many times, as in a recursive query, keeps only its first decisions. */
   private static final int MAX_DECISION_COUNT = 16;
 
@@ -83,6 +86,8 @@ final class NodeStatistics {
   private final List<String> decisions = new ArrayList<>();
   private @Nullable SpillSpace spillSpace;
   private volatile boolean isComplete;
+  private volatile long plannedRowCount = NOT_PLANNED;
+  private final AtomicLong finishedRowCount = new AtomicLong();
 
   void addCount(Counter counter, long increment) {
     counts.addAndGet(counter.ordinal(), increment);
@@ -112,13 +117,26 @@ final class NodeStatistics {
     return spillSpace;
   }
 
-  void markComplete() {
-    isComplete = true;
+  /** Returns the rows of a scan's morsels, or {@link #NOT_PLANNED}. */
+  long getPlannedRowCount() {
+    return plannedRowCount;
   }
 
-  /** Returns whether the operator has produced all its rows. */
-  boolean isComplete() {
-    return isComplete;
+  void setPlannedRowCount(long rowCount) {
+    plannedRowCount = rowCount;
+  }
+
+  /** Returns how many of the planned rows a scan has read or skipped. */
+  long getFinishedRowCount() {
+    return isComplete ? plannedRowCount : Math.min(plannedRowCount, finishedRowCount.get());
+  }
+
+  void addFinishedRows(long rowCount) {
+    finishedRowCount.addAndGet(rowCount);
+  }
+
+  void markComplete() {
+    isComplete = true;
   }
 
   synchronized Summary summarize() {

@@ -26,11 +26,11 @@ final class PlanStatistics {
       int nodeId, long writtenRowCount, long peakMemoryBytes, long busyNanos, boolean hasEnded) {
     List<NodeStatistics> statistics = nodes.stream().map(this::getStatistics).toList();
     List<Summary> summaries = statistics.stream().map(NodeStatistics::summarize).toList();
-    long completeCount = statistics.stream().filter(NodeStatistics::isComplete).count();
+
     NodeLoad load =
         new NodeLoad(
             nodeId,
-            hasEnded ? 1 : (double) completeCount / nodes.size(),
+            hasEnded ? 1 : computeProgress(),
             sumCounter(summaries, Counter.SCANNED_ROWS),
             sumCounter(summaries, Counter.READ_BYTES),
             sumCounter(summaries, Counter.EXCHANGED_BYTES),
@@ -39,6 +39,23 @@ final class PlanStatistics {
             sumCounter(summaries, Counter.RECEIVED_ROWS),
             busyNanos);
     return new TaskSummary(writtenRowCount, summaries, List.of(load));
+  }
+
+  /** Returns the share of rows scanned. A scan that is not planned yet counts as an average one. */
+  private double computeProgress() {
+    List<NodeStatistics> scans =
+        nodes.stream().filter(PlanNode.Scan.class::isInstance).map(this::getStatistics).toList();
+    List<NodeStatistics> planned =
+        scans.stream()
+            .filter(scan -> scan.getPlannedRowCount() != NodeStatistics.NOT_PLANNED)
+            .toList();
+    double plannedRowCount =
+        planned.stream().mapToDouble(scan -> (double) scan.getPlannedRowCount()).sum();
+    double finishedRowCount =
+        planned.stream().mapToDouble(scan -> (double) scan.getFinishedRowCount()).sum();
+    return plannedRowCount == 0
+        ? 0
+        : finishedRowCount / plannedRowCount * planned.size() / scans.size();
   }
 
   private static long sumCounter(List<Summary> summaries, Counter counter) {

@@ -143,6 +143,7 @@ final class ScanExecutor implements AutoCloseable {
                 FragmentMorsel next = morsels.get(index);
                 driver.scanMorsel(
                     cursors.computeIfAbsent(next.view(), ReadView::createCursor), next.morsel());
+                statistics.addFinishedRows(next.morsel().getRowCount());
               }
 
               consumer.finish();
@@ -178,7 +179,9 @@ final class ScanExecutor implements AutoCloseable {
     if (gateway != null) {
       gateway.getTransaction().recordScan(schema.tableId(), constraint, neededSlices.keySet());
     }
-    return new ScanPlan(constraint, localSlices, listMorsels(scan, localSlices, constraint));
+    List<FragmentMorsel> morsels = listMorsels(scan, localSlices, constraint);
+    task.getStatistics(scan).setPlannedRowCount(countRows(morsels));
+    return new ScanPlan(constraint, localSlices, morsels);
   }
 
   /** Returns the fragment whose copy of a replicated table is read. */

@@ -152,7 +152,11 @@ public final class Node implements AutoCloseable {
                 replication,
                 transactions,
                 environment.admission()),
-            new ConsoleHandler(nodeId, monitor::collectReport, authenticator)));
+            new ConsoleHandler(
+                nodeId,
+                monitor::collectReport,
+                (caller, processId) -> monitor.signalSession(caller, processId, false),
+                authenticator)));
     resources.push(this::stopSessions);
     resources.push(
         new PgWireServer(

@@ -32,6 +32,8 @@ public record ClusterReport(
   public enum FragmentState {
     /** No live node can serve it. */
     UNAVAILABLE,
+    /** A live node that holds it did not answer in time. It may well be serving. */
+    UNKNOWN,
     /** It is served, but not by both home copies in their home roles. */
     DEGRADED,
     HEALTHY
@@ -59,6 +61,9 @@ public record ClusterReport(
   }
 
   public FragmentState getFragmentState(int fragmentId) {
+    if (!samplesByNodeId.keySet().containsAll(placement.getReaderNodeIds(fragmentId))) {
+      return FragmentState.UNKNOWN;
+    }
     List<ReplicaStatus> copies =
         placement.getReaderNodeIds(fragmentId).stream()
             .flatMap(nodeId -> Stream.ofNullable(samplesByNodeId.get(nodeId)))

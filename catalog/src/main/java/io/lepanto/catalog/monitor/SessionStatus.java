@@ -33,6 +33,11 @@ public record SessionStatus(
 
   /** Returns the start of a statement's text, without any password. */
   public static String abbreviateQuery(String text) {
-    return QueryTexts.redactSecrets(text.substring(0, Math.min(text.length(), MAX_QUERY_LENGTH)));
+    return abbreviateQuery(text, MAX_QUERY_LENGTH);
+  }
+
+  /** Like the other overload, with up to {@code maxLength} characters. */
+  public static String abbreviateQuery(String text, int maxLength) {
+    return QueryTexts.redactSecrets(text.substring(0, Math.min(text.length(), maxLength)));
   }
 }

@@ -20,6 +20,7 @@ import io.lepanto.replication.ReplicaStatus;
 import io.lepanto.replication.ReplicaStatus.Role;
 import io.lepanto.server.console.ConsoleHandler;
 import io.lepanto.server.security.LoginService;
+import io.lepanto.sql.security.Principal;
 import io.lepanto.sql.security.RoleDescriptor;
 import java.io.IOException;
 import java.io.InputStream;
@@ -55,6 +56,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ConsoleTest {
   private static final int LARGE_NODE_COUNT = 1000;
   private static final Set<Integer> DOWN_NODE_IDS = Set.of(250, 640);
+  private static final int UNRESPONSIVE_NODE_ID = 900;
   private static final String PASSWORD = "password: with a colon";
 
   @TempDir Path directory;
@@ -124,6 +126,9 @@ class ConsoleTest {
           bearer = "Bearer " + new String(token.readAllBytes(), StandardCharsets.UTF_8).strip();
         }
         assertThat(sendRequest(port, "GET", "state", bearer).getResponseCode()).isEqualTo(200);
+        String cancellation = "cancel?" + queryValue(connection, "SELECT pg_backend_pid()");
+        assertThat(sendRequest(port, "POST", cancellation, bearer).getResponseCode())
+            .isEqualTo(403);
         executeSql(connection, change);
         Conditions.waitUntil(
             () ->
@@ -181,6 +186,7 @@ class ConsoleTest {
         new ConsoleHandler(
             0,
             _ -> createLargeReport(new Random()),
+            (_, _) -> false,
             new LoginService() {
               @Override
               public Optional<RoleDescriptor> verifyPassword(String userName, String password) {
@@ -189,8 +195,8 @@ class ConsoleTest {
               }
 
               @Override
-              public boolean canMonitor(RoleDescriptor loginRole) {
-                return true;
+              public Optional<Principal> findPrincipal(RoleDescriptor loginRole) {
+                return Optional.of(Principal.ADMINISTRATOR);
               }
             });
     HttpServer server =
@@ -260,8 +266,9 @@ class ConsoleTest {
             12_000,
             "Aggregate\n  Scan events",
             tasks);
-    return new ClusterReport(
-        new Placement(fragments, List.copyOf(samples.keySet())), samples, List.of(query));
+    Placement placement = new Placement(fragments, List.copyOf(samples.keySet()));
+    samples.remove(UNRESPONSIVE_NODE_ID);
+    return new ClusterReport(placement, samples, List.of(query));
   }
 
   private static ReplicaStatus createReplica(int fragmentId, Role role, boolean isInSync) {

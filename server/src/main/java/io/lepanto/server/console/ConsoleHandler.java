@@ -8,7 +8,10 @@ import com.google.gson.Gson;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.lepanto.catalog.monitor.ClusterReport;
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
 import io.lepanto.server.security.LoginService;
+import io.lepanto.sql.security.Principal;
 import io.lepanto.sql.security.RoleDescriptor;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -27,11 +30,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the console: its page, which holds no data, {@code POST /console/login} with Basic
- * credentials, and {@code GET /console/state} with the token from that login.
+ * credentials, and with the token from that login {@code GET /console/state}, {@code POST
+ * /console/cancel?PID} and {@code POST /console/logout}.
  *
  * <p>All browsers of a node share each report, which costs each other node one request.
  */
 public final class ConsoleHandler implements HttpHandler {
+
+  /** Cancels the statement of a session on any node. */
+  @FunctionalInterface
+  public interface Canceller {
+    /** Returns false if there is no such session, and fails if {@code caller} may not cancel it. */
+    boolean cancelStatement(Principal caller, int processId);
+  }
 
   private record Asset(String resourceName, String contentType) {}
 
@@ -55,6 +66,7 @@ public final class ConsoleHandler implements HttpHandler {
 
   private final int nodeId;
   private final IntFunction<ClusterReport> reportCollector;
+  private final Canceller canceller;
   private final LoginService logins;
   private final Cache<String, RoleDescriptor> rolesByToken =
       Caffeine.newBuilder().expireAfterWrite(TOKEN_LIFETIME).maximumSize(MAX_TOKEN_COUNT).build();
@@ -67,9 +79,13 @@ public final class ConsoleHandler implements HttpHandler {
 
   /** {@code reportCollector} receives the most queries to report for each node. */
   public ConsoleHandler(
-      int nodeId, IntFunction<ClusterReport> reportCollector, LoginService logins) {
+      int nodeId,
+      IntFunction<ClusterReport> reportCollector,
+      Canceller canceller,
+      LoginService logins) {
     this.nodeId = nodeId;
     this.reportCollector = reportCollector;
+    this.canceller = canceller;
     this.logins = logins;
   }
 
@@ -79,6 +95,8 @@ public final class ConsoleHandler implements HttpHandler {
       String path = exchange.getRequestURI().getPath();
       switch (exchange.getRequestMethod() + " " + path) {
         case "POST /console/login" -> sendToken(exchange);
+        case "POST /console/logout" -> endLogin(exchange);
+        case "POST /console/cancel" -> cancelStatement(exchange);
         case "GET /console/state" -> sendState(exchange);
         default -> sendAsset(exchange, ASSETS_BY_PATH.get(path));
       }
@@ -97,7 +115,7 @@ public final class ConsoleHandler implements HttpHandler {
     if (role.isEmpty()) {
       HttpResponses.sendText(
           exchange, HttpURLConnection.HTTP_UNAUTHORIZED, "Wrong role or password.");
-    } else if (!logins.canMonitor(role.get())) {
+    } else if (role.flatMap(logins::findPrincipal).filter(Principal::canMonitor).isEmpty()) {
       HttpResponses.sendText(
           exchange,
           HttpURLConnection.HTTP_FORBIDDEN,
@@ -109,12 +127,50 @@ public final class ConsoleHandler implements HttpHandler {
     }
   }
 
-  private void sendState(HttpExchange exchange) throws IOException {
+  private void endLogin(HttpExchange exchange) throws IOException {
+    rolesByToken.invalidate(getAuthorization(exchange, "Bearer "));
+    HttpResponses.sendText(exchange, HttpURLConnection.HTTP_OK, "Signed out.");
+  }
+
+  /** Returns the current rights of the request's token, or answers with 401 and returns null. */
+  private @Nullable Principal authenticateRequest(HttpExchange exchange) throws IOException {
     String token = getAuthorization(exchange, "Bearer ");
-    RoleDescriptor role = rolesByToken.getIfPresent(token);
-    if (role == null || !logins.canMonitor(role)) {
+    Optional<Principal> caller =
+        Optional.ofNullable(rolesByToken.getIfPresent(token))
+            .flatMap(logins::findPrincipal)
+            .filter(Principal::canMonitor);
+    if (caller.isEmpty()) {
       rolesByToken.invalidate(token);
       HttpResponses.sendText(exchange, HttpURLConnection.HTTP_UNAUTHORIZED, "Sign in first.");
+    }
+    return caller.orElse(null);
+  }
+
+  private void cancelStatement(HttpExchange exchange) throws IOException {
+    Principal caller = authenticateRequest(exchange);
+    if (caller == null) {
+      return;
+    }
+    try {
+      boolean isFound =
+          canceller.cancelStatement(caller, Integer.parseInt(exchange.getRequestURI().getQuery()));
+      HttpResponses.sendText(
+          exchange, HttpURLConnection.HTTP_OK, isFound ? "Cancelled." : "The session has ended.");
+    } catch (NumberFormatException _) {
+      HttpResponses.sendText(
+          exchange, HttpURLConnection.HTTP_BAD_REQUEST, "The query string must be a process id.");
+    } catch (DatabaseException failure) {
+      HttpResponses.sendText(
+          exchange,
+          failure.getSqlState() == SqlState.INSUFFICIENT_PRIVILEGE
+              ? HttpURLConnection.HTTP_FORBIDDEN
+              : HttpURLConnection.HTTP_UNAVAILABLE,
+          failure.getMessage());
+    }
+  }
+
+  private void sendState(HttpExchange exchange) throws IOException {
+    if (authenticateRequest(exchange) == null) {
       return;
     }
     byte[] state = getCompressedState();

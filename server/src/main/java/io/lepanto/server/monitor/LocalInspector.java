@@ -26,6 +26,7 @@ public record LocalInspector(
     ReplicaInspector replicas)
     implements NodeInspector {
   private static final int MAX_PLAN_LENGTH = 16_384;
+  private static final int MAX_TEXT_LENGTH = 65_536;
 
   @Override
   public NodeSample getSample() {
@@ -73,7 +74,7 @@ public record LocalInspector(
     return new QueryStatus(
         query.processId(),
         session.userName(),
-        SessionStatus.abbreviateQuery(query.statementText()),
+        SessionStatus.abbreviateQuery(query.statementText(), MAX_TEXT_LENGTH),
         (environment.clock().getEpochMicros() - query.startMicros()) / 1000,
         plan.substring(0, Math.min(plan.length(), MAX_PLAN_LENGTH)),
         query.nodeLoads().stream().map(LocalInspector::describeTask).toList());

@@ -7,6 +7,7 @@ import io.lepanto.catalog.CatalogCache;
 import io.lepanto.catalog.security.ScramVerifier;
 import io.lepanto.catalog.security.SessionRole;
 import io.lepanto.sql.security.AccessPolicy;
+import io.lepanto.sql.security.Principal;
 import io.lepanto.sql.security.RoleDescriptor;
 import io.lepanto.transaction.protocol.Futures;
 import java.util.Arrays;
@@ -57,17 +58,15 @@ public final class Authenticator implements LoginService {
   }
 
   @Override
-  public boolean canMonitor(RoleDescriptor loginRole) {
+  public Optional<Principal> findPrincipal(RoleDescriptor loginRole) {
     if (loginRole.equals(RoleDescriptor.ADMINISTRATOR)) {
-      return true;
+      return Optional.of(Principal.ADMINISTRATOR);
     }
     AccessPolicy policy =
         catalogCache.getCatalog().handle((_, _) -> catalogCache.getLastPolicy()).join();
-    RoleDescriptor role = policy.findRole(loginRole.id());
-    return role != null
-        && role.canLogin()
-        && Objects.equals(role.verifier(), loginRole.verifier())
-        && policy.resolvePrincipal(role.id()).canMonitor();
+    return Optional.ofNullable(policy.findRole(loginRole.id()))
+        .filter(role -> role.canLogin() && Objects.equals(role.verifier(), loginRole.verifier()))
+        .map(role -> policy.resolvePrincipal(role.id()));
   }
 
   private CompletableFuture<Optional<RoleDescriptor>> findRole(String userName) {

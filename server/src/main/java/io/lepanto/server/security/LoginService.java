@@ -1,5 +1,6 @@
 package io.lepanto.server.security;
 
+import io.lepanto.sql.security.Principal;
 import io.lepanto.sql.security.RoleDescriptor;
 import java.util.Optional;
 
@@ -9,8 +10,8 @@ public interface LoginService {
   Optional<RoleDescriptor> verifyPassword(String userName, String password);
 
   /**
-   * Returns whether a role that {@link #verifyPassword} returned still has that password and may
-   * see the console, by the last catalog that was available.
+   * Returns the rights of a role that {@link #verifyPassword} returned, by the last catalog that
+   * was available, unless it can no longer log in with that password.
    */
-  boolean canMonitor(RoleDescriptor loginRole);
+  Optional<Principal> findPrincipal(RoleDescriptor loginRole);
 }

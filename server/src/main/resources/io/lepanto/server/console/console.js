@@ -50,7 +50,7 @@ import {
  * @property {number} [commitP50Millis]
  * @property {number} [commitP99Millis]
  * @property {ClusterNode[]} nodes
- * @property {("healthy" | "degraded" | "unavailable")[]} fragmentStates
+ * @property {("healthy" | "degraded" | "unknown" | "unavailable")[]} fragmentStates
  * @property {Recovery[]} recoveries
  * @property {Query[]} queries
  */
@@ -67,6 +67,7 @@ import {
 
 const POLL_INTERVAL_MILLIS = 1000;
 const REQUEST_TIMEOUT_MILLIS = 10_000;
+const MAX_FRESH_SECONDS = 3;
 const TOKEN_KEY = "token";
 const MAX_LISTED_RANGE_COUNT = 8;
 const COMPACT_FORMAT = new Intl.NumberFormat("en", {
@@ -96,6 +97,7 @@ const MEASURES = {
 let points = [];
 /** @type {ClusterState | undefined} */
 let lastState;
+let lastStateMillis = 0;
 /** @type {number | undefined} */
 let hoveredNodeId;
 
@@ -192,6 +194,7 @@ function showSummary(color, text) {
 /** @param {ClusterState} state */
 function showProblems({ nodes, fragmentStates }) {
   const unavailable = formatMatches("fragment", fragmentStates, (state) => state === "unavailable");
+  const unknown = formatMatches("fragment", fragmentStates, (state) => state === "unknown");
   const degraded = formatMatches("fragment", fragmentStates, (state) => state === "degraded");
   /** @type {[string, string, string][]} */
   const problems = [
@@ -207,6 +210,7 @@ function showProblems({ nodes, fragmentStates }) {
       "Recovering",
       formatMatches("node", nodes, (node) => node.state === "recovering"),
     ],
+    ["covering", "State unknown", unknown],
     ["covering", "Serving without a home copy in its role", degraded],
     [
       "covering",
@@ -225,6 +229,8 @@ function showProblems({ nodes, fragmentStates }) {
   findElement("#problems", HTMLElement).replaceChildren(...items);
   if (unavailable !== "") {
     showSummary("down", `Unavailable: ${unavailable}`);
+  } else if (unknown !== "") {
+    showSummary("covering", `Unknown: ${unknown}`);
   } else if (items.length > 0) {
     showSummary("covering", "Degraded, with all data available");
   } else {
@@ -335,6 +341,7 @@ function showQueries({ queries }) {
       `pid ${query.processId}`,
     ];
     setText(".text", query.text, item);
+    setText(".full-text", query.text, item);
     setText(".plan", query.plan, item);
     setText(".facts", facts.join(" · "), item);
     setText(
@@ -355,13 +362,24 @@ function appendQueryItem(list, processId) {
   const template = findElement("#query-template", HTMLTemplateElement);
   const item = findElement("li", HTMLElement, document.importNode(template.content, true));
   item.id = `query-${processId}`;
-  findElement("details", HTMLDetailsElement, item).open = list.children.length === 0;
+  findElement("details:last-child", HTMLDetailsElement, item).open = list.children.length === 0;
+  findElement(".cancel", HTMLElement, item).addEventListener("click", async () =>
+    setText(".error", await sendCommand(`cancel?${processId}`), item),
+  );
   return list.appendChild(item);
+}
+
+function showSource() {
+  if (lastState) {
+    const ageSeconds = Math.floor((Date.now() - lastStateMillis) / 1000);
+    const age = ageSeconds > MAX_FRESH_SECONDS ? `, ${ageSeconds} s ago` : "";
+    setText("#source", `as seen by node ${lastState.nodeId}${age}`);
+  }
 }
 
 function showState() {
   if (lastState) {
-    setText("#source", `as seen by node ${lastState.nodeId}`);
+    showSource();
     for (const show of [showRing, showNodeDetail, showCommits, showRecoveries, showQueries]) {
       show(lastState);
     }
@@ -387,6 +405,26 @@ function sendRequest(path, method, authorization) {
   });
 }
 
+/**
+ * Posts with the login's token, and returns the reason for a failure or an empty string.
+ * @param {string} path
+ */
+async function sendCommand(path) {
+  try {
+    const response = await sendRequest(path, "POST", `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`);
+    return response.ok ? "" : await response.text();
+  } catch {
+    return "This node does not answer.";
+  }
+}
+
+/** @param {string} message */
+function endLogin(message) {
+  sessionStorage.removeItem(TOKEN_KEY);
+  setText("#login-error", message);
+  showPage(false);
+}
+
 /** @returns {Promise<Point>} */
 async function refreshState() {
   const token = sessionStorage.getItem(TOKEN_KEY);
@@ -397,11 +435,11 @@ async function refreshState() {
   try {
     const response = await sendRequest("state", "GET", `Bearer ${token}`);
     if (response.status === 401) {
-      sessionStorage.removeItem(TOKEN_KEY);
-      showPage(false);
+      endLogin("The login has ended: the node restarted, the role changed, or 12 hours passed.");
       return {};
     }
     lastState = /** @type {ClusterState} */ (await response.json());
+    lastStateMillis = Date.now();
   } catch {
     main.className = "stale";
     showSummary("down", "This node does not answer. Every other node serves the same console.");
@@ -461,6 +499,10 @@ findElement("#login", HTMLFormElement).addEventListener("submit", signIn);
 findElement("#measure", HTMLElement).addEventListener("change", showState);
 findElement("#ring", HTMLElement).addEventListener("mousemove", trackPointer);
 findElement("#ring", HTMLElement).addEventListener("mouseleave", trackPointer);
+findElement("#sign-out", HTMLElement).addEventListener("click", async () =>
+  endLogin(await sendCommand("logout")),
+);
 addEventListener("resize", showState);
+setInterval(showSource, POLL_INTERVAL_MILLIS);
 showPage(sessionStorage.getItem(TOKEN_KEY) !== null);
 await pollForever();
