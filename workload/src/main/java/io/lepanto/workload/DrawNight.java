@@ -87,7 +87,7 @@ public final class DrawNight {
       if (plan.sales().rate() > 0) {
         runNightDuringSales();
       } else {
-        runNight();
+        runNight(Timestamps.getCurrentMicros());
       }
     }
     if (plan.runDirectory() != null) {
@@ -164,8 +164,10 @@ public final class DrawNight {
       if (plan.hasSeveralProcesses()) {
         events.awaitSalesStart(plan.part().count());
       }
+      long fullRateMicros = Timestamps.getCurrentMicros() + plan.sales().getRampMicros();
       Thread.sleep(plan.sales().warmUp());
-      long endMicros = RunResult.computeRateEndMicros(runNight(), plan.sales().rate());
+      long endMicros =
+          RunResult.computeRateEndMicros(runNight(fullRateMicros), plan.sales().rate());
       TimeUnit.MICROSECONDS.sleep(endMicros - Timestamps.getCurrentMicros());
     } finally {
       if (plan.hasSeveralProcesses()) {
@@ -174,11 +176,12 @@ public final class DrawNight {
     }
   }
 
-  private NightRecord runNight() throws SQLException, IOException, InterruptedException {
+  private NightRecord runNight(long fullRateMicros)
+      throws SQLException, IOException, InterruptedException {
     printStep("Sealing and settling draw 40, then running the report");
     NightRecord finished =
         new NightRunner(database, dataset.getDraws(), plan.gatewayNode(), fault)
-            .runNight(plan.reportRepeatCount());
+            .runNight(fullRateMicros, plan.reportRepeatCount());
     night =
         finished.withLaterSteps(
             fault == null ? null : repairFault(fault),

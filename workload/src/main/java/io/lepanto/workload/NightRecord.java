@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the reporting process observed. Times are microseconds since the Unix epoch.
  *
+ * @param fullRateMicros when all terminals had reached the full rate
  * @param answers the report's answers in order, after the sealed totals
  * @param resumeCount how often the report moved to another node
  * @param repeatSeconds the time of each further run of the report
  */
 public record NightRecord(
+    long fullRateMicros,
     long closeMicros,
     long sealedMicros,
     long settledMicros,
@@ -33,6 +35,7 @@ public record NightRecord(
 
   NightRecord withLaterSteps(@Nullable Rejoin newRejoin, @Nullable BulkLoad newBulkLoad) {
     return new NightRecord(
+        fullRateMicros,
         closeMicros,
         sealedMicros,
         settledMicros,

@@ -24,7 +24,8 @@ record NightRunner(Database database, Draws draws, int gatewayNode, @Nullable Fa
   /** The fault begins with the first query that reads the whole history. */
   private static final String FAULT_QUERY = "watched_purchases";
 
-  NightRecord runNight(int repeatCount) throws SQLException, IOException, InterruptedException {
+  NightRecord runNight(long fullRateMicros, int repeatCount)
+      throws SQLException, IOException, InterruptedException {
     FutureTask<Boolean> injection = new FutureTask<>(this::injectFault);
     Map<String, Answer> answers = new LinkedHashMap<>();
     Map<String, Double> querySeconds = new LinkedHashMap<>();
@@ -50,6 +51,7 @@ record NightRunner(Database database, Draws draws, int gatewayNode, @Nullable Fa
       }
       injection.get();
       return new NightRecord(
+          fullRateMicros,
           closeMicros,
           sealedMicros,
           settledMicros,

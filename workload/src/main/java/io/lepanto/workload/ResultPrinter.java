@@ -48,6 +48,14 @@ public record ResultPrinter(PrintWriter output) {
           "  latency of %,d purchases: p50 %.1f ms, p99 %.1f, p99.9 %.1f, max %.1f; %d over 200 ms",
           "measured_purchases purchase_p50_ms purchase_p99_ms purchase_p999_ms purchase_max_ms"
               + " purchases_over_200_ms");
+      printLine(
+          figures,
+          "  all sales at the full rate: max %.1f ms, %d over 200 ms; p99 before the close %.1f",
+          "sales_max_ms sales_over_200_ms sales_p99_before_close_ms");
+      printLine(
+          figures,
+          "  lateness of the load generator, included above: p99 %.1f ms, max %.1f",
+          "generator_lateness_p99_ms generator_lateness_max_ms");
       printLine(figures, "  purchases %s%n  claims %s", "purchase_results claim_results");
       result.getErrors().forEach(error -> output.println("  error: " + error));
     }

@@ -64,6 +64,8 @@ public record RunResult(
     SalesFigures rate = SalesFigures.measureInterval(ledgers, night.closeMicros(), rateEndMicros);
     SalesFigures latency =
         SalesFigures.measureInterval(ledgers, night.closeMicros(), night.reportedMicros());
+    SalesFigures allSales =
+        SalesFigures.measureInterval(ledgers, night.fullRateMicros(), Long.MAX_VALUE);
     boolean isRateHeld =
         rate.answeredCount() >= MIN_ANSWERED_SHARE * rate.scheduledCount()
             && (offeredRate == 0 || rate.answeredCount() > 0)
@@ -72,7 +74,7 @@ public record RunResult(
     Map<String, Object> figures = new LinkedHashMap<>(settings);
     figures.put("verified", isVerified());
     figures.put("rate_held", isRateHeld);
-    figures.put("run_counts", isSuccessful() && isRateHeld && latency.slowCount() == 0);
+    figures.put("run_counts", isSuccessful() && isRateHeld && allSales.slowCount() == 0);
     figures.put("seal_seconds", computeSeconds(night.closeMicros(), night.sealedMicros()));
     figures.put("settlement_seconds", computeSeconds(night.sealedMicros(), night.settledMicros()));
     figures.put("report_seconds", computeSeconds(night.settledMicros(), night.reportedMicros()));
@@ -101,6 +103,14 @@ public record RunResult(
     figures.put("purchase_p999_ms", latency.getLatencyMillis(99.9));
     figures.put("purchase_max_ms", latency.getLatencyMillis(100));
     figures.put("purchases_over_200_ms", latency.slowCount());
+    figures.put(
+        "sales_p99_before_close_ms",
+        SalesFigures.measureInterval(ledgers, night.fullRateMicros(), night.closeMicros())
+            .getLatencyMillis(99));
+    figures.put("sales_max_ms", allSales.getLatencyMillis(100));
+    figures.put("sales_over_200_ms", allSales.slowCount());
+    figures.put("generator_lateness_p99_ms", allSales.getLatenessMillis(99));
+    figures.put("generator_lateness_max_ms", allSales.getLatenessMillis(100));
     figures.put("failed_purchases", countFailedPurchases());
     figures.put("failed_claims", countFailedClaims());
     figures.put("retried_purchases", streamSales().filter(sale -> sale.attemptCount() > 1).count());

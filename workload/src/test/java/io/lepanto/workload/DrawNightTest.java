@@ -86,7 +86,7 @@ class DrawNightTest {
 
   @Test
   void verifiesRunWithRejectionsAndRetries() {
-    assertThat(result.checks()).hasSize(9).allMatch(CheckResult::isPassed);
+    assertThat(result.checks()).hasSize(10).allMatch(CheckResult::isPassed);
     assertThat(result.getErrors()).isEmpty();
     assertThat(result.isSuccessful()).isTrue();
     // Which accounts are debited depends on the wall clock; TerminalTest covers their rejections.
@@ -96,6 +96,31 @@ class DrawNightTest {
     assertThat(getLedger().claims().stream().map(Claim::result).distinct())
         .containsExactlyInAnyOrder(Result.COMMITTED, Result.ALREADY_CLAIMED);
     assertThat(getLedger().sales()).anyMatch(sale -> sale.attemptCount() > 2);
+  }
+
+  @Test
+  void doesNotCountRunWithSlowPurchaseBeforeTheClose() {
+    long fullRateMicros = result.night().fullRateMicros();
+    List<Sale> sales = new ArrayList<>(getLedger().sales());
+    sales.add(
+        new Sale(
+            sales.getFirst().purchase(),
+            Result.COMMITTED,
+            fullRateMicros - 900_000_000,
+            fullRateMicros,
+            1,
+            0));
+    Map<String, Object> figures =
+        new RunResult(
+                result.settings(),
+                result.offeredRate(),
+                result.night(),
+                List.of(new Ledger(sales, List.of(), 0, List.of())),
+                result.checks())
+            .computeFigures();
+    assertThat(figures).containsEntry("run_counts", false);
+    assertThat((double) figures.get("sales_max_ms")).isGreaterThanOrEqualTo(900_000);
+    assertThat((double) figures.get("purchase_max_ms")).isLessThan(900_000);
   }
 
   @Test
@@ -127,6 +152,10 @@ class DrawNightTest {
         "purchases_read_back | purchases | INSERT INTO purchases"
             + " VALUES (1::bigint << 50, 41, 1, 1, NULL, 200, now())",
         "totals_unchanged | tickets | UPDATE tickets SET draw_id = 40 WHERE purchase_id = 1",
+        "history | tickets | DELETE FROM tickets WHERE purchase_id = 1",
+        "history | tickets | UPDATE tickets SET stake_cents = 201 WHERE purchase_id = 1",
+        "history | purchases | UPDATE purchases SET terminal_id = 0 WHERE purchase_id = 1",
+        "history | purchases | UPDATE purchases SET sold_at = now() WHERE purchase_id = 1",
         "prizes | prizes | UPDATE prizes SET prize_cents = 1 WHERE match_count = 6",
         "account_balances | accounts | UPDATE accounts SET balance_cents = balance_cents + 1"
             + " WHERE player_id = (SELECT min(player_id) FROM accounts)",
@@ -184,7 +213,7 @@ class DrawNightTest {
         sales.stream().mapToLong(sale -> sale.purchase().purchaseId()).min().orElseThrow();
     for (int offset = 1; offset <= 40_000 - getLedger().sales().size() / 2; offset++) {
       Purchase purchase = new Purchase(firstId - offset, 40, false, Purchase.NO_SERIAL_NUMBER);
-      sales.add(new Sale(purchase, Result.DRAW_CLOSED, 0, 0, 1));
+      sales.add(new Sale(purchase, Result.DRAW_CLOSED, 0, 0, 1, 0));
     }
     Ledger ledger = new Ledger(sales, getLedger().claims(), 0, List.of());
     assertThat(findFailedChecks(result.night().answers(), ledger)).isEmpty();
@@ -239,7 +268,9 @@ class DrawNightTest {
   private static Ledger replaceResults(Result actual, Result recorded) {
     List<Sale> sales =
         getLedger().sales().stream()
-            .map(old -> old.result() == actual ? new Sale(old.purchase(), recorded, 0, 0, 1) : old)
+            .map(
+                old ->
+                    old.result() == actual ? new Sale(old.purchase(), recorded, 0, 0, 1, 0) : old)
             .toList();
     return new Ledger(sales, getLedger().claims(), 0, List.of());
   }

@@ -2,6 +2,7 @@ package io.lepanto.workload.check;
 
 import io.lepanto.workload.data.Draws;
 import io.lepanto.workload.data.Players;
+import io.lepanto.workload.data.PurchaseIds;
 import io.lepanto.workload.sales.Ledger.Sale;
 import io.lepanto.workload.sql.Database;
 import io.lepanto.workload.sql.Database.Session;
@@ -21,9 +22,21 @@ import java.util.concurrent.ConcurrentHashMap;
 record TableContents(Map<String, QueryResult> results, List<PurchaseReadBack> purchaseRanges) {
   private static final List<String> QUERY_NAMES =
       List.of(
-          "read_balances", "prize_totals", "sealed_totals", "read_claims", "read_raffle_entries");
+          "history_tickets",
+          "history_purchases",
+          "read_balances",
+          "prize_totals",
+          "sealed_totals",
+          "read_claims",
+          "read_raffle_entries");
   private static final Map<String, Object> QUERY_PARAMETERS =
-      Map.of("draw", Draws.CLOSING_DRAW, "usual_balance_cents", Players.USUAL_BALANCE_CENTS);
+      Map.of(
+          "draw",
+          Draws.CLOSING_DRAW,
+          "first_live_id",
+          PurchaseIds.FIRST_LIVE_ID,
+          "usual_balance_cents",
+          Players.USUAL_BALANCE_CENTS);
   private static final int MIN_SESSION_COUNT = 8;
   private static final int MAX_SESSION_COUNT = 32;
   private static final int NODES_PER_SESSION = 8;

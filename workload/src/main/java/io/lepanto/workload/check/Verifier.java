@@ -27,6 +27,8 @@ import java.util.stream.Stream;
 public record Verifier(Database database, Dataset dataset, int receiptBytes) {
   private static final String SEALED_TOTALS = "sealed_totals";
   private static final String PRIZE_TOTALS = "prize_totals";
+  private static final List<String> HISTORY_QUERIES =
+      List.of("history_tickets", "history_purchases");
 
   /** Runs every check, with an oracle that regenerates the whole history. */
   public List<CheckResult> runChecks(Map<String, Answer> answers, List<Ledger> ledgers)
@@ -74,13 +76,14 @@ public record Verifier(Database database, Dataset dataset, int receiptBytes) {
             : oracle.getSummaryFileCount() + " summary files",
         computeElapsedSeconds(oracleStartNanos));
     Map<String, Answer> currentAnswers =
-        Stream.of(SEALED_TOTALS, PRIZE_TOTALS)
+        Stream.concat(Stream.of(SEALED_TOTALS, PRIZE_TOTALS), HISTORY_QUERIES.stream())
             .collect(Collectors.toMap(name -> name, name -> tables.getResult(name).formatAnswer()));
     results.add(compareAnswers("sealed_totals", List.of(SEALED_TOTALS), expected, answers));
     results.add(
         compareAnswers("report", WorkloadSql.getReportQueries().keySet(), expected, answers));
     results.add(
         compareAnswers("totals_unchanged", List.of(SEALED_TOTALS), expected, currentAnswers));
+    results.add(compareAnswers("history", HISTORY_QUERIES, expected, currentAnswers));
     results.add(compareAnswers("prizes", List.of(PRIZE_TOTALS), expected, currentAnswers));
     if (dataset.getParameters().ticketCount() <= DuckDbOracle.MAX_TICKET_COUNT) {
       Check check = new Check("oracle_equals_duckdb");

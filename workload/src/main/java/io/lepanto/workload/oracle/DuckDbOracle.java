@@ -5,6 +5,7 @@ import io.lepanto.workload.data.DatasetParameters;
 import io.lepanto.workload.data.Draws;
 import io.lepanto.workload.data.GeneratedTable;
 import io.lepanto.workload.data.PurchaseBatch;
+import io.lepanto.workload.data.PurchaseIds;
 import io.lepanto.workload.load.Loader;
 import io.lepanto.workload.sales.Purchase;
 import io.lepanto.workload.sql.Database;
@@ -48,7 +49,13 @@ public final class DuckDbOracle {
       Map<String, List<List<String>>> answers = new LinkedHashMap<>();
       for (String name : queryNames) {
         answers.put(
-            name, session.runQuery(name, Map.of("draw", Draws.CLOSING_DRAW)).formatAnswer().rows());
+            name,
+            session
+                .runQuery(
+                    name,
+                    Map.of("draw", Draws.CLOSING_DRAW, "first_live_id", PurchaseIds.FIRST_LIVE_ID))
+                .formatAnswer()
+                .rows());
       }
       return answers;
     }

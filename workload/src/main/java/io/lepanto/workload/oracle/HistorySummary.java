@@ -3,6 +3,7 @@ package io.lepanto.workload.oracle;
 import static io.lepanto.workload.data.Draws.CLOSING_DRAW;
 
 import io.lepanto.workload.data.Dataset;
+import io.lepanto.workload.data.GeneratedTable;
 import io.lepanto.workload.data.PurchaseBatch;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -24,6 +25,8 @@ final class HistorySummary {
     previousDrawCounts = new CombinationCounts(dataset.getDraws(), CLOSING_DRAW - 1);
     closingDrawCounts = new CombinationCounts(dataset.getDraws(), CLOSING_DRAW);
     queries.put("sealed_totals", new CombinationOracles.SealedTotals());
+    queries.put("history_tickets", new HistoryChecksum(GeneratedTable.TICKETS));
+    queries.put("history_purchases", new HistoryChecksum(GeneratedTable.PURCHASES));
     queries.put("prize_totals", new WinnerOracles.PrizeTotals(dataset));
     queries.put("prize_tiers", new WinnerOracles.PrizeTiers(dataset));
     queries.put("retailer_sales", new PurchaseOracles.RetailerSales(dataset.getRetailers()));

@@ -28,7 +28,7 @@ import java.util.zip.CheckedOutputStream;
  */
 record SummaryFile(Path path, String dataOptions, Part part) {
   /** Changes whenever a summary's aggregates, their encoding or the generated rows change. */
-  private static final String FORMAT = "lepanto-summary-1";
+  private static final String FORMAT = "lepanto-summary-2";
 
   private static final int CHECKSUM_BUFFER_BYTES = 1 << 18;
 

@@ -61,7 +61,7 @@ final class ArrivalSchedule {
     double arrivalsPerSecond =
         (double) options.rate() / part.count() * Arrival.TOTAL_WEIGHT / PURCHASES_PER_TOTAL_WEIGHT;
     meanGapMicros = TimeUnit.SECONDS.toMicros(1) / arrivalsPerSecond;
-    rampMicros = TimeUnit.MICROSECONDS.convert(options.warmUp()) / 2.0;
+    rampMicros = (double) options.getRampMicros();
   }
 
   /** Advances to the next arrival, and returns its time since the start of sales. */

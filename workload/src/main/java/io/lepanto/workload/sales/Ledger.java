@@ -21,17 +21,22 @@ import java.util.zip.GZIPOutputStream;
  */
 public record Ledger(
     List<Sale> sales, List<Claim> claims, long droppedPurchaseCount, List<String> errors) {
-  private static final String FILE_HEADER = "lepanto-ledger-1";
+  private static final String FILE_HEADER = "lepanto-ledger-2";
   private static final int MAX_ERROR_COUNT = 5;
   private static final List<Result> RESULTS = List.of(Result.values());
 
-  /** A purchase and its end. Times are microseconds since the Unix epoch. */
+  /**
+   * A purchase and its end. Times are microseconds since the Unix epoch.
+   *
+   * @param latenessMicros how long it waited for the load generator while its terminal was idle
+   */
   public record Sale(
       Purchase purchase,
       Result result,
       long scheduledMicros,
       long answeredMicros,
-      int attemptCount) {
+      int attemptCount,
+      long latenessMicros) {
     public long getLatencyMicros() {
       return answeredMicros - scheduledMicros;
     }
@@ -71,6 +76,7 @@ public record Ledger(
         output.writeLong(sale.scheduledMicros());
         output.writeLong(sale.answeredMicros());
         output.writeInt(sale.attemptCount());
+        output.writeLong(sale.latenessMicros());
       }
       output.writeInt(claims.size());
       for (Claim claim : claims) {
@@ -98,7 +104,14 @@ public record Ledger(
         Purchase purchase =
             new Purchase(input.readLong(), input.readByte(), input.readBoolean(), input.readLong());
         Result result = RESULTS.get(input.readByte());
-        sales.add(new Sale(purchase, result, input.readLong(), input.readLong(), input.readInt()));
+        sales.add(
+            new Sale(
+                purchase,
+                result,
+                input.readLong(),
+                input.readLong(),
+                input.readInt(),
+                input.readLong()));
       }
       List<Claim> claims = new ArrayList<>();
       for (int remaining = input.readInt(); remaining > 0; remaining--) {

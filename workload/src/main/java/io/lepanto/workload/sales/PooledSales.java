@@ -178,7 +178,8 @@ final class PooledSales {
         throw error;
       }
     }
-    return new Sale(purchase, result, request.scheduledMicros(), Timestamps.getCurrentMicros(), 1);
+    return new Sale(
+        purchase, result, request.scheduledMicros(), Timestamps.getCurrentMicros(), 1, 0);
   }
 
   private void runTransaction(Connection connection, IdempotentTransaction transaction)

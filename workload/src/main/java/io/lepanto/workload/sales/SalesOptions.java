@@ -4,6 +4,7 @@ import io.lepanto.client.RetryPolicy;
 import io.lepanto.workload.data.DatasetParameters;
 import io.lepanto.workload.data.PurchaseIds;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The load of the terminals. The rate and the terminal count are totals over all parts.
@@ -24,5 +25,10 @@ public record SalesOptions(
     DatasetParameters.checkRange(
         "receipt-bytes", receiptBytes, 0, DatasetParameters.MAX_RECEIPT_BYTES);
     DatasetParameters.checkRange("warm-up-seconds", warmUp.toSeconds(), 0, Integer.MAX_VALUE);
+  }
+
+  /** Returns the time from the first sale to the full rate. */
+  public long getRampMicros() {
+    return TimeUnit.MICROSECONDS.convert(warmUp) / 2;
   }
 }

@@ -110,6 +110,7 @@ final class Terminal {
   Ledger serveRequests() throws InterruptedException {
     try {
       while (true) {
+        long idleSinceMicros = Timestamps.getCurrentMicros();
         switch (requests.take()) {
           case EndOfSales _ -> {
             awaitRequests();
@@ -119,7 +120,7 @@ final class Terminal {
             dropRequest(request);
             finishRequest();
           }
-          case PurchaseRequest request -> sellPurchase(request);
+          case PurchaseRequest request -> sellPurchase(request, idleSinceMicros);
           case ClaimRequest request -> claimPrize(request);
         }
       }
@@ -171,7 +172,12 @@ final class Terminal {
     }
   }
 
-  private void sellPurchase(PurchaseRequest request) throws InterruptedException {
+  private void sellPurchase(PurchaseRequest request, long idleSinceMicros)
+      throws InterruptedException {
+    long latenessMicros =
+        Math.max(
+            0,
+            Timestamps.getCurrentMicros() - Math.max(request.scheduledMicros(), idleSinceMicros));
     // Two terminals compete for a serial number only if they ask for the same draw.
     boolean isForClosingDraw =
         sellsClosingDraw && request.serialNumber() == Purchase.NO_SERIAL_NUMBER;
@@ -183,16 +189,24 @@ final class Terminal {
             request.serialNumber());
     submitTransaction(
         transactions.createPurchase(purchase),
-        outcome -> recordSale(purchase, request.scheduledMicros(), outcome));
+        outcome -> recordSale(purchase, request.scheduledMicros(), latenessMicros, outcome));
   }
 
-  private synchronized void recordSale(Purchase purchase, long scheduledMicros, Outcome outcome) {
+  private synchronized void recordSale(
+      Purchase purchase, long scheduledMicros, long latenessMicros, Outcome outcome) {
     long answeredMicros = Timestamps.getCurrentMicros();
     Result result = recordResult(outcome, classifyRejection(purchase, outcome.error()));
     if (result == Result.DRAW_CLOSED) {
       sellsClosingDraw = false;
     }
-    sales.add(new Sale(purchase, result, scheduledMicros, answeredMicros, outcome.attemptCount()));
+    sales.add(
+        new Sale(
+            purchase,
+            result,
+            scheduledMicros,
+            answeredMicros,
+            outcome.attemptCount(),
+            latenessMicros));
   }
 
   private void claimPrize(ClaimRequest request) throws InterruptedException {

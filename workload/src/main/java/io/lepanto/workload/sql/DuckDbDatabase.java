@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.LocalDate;
+import java.util.Properties;
 import java.util.function.Consumer;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
@@ -19,7 +20,10 @@ public final class DuckDbDatabase implements Database {
 
   /** Opens {@code url}: {@link #IN_MEMORY_URL}, optionally followed by the path of a file. */
   public DuckDbDatabase(String url) throws SQLException {
-    rootConnection = DriverManager.getConnection(url).unwrap(DuckDBConnection.class);
+    // DuckDB would start a thread for every core of the machine, whatever the affinity mask.
+    Properties settings = new Properties();
+    settings.setProperty("threads", Integer.toString(Runtime.getRuntime().availableProcessors()));
+    rootConnection = DriverManager.getConnection(url, settings).unwrap(DuckDBConnection.class);
   }
 
   @Override

@@ -43,3 +43,20 @@ SELECT purchase_id, line_number, claimed_at FROM prizes WHERE claimed_at IS NOT 
 SELECT count(*), (SELECT count(*) FROM tickets WHERE purchase_id >= :first_id),
        coalesce(sum(amount_cents), 0)
 FROM purchases WHERE purchase_id >= :first_id;
+
+-- name: history_tickets
+SELECT draw_id, count(*),
+       bit_xor((1 + (purchase_id * 16 + line_number) % 2147483647)
+               * (1 + (numbers * 4099 + stake_cents) % 2147483647))
+FROM tickets WHERE purchase_id < :first_live_id
+GROUP BY draw_id
+ORDER BY draw_id;
+
+-- name: history_purchases
+SELECT draw_id, count(*),
+       bit_xor((1 + (purchase_id * 40009 + terminal_id) % 2147483647)
+               * (1 + (coalesce(player_id, -1) * 600000007 + retailer_id::bigint * 20011 + amount_cents
+                       + extract(epoch FROM sold_at)::bigint * 900000011) % 2147483647))
+FROM purchases WHERE purchase_id < :first_live_id
+GROUP BY draw_id
+ORDER BY draw_id;

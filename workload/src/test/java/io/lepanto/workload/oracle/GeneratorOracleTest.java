@@ -30,7 +30,7 @@ class GeneratorOracleTest {
     Map<String, List<List<String>>> answers =
         GeneratorOracle.createOracle(new Dataset(parameters)).computeAnswers(livePurchases);
 
-    assertThat(answers.keySet()).containsAll(WorkloadSql.getReportQueries().keySet()).hasSize(12);
+    assertThat(answers.keySet()).containsAll(WorkloadSql.getReportQueries().keySet()).hasSize(14);
     assertThat(answers)
         .isEqualTo(DuckDbOracle.computeAnswers(parameters, livePurchases, answers.keySet()));
     if (ticketCount >= 1_000_000) {

@@ -65,6 +65,7 @@ class LedgerTest {
         result,
         scheduledMillis * 1000,
         answeredMillis * 1000,
-        2);
+        2,
+        300);
   }
 }
