@@ -9,6 +9,7 @@ import io.lepanto.catalog.CopySelector;
 import io.lepanto.catalog.security.SessionRole;
 import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.memory.HeapBudget;
 import io.lepanto.keyed.KeyedExecutor;
 import io.lepanto.replication.ReplicationService;
 import io.lepanto.session.setting.Settings;
@@ -50,7 +51,12 @@ final class SimulatedGateway {
             catalog,
             new CatalogWriter(transactions, copies, environment.nodeCount()),
             new StatementCompiler(
-                createPlanningEnvironment(environment), catalog, _ -> null, metrics, 1 << 24),
+                createPlanningEnvironment(environment),
+                catalog,
+                _ -> null,
+                metrics,
+                new HeapBudget(1 << 30),
+                1 << 24),
             new KeyedExecutor(
                 transactions, copies::selectFragment, environment.clock(), environment.nodeCount()),
             null,
