@@ -7,7 +7,8 @@
  * One reader takes a snapshot, possibly skipping B, and reads both fragments. An old copy of A,
  * frozen at any moment, stands for a deposed primary and for a lagging backup. Unless the reader is
  * refused, it must see exactly the commits at or below its timestamp, all that were acknowledged
- * before it began, and no transaction without those that it depends on.
+ * before it began, none that began after it was taken, and no transaction without those that it
+ * depends on.
  *
  * Each -DWITHOUT_... removes one safeguard; models/check shows that each is needed.
  */
@@ -90,6 +91,7 @@ inline readCopy(copy) {
 }
 
 active proctype reader() {
+  bit maySeeTwoPhase, maySeeOnePhase;
   bit isSkipped, wasPrepared, isAskingOldCopy, mustPush, isCommitted;
   byte barrierIndex, reportB;
 
@@ -118,12 +120,20 @@ active proctype reader() {
   fi;
 #endif
 
+  /* The close. B may have become unavailable since its report, and is then skipped too. */
+#ifndef WITHOUT_CLOSE
+  atomic { a.clock = MAX(a.clock, snapshot); a.index++ }
+  if
+  :: atomic { !isSkipped; clockB = MAX(clockB, snapshot) }
+  :: isSkipped = 1
+  fi;
+#endif
+  atomic { maySeeTwoPhase = (a.preparedAt > 0); maySeeOnePhase = (a.onePhaseAt > 0) }
+
   /* The barrier on A. A deposed primary cannot log, but its clock may be high enough. */
   if
   :: atomic {
-#ifndef WITHOUT_BARRIER
        a.clock = MAX(a.clock, snapshot);
-#endif
        a.index++;
        mustPush = IS_PREPARED(a) && a.preparedAt <= snapshot
      }
@@ -184,6 +194,7 @@ active proctype reader() {
   a.twoPhaseAt > 0 && a.onePhaseAt > 0;
   assert(seesTwoPhaseOnA == IS_VISIBLE(decidedAt) && seesOnePhase == IS_VISIBLE(a.onePhaseAt));
   assert((seesTwoPhaseOnA || !mustSeeTwoPhase) && (seesOnePhase || !mustSeeOnePhase));
+  assert((maySeeTwoPhase || !seesTwoPhaseOnA) && (maySeeOnePhase || !seesOnePhase));
   assert((isOnePhaseLater -> seesTwoPhaseOnA || !seesOnePhase : seesOnePhase || !seesTwoPhaseOnA));
 refused:
   skip

@@ -37,7 +37,12 @@ class PlantedBugCheck {
   }
 
   static List<PlantedBug> listBugs() {
-    return Stream.of(listWriteBugs(), listReadBugs(), listRegisterBugs())
+    return Stream.of(
+            listWriteBugs(),
+            listReadBugs(),
+            listRegisterBugs(),
+            listOpacityBugs(),
+            listCommitPointBugs())
         .flatMap(List::stream)
         .toList();
   }
@@ -199,6 +204,59 @@ class PlantedBugCheck {
             "an acceptor forgets an undelivered commit",
             "replica.VoteTable",
             "&& !later.unfinishedTimestamps().contains(timestamp)",
+            ""));
+  }
+
+  private static List<PlantedBug> listOpacityBugs() {
+    return List.of(
+        createBug(
+            "a statement is not validated",
+            "gateway.OpenTransaction",
+            "lockedReads.validateNewReads()",
+            NO_CONFIRMATION),
+        createBug(
+            "a snapshot is not compared with locked reads",
+            "gateway.OpenTransaction",
+            "lockedReads.validateSnapshot(adopted)",
+            NO_CONFIRMATION),
+        createBug(
+            "an error is not validated",
+            "gateway.LockedReadValidator",
+            "confirmLocksBelow(Long.MAX_VALUE)",
+            NO_CONFIRMATION),
+        createBug(
+            "a failed batch is not validated",
+            "gateway.CommitCoordinator",
+            "reads.validateNewReads()",
+            NO_CONFIRMATION),
+        createBug(
+            "an unapplied commit counts as an old version",
+            "replica.LockingContext",
+            "participant.maxVersionTimestamp = Long.MAX_VALUE;",
+            ""),
+        createBug(
+            "a failed procedure releases its locks early",
+            "replica.ParticipantTable",
+            "if (participant.runsLast)",
+            "if (true)"));
+  }
+
+  private static List<PlantedBug> listCommitPointBugs() {
+    return List.of(
+        createBug(
+            "a snapshot is not closed",
+            "replica.BarrierService",
+            "advanceClock(request.timestamp()).thenApply(_ -> nodeClock.takeReading())",
+            "CompletableFuture.completedFuture(nodeClock.takeReading())"),
+        createBug(
+            "a snapshot ends after the reports",
+            "gateway.SnapshotAcquisition",
+            "closedTimestamp = Math.min(closedTimestamp, report.timestamp());",
+            ""),
+        createBug(
+            "a snapshot ignores clocks that were behind",
+            "gateway.SnapshotAcquisition",
+            "timestamp = Math.max(timestamp, stepTimestamp);",
             ""));
   }
 
