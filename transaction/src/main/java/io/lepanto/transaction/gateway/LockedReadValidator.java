@@ -42,7 +42,12 @@ final class LockedReadValidator {
 
   /** Records the answer to a procedure. */
   void addReads(int fragmentId, ValidityInterval validity) {
-    untilTimestampsByFragmentId.put(fragmentId, validity.untilTimestamp());
+    Long previous = untilTimestampsByFragmentId.put(fragmentId, validity.untilTimestamp());
+    if (previous != null && previous > validity.untilTimestamp()) {
+      throw new IllegalStateException(
+          "fragment clock decreased: fragmentId=%d, previousTimestamp=%d, validity=%s"
+              .formatted(fragmentId, previous, validity));
+    }
     maxVersionTimestamp = Math.max(maxVersionTimestamp, validity.fromTimestamp());
     unvalidatedTimestamp = Math.max(unvalidatedTimestamp, validity.fromTimestamp());
   }

@@ -48,6 +48,15 @@ final class OpenTransaction implements Transaction {
   /** The priorities of one level of precedence, which is more than any timestamp. */
   private static final long PRIORITIES_PER_LEVEL = 1L << 59;
 
+  /** Phases occur in this order, and {@code LAST_STATEMENT} may be skipped. */
+  private enum Phase {
+    OPEN,
+    /** Its snapshot may cover only the participants, so no further statement can start. */
+    LAST_STATEMENT,
+    /** It has aborted, or a {@link CommitCoordinator} has taken over. */
+    ENDED
+  }
+
   private final NodeContext node;
   private final Scheduler scheduler;
   private final GatewayState state;
@@ -68,7 +77,7 @@ final class OpenTransaction implements Transaction {
   private @Nullable Snapshot snapshot;
   private volatile long priority;
   private boolean isExported;
-  private boolean hasLastStatement;
+  private Phase phase = Phase.OPEN;
 
   /** The most fragments that one statement has involved. */
   private int maxFanOut;
@@ -79,7 +88,7 @@ final class OpenTransaction implements Transaction {
   /** Whether other nodes may have scanned or written for this transaction. */
   private boolean hasHandle;
 
-  /** The error of every further operation; null while the transaction is open. */
+  /** The error of every further operation; null until {@link Phase#ENDED}. */
   private @Nullable DatabaseException endError;
 
   OpenTransaction(NodeContext node, GatewayState state, SnapshotService snapshots) {
@@ -174,7 +183,7 @@ final class OpenTransaction implements Transaction {
   public CompletableFuture<TransactionHandle> enlistLastFragment(int fragmentId) {
     return runOperation(
         () -> {
-          hasLastStatement = true;
+          transitionTo(Phase.LAST_STATEMENT);
           if (snapshotFuture == null) {
             SequencedSet<Integer> fragmentIds = new LinkedHashSet<>(participantFragmentIds);
             fragmentIds.add(fragmentId);
@@ -212,7 +221,7 @@ final class OpenTransaction implements Transaction {
   public void allowPreemption() {
     scheduler.dispatch(
         () -> {
-          if (endError == null) {
+          if (phase != Phase.ENDED) {
             state.allowPreemption(id);
           }
         });
@@ -244,7 +253,8 @@ final class OpenTransaction implements Transaction {
     if (endError != null) {
       return CompletableFuture.failedFuture(endError);
     }
-    endError = new DatabaseException(SqlState.NO_ACTIVE_SQL_TRANSACTION, "transaction has ended");
+    endTransaction(
+        new DatabaseException(SqlState.NO_ACTIVE_SQL_TRANSACTION, "transaction has ended"));
     if (participantFragmentIds.isEmpty()) {
       // A transaction that only read the snapshot is serialized at the snapshot.
       state.deactivateTransaction(id);
@@ -280,7 +290,7 @@ final class OpenTransaction implements Transaction {
           pendingOperations.add(result);
           try {
             checkOpen();
-            if (hasLastStatement) {
+            if (phase == Phase.LAST_STATEMENT) {
               throw DatabaseException.createUnsupported(
                   "a statement after COPY with FRAGMENT in the same implicit transaction");
             }
@@ -320,7 +330,7 @@ final class OpenTransaction implements Transaction {
 
   /** Fails with {@code failure}, or with 40001 if it may follow from an inconsistent state. */
   private <T> CompletableFuture<T> validateError(Throwable failure) {
-    return endError == null
+    return phase != Phase.ENDED
             && TransactionErrors.mayDependOnReads(DatabaseException.fromThrowable(failure))
         ? lockedReads
             .validateUnknownReads()
@@ -373,11 +383,10 @@ final class OpenTransaction implements Transaction {
     }
     return executeCall(calls.getFirst())
         .thenCompose(
-            first -> {
-              checkOpen(); // It may have been rolled back meanwhile.
-              return runCalls(calls.subList(1, calls.size()), this::executeCall)
-                  .thenApply(others -> Stream.concat(Stream.of(first), others.stream()).toList());
-            });
+            first ->
+                runCalls(calls.subList(1, calls.size()), this::executeCall)
+                    .thenApply(
+                        others -> Stream.concat(Stream.of(first), others.stream()).toList()));
   }
 
   private CompletableFuture<List<ProcedureResult>> runCalls(
@@ -409,6 +418,7 @@ final class OpenTransaction implements Transaction {
   }
 
   private CompletableFuture<Executed> sendExecute(int fragmentId, byte @Nullable [] procedure) {
+    checkOpen(); // It may have been rolled back during an earlier step of the operation.
     boolean isFirst = !participantFragmentIds.contains(fragmentId);
     participantFragmentIds.addLast(fragmentId);
     state.activateTransaction(id);
@@ -438,6 +448,19 @@ final class OpenTransaction implements Transaction {
     return readRecorders.computeIfAbsent(fragmentId, _ -> new ReadRecorder());
   }
 
+  private void transitionTo(Phase next) {
+    if (next.compareTo(phase) <= 0) {
+      throw new IllegalStateException(
+          "illegal transaction transition: id=%s, phase=%s, next=%s".formatted(id, phase, next));
+    }
+    phase = next;
+  }
+
+  private void endTransaction(DatabaseException error) {
+    transitionTo(Phase.ENDED);
+    endError = error;
+  }
+
   private void checkOpen() {
     if (endError != null) {
       throw endError;
@@ -446,8 +469,10 @@ final class OpenTransaction implements Transaction {
 
   /** Ends the transaction if it is open, and fails the operations in progress. */
   private void abort(DatabaseException cause) {
-    if (endError == null) {
-      endError = GatewayErrors.translateLostContact(cause);
+    DatabaseException error =
+        endError == null ? GatewayErrors.translateLostContact(cause) : endError;
+    if (phase != Phase.ENDED) {
+      endTransaction(error);
       state.getFanOutPolicy().recordAbort(maxFanOut, cause);
       state.deactivateTransaction(id);
       releaseSnapshot();
@@ -455,7 +480,6 @@ final class OpenTransaction implements Transaction {
         node.router().sendIdempotent(Messages.ABORT, new Abort(fragmentId, id));
       }
     }
-    DatabaseException error = endError;
     List<CompletableFuture<?>> failed = List.copyOf(pendingOperations);
     pendingOperations.clear();
     failed.forEach(operation -> operation.completeExceptionally(error));

@@ -94,6 +94,9 @@ final class SnapshotService {
   }
 
   void releaseSnapshot(Snapshot snapshot) {
+    if (!useCounts.containsKey(snapshot.timestamp())) {
+      throw new IllegalStateException("snapshot is not retained: " + snapshot);
+    }
     useCounts.computeIfPresent(snapshot.timestamp(), (_, count) -> count == 1 ? null : count - 1);
   }
 

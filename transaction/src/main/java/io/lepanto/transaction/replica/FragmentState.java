@@ -57,6 +57,9 @@ final class FragmentState {
   private long lastIndex;
   private long clock = BOOTSTRAP_TIMESTAMP;
 
+  /** Every commit at or below it has been applied. Each copy learns it from its own barriers. */
+  private long finalTimestamp;
+
   /** Restores the state of the checkpoint that {@code store} has opened, if any. */
   FragmentState(FragmentStore store) {
     this.store = store;
@@ -96,6 +99,18 @@ final class FragmentState {
     return clock;
   }
 
+  long getFinalTimestamp() {
+    return finalTimestamp;
+  }
+
+  void advanceFinalTimestamp(long timestamp) {
+    if (timestamp > clock) {
+      throw new IllegalStateException(
+          "barrier is not applied: timestamp=%d, clock=%d".formatted(timestamp, clock));
+    }
+    finalTimestamp = Math.max(finalTimestamp, timestamp);
+  }
+
   Collection<Prepared> getPrepared() {
     return preparedById.values();
   }
@@ -109,6 +124,10 @@ final class FragmentState {
   }
 
   void applyRecord(long index, LogRecord record) {
+    if (index <= lastIndex) {
+      throw new IllegalStateException(
+          "record is out of order: index=%d, lastIndex=%d".formatted(index, lastIndex));
+    }
     lastIndex = index;
     switch (record) {
       case Commit commit -> applyCommit(commit);
@@ -226,6 +245,11 @@ final class FragmentState {
 
   private void applyWrites(WriteSet writes, long timestamp) {
     if (!writes.isEmpty()) {
+      if (timestamp <= finalTimestamp) {
+        throw new IllegalStateException(
+            "commit changes a snapshot: timestamp=%d, finalTimestamp=%d"
+                .formatted(timestamp, finalTimestamp));
+      }
       writes.getStagedIds().forEach(unpreparedStagedIds::remove);
       store.applyWrites(writes, timestamp);
     }

@@ -184,6 +184,7 @@ final class LockingContext implements ProcedureContext {
 
   /** Adds the run's writes to the transaction's. */
   void publishWrites() {
+    participant.checkActive();
     participant.coldReads = null;
     if (participant.writes.isEmpty()) {
       participant.writes = runWrites;

@@ -179,6 +179,16 @@ final class Participant {
     return phase == Phase.ENDED;
   }
 
+  /**
+   * Locks and writes may be added only before other transactions have been checked against them.
+   */
+  void checkActive() {
+    if (phase != Phase.ACTIVE) {
+      throw new IllegalStateException(
+          "participant is not active: id=%s, phase=%s".formatted(id, phase));
+    }
+  }
+
   void beginRequest(Execute request) {
     priority = request.priority();
     snapshotTimestamp = request.snapshotTimestamp();

@@ -68,14 +68,14 @@ final class ParticipantTable {
           .withField(ErrorField.ROUTINE, "RefuseFragmentOverload");
     }
     Participant participant = new Participant(id, priority);
-    participants.put(id, participant);
+    registerParticipant(participant);
     return participant;
   }
 
   /** Restores a transaction that prepared under an earlier primary. */
   void restoreParticipant(PreparedTransaction prepared) {
     Participant participant = new Participant(prepared.getId(), prepared.priority());
-    participants.put(participant.id, participant);
+    registerParticipant(participant);
     participant.writes = prepared.writes();
     prepared.locks().forEach(lock -> grantLock(participant, lock.span(), lock.mode()));
     sealParticipant(participant, prepared.scanReads());
@@ -186,7 +186,8 @@ final class ParticipantTable {
 
   /** Answers {@link Messages.ConfirmLocks}. */
   CompletableFuture<LocksHeld> confirmLocks(TransactionId id) {
-    if (!participants.containsKey(id)) {
+    Participant participant = participants.get(id);
+    if (participant == null || (participant.isFinished && participant.runsLast)) {
       throw createLostLocksError();
     }
     LocksHeld answer = new LocksHeld(term.state().getClock());
@@ -335,6 +336,12 @@ final class ParticipantTable {
     }
   }
 
+  private void registerParticipant(Participant participant) {
+    if (participants.putIfAbsent(participant.id, participant) != null) {
+      throw new IllegalStateException("participant exists already: id=" + participant.id);
+    }
+  }
+
   private DatabaseException createLostLocksError() {
     return term.createConflict("a conflicting transaction or a failover");
   }
@@ -349,6 +356,7 @@ final class ParticipantTable {
   }
 
   private void grantLock(Participant owner, KeySpan span, LockMode mode) {
+    owner.checkActive();
     Lock lock = new Lock(owner, span, mode, true);
     Lock weaker = owner.locks.put(span, lock);
     if (weaker != null) {

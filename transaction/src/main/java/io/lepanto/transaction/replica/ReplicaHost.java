@@ -207,7 +207,7 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
     }
   }
 
-  private @Nullable Primary findPrimary(int fragmentId) {
+  @Nullable Primary findPrimary(int fragmentId) {
     FragmentReplica replica = replicas.get(fragmentId);
     return replica == null ? null : replica.findPrimary();
   }

@@ -27,9 +27,6 @@ final class SnapshotReader {
   private final FragmentState state;
   private final TreeMap<Long, CompletableFuture<Boolean>> indexWaits = new TreeMap<>();
 
-  /** This copy has applied every commit at or below this timestamp. */
-  private long finalTimestamp;
-
   SnapshotReader(NodeContext node, int fragmentId, FragmentState state) {
     this.node = node;
     this.fragmentId = fragmentId;
@@ -58,7 +55,7 @@ final class SnapshotReader {
 
   /** Yields the prepared transactions that may still commit at or below {@code timestamp}. */
   private CompletableFuture<List<TransactionId>> awaitBarrier(long timestamp) {
-    if (timestamp <= finalTimestamp) {
+    if (timestamp <= state.getFinalTimestamp()) {
       return CompletableFuture.completedFuture(List.of());
     }
     return node.router()
@@ -69,7 +66,7 @@ final class SnapshotReader {
                     .thenApply(
                         _ -> {
                           if (position.inDoubtIds().isEmpty()) {
-                            finalTimestamp = Math.max(finalTimestamp, timestamp);
+                            state.advanceFinalTimestamp(timestamp);
                           }
                           return position.inDoubtIds();
                         }));

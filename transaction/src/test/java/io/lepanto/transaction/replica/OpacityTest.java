@@ -104,6 +104,21 @@ class OpacityTest {
     assertThat(ScenarioCluster.getWriters(results.getFirst())).containsExactly(1);
   }
 
+  @Test
+  void rollbackDuringConfirmationEnlistsNoFurtherFragment() {
+    for (int delayMicros = 0; delayMicros < 8_000; delayMicros += 200) {
+      Transaction transaction = cluster.beginTransaction(5);
+      cluster.executeCall(transaction, createRead(FIRST));
+      cluster.awaitResult(cluster.startCommit(2, createAppend(SECOND, delayMicros)));
+      transaction.enlistFragments(List.of(SECOND.fragmentId()));
+      cluster.runFor(Duration.ofNanos(1_000L * delayMicros));
+      transaction.rollback();
+    }
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(cluster.countParticipants(SECOND.fragmentId())).isZero();
+  }
+
   private void woundReader() {
     cluster.executeCall(reader, createRead(FIRST));
     commitBothRows();

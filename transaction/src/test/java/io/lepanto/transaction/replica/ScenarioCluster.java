@@ -17,6 +17,7 @@ import io.lepanto.transaction.replica.Ledger.RowId;
 import io.lepanto.transaction.replica.TransactionCluster.BulkWrite;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -70,6 +71,14 @@ final class ScenarioCluster {
   /** Returns the primary of a fragment, as node 5 knows it. */
   int getPrimaryNodeId(int fragmentId) {
     return cluster.getProcess(5).getPlacement().getPrimaryNodeId(fragmentId);
+  }
+
+  int countParticipants(int fragmentId) {
+    ReplicaHost host = cluster.getProcess(getPrimaryNodeId(fragmentId)).getHost();
+    return Objects.requireNonNull(host.findPrimary(fragmentId))
+        .participants()
+        .getParticipants()
+        .size();
   }
 
   void restartNodes(int... nodeIds) {
