@@ -12,8 +12,8 @@ import io.lepanto.transaction.protocol.Messages.Abort;
 import io.lepanto.transaction.protocol.Messages.Execute;
 import io.lepanto.transaction.protocol.Messages.Executed;
 import io.lepanto.transaction.protocol.Messages.Outcome;
+import io.lepanto.transaction.protocol.Messages.ProtocolStep;
 import io.lepanto.transaction.protocol.Messages.Resolve;
-import io.lepanto.transaction.protocol.Messages.Step;
 import io.lepanto.transaction.protocol.NodeContext;
 import io.lepanto.transaction.protocol.PrimaryRouter;
 import io.lepanto.transaction.protocol.ReadSet;
@@ -111,11 +111,11 @@ final class CommitCoordinator {
 
   private void prepare() {
     List<Part> preparers = parts.subList(0, parts.size() - 1);
-    Step step =
-        new Step.Prepare(
+    ProtocolStep step =
+        new ProtocolStep.Prepare(
             commitSequence,
             decider.fragmentId(),
-            state.getFanOutPolicy().getAllowanceMillis(parts.size()));
+            state.getFanOutPolicy().getGracePeriodMillis(parts.size()));
     List<CompletableFuture<Executed>> answers = new ArrayList<>();
     List<Integer> preparedFragmentIds = new ArrayList<>();
     for (Part part : preparers) {
@@ -123,7 +123,7 @@ final class CommitCoordinator {
       preparedFragmentIds.add(part.fragmentId());
     }
     if (hasSlowValidation) {
-      answers.add(send(decider, new Step.Validate()));
+      answers.add(send(decider, new ProtocolStep.Validate()));
       decider = new Part(decider.fragmentId(), false, null, ReadSet.EMPTY);
     }
     node.scheduler()
@@ -144,7 +144,7 @@ final class CommitCoordinator {
     } else if (hasFailedResult()) {
       // The decider may hold an earlier statement's error, so it runs, but does not commit.
       node.scheduler()
-          .addCallbacks(send(decider, new Step.Discard()), this::onDecided, this::abort);
+          .addCallbacks(send(decider, new ProtocolStep.Discard()), this::onDecided, this::abort);
     } else if (usesRegister) {
       decideWithQuorum(prepareTimestamp, preparedFragmentIds);
     } else {
@@ -170,8 +170,8 @@ final class CommitCoordinator {
   private void decide(long prepareTimestamp, List<Integer> preparedFragmentIds) {
     transitionTo(Phase.DECIDING);
     node.clock().observeTimestamp(prepareTimestamp);
-    Step step =
-        new Step.Commit(
+    ProtocolStep step =
+        new ProtocolStep.Commit(
             commitSequence,
             state.getWatermark(),
             node.clock().generateTimestamp(),
@@ -282,7 +282,7 @@ final class CommitCoordinator {
     return false;
   }
 
-  private CompletableFuture<Executed> send(Part part, Step step) {
+  private CompletableFuture<Executed> send(Part part, ProtocolStep step) {
     Execute request =
         new Execute(
             part.fragmentId(),

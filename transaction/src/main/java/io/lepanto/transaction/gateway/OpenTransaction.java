@@ -15,8 +15,8 @@ import io.lepanto.transaction.protocol.Messages;
 import io.lepanto.transaction.protocol.Messages.Abort;
 import io.lepanto.transaction.protocol.Messages.Execute;
 import io.lepanto.transaction.protocol.Messages.Executed;
+import io.lepanto.transaction.protocol.Messages.ProtocolStep;
 import io.lepanto.transaction.protocol.Messages.Read;
-import io.lepanto.transaction.protocol.Messages.Step;
 import io.lepanto.transaction.protocol.NodeContext;
 import io.lepanto.transaction.protocol.PrimaryRouter;
 import io.lepanto.transaction.protocol.ReadSet;
@@ -431,10 +431,10 @@ final class OpenTransaction implements Transaction {
             getSnapshotTimestamp(),
             procedure,
             ReadSet.EMPTY,
-            new Step.Continue(
+            new ProtocolStep.Continue(
                 snapshot != null && snapshot.skippedFragmentIds().isEmpty(),
                 isLongRetry,
-                state.getFanOutPolicy().getAllowanceMillis(maxFanOut)));
+                state.getFanOutPolicy().getGracePeriodMillis(maxFanOut)));
     return node.router()
         .sendOnce(Messages.EXECUTE, request, PrimaryRouter.REQUEST_TIMEOUT)
         .thenApply(

@@ -69,30 +69,30 @@ public final class Messages {
       long snapshotTimestamp,
       byte @Nullable [] procedure,
       ReadSet reads,
-      Step step)
+      ProtocolStep step)
       implements FragmentRequest {}
 
   /** What a participant does after a procedure that has not failed. */
-  public sealed interface Step {
+  public sealed interface ProtocolStep {
     /**
      * Stays open for more requests.
      *
      * @param hasCompleteSnapshot whether the transaction has a snapshot that skipped no fragment
      * @param isLongRetry whether an earlier attempt of the transaction ran for long and was aborted
-     * @param allowanceMillis how long the gateway may be too busy with other fragments to answer
+     * @param gracePeriodMillis how long the gateway may be too busy with other fragments to answer
      */
-    record Continue(boolean hasCompleteSnapshot, boolean isLongRetry, int allowanceMillis)
-        implements Step {}
+    record Continue(boolean hasCompleteSnapshot, boolean isLongRetry, int gracePeriodMillis)
+        implements ProtocolStep {}
 
     /** Ends without committing, because another fragment's procedure has failed. */
-    record Discard() implements Step {}
+    record Discard() implements ProtocolStep {}
 
     /** Checks for conflicts ahead of a {@link Commit}, while other participants prepare. */
-    record Validate() implements Step {}
+    record Validate() implements ProtocolStep {}
 
     /** Logs its writes and locks, and waits for the decision of {@code deciderFragmentId}. */
-    record Prepare(long commitSequence, int deciderFragmentId, int allowanceMillis)
-        implements Step {}
+    record Prepare(long commitSequence, int deciderFragmentId, int gracePeriodMillis)
+        implements ProtocolStep {}
 
     /**
      * Logs its writes together with the decision, and then informs {@code preparedFragmentIds}.
@@ -107,7 +107,7 @@ public final class Messages {
         long minimumTimestamp,
         List<Integer> preparedFragmentIds,
         boolean usesRegister)
-        implements Step {}
+        implements ProtocolStep {}
   }
 
   /**

@@ -112,7 +112,7 @@ final class BulkWriteService {
     CompletableFuture<Optional<List<Object>>> result = participant.beginOperation();
     List<List<Object>> duplicates = new ArrayList<>();
     int rowCount = deletedKeys.size() + insertedRows.size();
-    LockingRunner.Step step =
+    LockingRunner.IndexedWork step =
         (context, stepIndex) -> {
           List<List<Object>> stepDuplicates = new ArrayList<>();
           int end = Math.min(rowCount, (stepIndex + 1) * ROWS_PER_STEP);

@@ -11,7 +11,7 @@ import io.lepanto.transaction.protocol.CommitId;
 import io.lepanto.transaction.protocol.Messages.Execute;
 import io.lepanto.transaction.protocol.Messages.Executed;
 import io.lepanto.transaction.protocol.Messages.Outcome;
-import io.lepanto.transaction.protocol.Messages.Step;
+import io.lepanto.transaction.protocol.Messages.ProtocolStep;
 import io.lepanto.transaction.protocol.Messages.ValidityInterval;
 import io.lepanto.transaction.replica.FragmentState.Prepared;
 import io.lepanto.transaction.replica.OutcomeTable.Decision;
@@ -163,13 +163,13 @@ final class CommitService {
 
     private void takeStep() {
       switch (request.step()) {
-        case Step.Continue step when result == null || hasReadSnapshot(step) ->
+        case ProtocolStep.Continue step when result == null || hasReadSnapshot(step) ->
             sendAnswer(NO_TIMESTAMP);
-        case Step.Continue _ -> afterConfirmation(() -> sendAnswer(NO_TIMESTAMP));
-        case Step.Discard _ -> finishWithoutRecord();
-        case Step.Validate _ -> validate(() -> sendAnswer(NO_TIMESTAMP));
-        case Step.Prepare step -> validate(() -> prepare(step));
-        case Step.Commit step -> validate(() -> commit(step));
+        case ProtocolStep.Continue _ -> afterConfirmation(() -> sendAnswer(NO_TIMESTAMP));
+        case ProtocolStep.Discard _ -> finishWithoutRecord();
+        case ProtocolStep.Validate _ -> validate(() -> sendAnswer(NO_TIMESTAMP));
+        case ProtocolStep.Prepare step -> validate(() -> prepare(step));
+        case ProtocolStep.Commit step -> validate(() -> commit(step));
       }
     }
 
@@ -177,7 +177,7 @@ final class CommitService {
      * A run fails at any row that has changed since the snapshot, and waits for prepared writes. So
      * on a copy that has applied the log up to the snapshot, it returns that snapshot's rows.
      */
-    private boolean hasReadSnapshot(Step.Continue step) {
+    private boolean hasReadSnapshot(ProtocolStep.Continue step) {
       return step.hasCompleteSnapshot()
           && term.state().getClock() >= request.snapshotTimestamp()
           && !hasUnappliedAbort();
@@ -200,7 +200,7 @@ final class CommitService {
       validator.validateParticipant(participant, request.reads(), next);
     }
 
-    private void prepare(Step.Prepare step) {
+    private void prepare(ProtocolStep.Prepare step) {
       requiresRegister = hasWideLocks();
       participant.transitionTo(Phase.PREPARING);
       participants.continueAfter(
@@ -247,7 +247,7 @@ final class CommitService {
       return new LogRecord.Prepare(transaction, term.node().clock().generateTimestamp());
     }
 
-    private void commit(Step.Commit step) {
+    private void commit(ProtocolStep.Commit step) {
       if (participant.writes.isEmpty() && step.preparedFragmentIds().isEmpty()) {
         finishWithoutRecord();
         return;
@@ -278,7 +278,7 @@ final class CommitService {
       participants.continueAfter(participant, applied, _ -> onCommitApplied(commitId, appendNanos));
     }
 
-    private void propose(Step.Commit step) {
+    private void propose(ProtocolStep.Commit step) {
       LogRecord record =
           new LogRecord.Propose(
               createPrepare(step.commitSequence(), term.getFragmentId(), true),

@@ -31,7 +31,7 @@ final class FragmentReplica implements StateMachine {
   private final SnapshotReader snapshots;
   private final HeldRequests heldRequests;
   private final Queue<Long> recentClockValues = new ArrayDeque<>();
-  private @Nullable Primary primary;
+  private @Nullable PrimaryServices primary;
   private boolean isClosed;
 
   FragmentReplica(ReplicaHost host, NodeContext node, ReplicatedLog log, FragmentStore store) {
@@ -72,13 +72,13 @@ final class FragmentReplica implements StateMachine {
   @Override
   public void onBecomePrimary(long epoch) {
     Term term = new Term(node, state, new RecordLog(log, node.getNodeId()));
-    primary = Primary.startTerm(term, snapshots, host.getHandler());
+    primary = PrimaryServices.startTerm(term, snapshots, host.getHandler());
     heldRequests.releaseRequests();
   }
 
   @Override
   public boolean needsLongTimeout() {
-    return primary != null && primary.openWork().needsLongTimeout();
+    return primary != null && primary.openTransactions().needsLongTimeout();
   }
 
   @Override
@@ -88,12 +88,12 @@ final class FragmentReplica implements StateMachine {
 
   @Override
   public boolean prepareHandOver() {
-    return primary == null || primary.openWork().prepareHandOver();
+    return primary == null || primary.openTransactions().prepareHandOver();
   }
 
   @Override
   public void onStepDown() {
-    Primary deposed = primary;
+    PrimaryServices deposed = primary;
     primary = null;
     if (deposed != null) {
       deposed.endTerm();
@@ -123,7 +123,7 @@ final class FragmentReplica implements StateMachine {
     return store.close();
   }
 
-  @Nullable Primary findPrimary() {
+  @Nullable PrimaryServices findPrimary() {
     return primary;
   }
 

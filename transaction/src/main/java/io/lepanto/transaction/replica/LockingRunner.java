@@ -32,13 +32,13 @@ record LockingRunner(Term term, ParticipantTable participants) {
   }
 
   /** Runs {@code step} for each index below {@code stepCount}; a wait repeats only one of them. */
-  void runSteps(Participant participant, int stepCount, Step step, Runnable next) {
+  void runSteps(Participant participant, int stepCount, IndexedWork step, Runnable next) {
     runSteps(participant, 0, stepCount, step, next);
   }
 
   /** One of a series of steps. */
   @FunctionalInterface
-  interface Step {
+  interface IndexedWork {
     void runStep(LockingContext context, int stepIndex);
   }
 
@@ -50,7 +50,8 @@ record LockingRunner(Term term, ParticipantTable participants) {
     }
   }
 
-  private void runSteps(Participant participant, int index, int count, Step step, Runnable next) {
+  private void runSteps(
+      Participant participant, int index, int count, IndexedWork step, Runnable next) {
     if (index == count) {
       next.run();
       return;

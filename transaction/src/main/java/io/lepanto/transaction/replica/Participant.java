@@ -7,7 +7,7 @@ import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.KeySpan;
 import io.lepanto.transaction.protocol.Messages;
 import io.lepanto.transaction.protocol.Messages.Execute;
-import io.lepanto.transaction.protocol.Messages.Step;
+import io.lepanto.transaction.protocol.Messages.ProtocolStep;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -114,7 +114,7 @@ final class Participant {
   /**
    * The supervisor's ticks that the gateway may need to reach the transaction's other fragments.
    */
-  int allowanceTicks;
+  int gracePeriodTicks;
 
   /** The supervisor's tick at which it sent the outstanding probe, or -1. */
   long probeTick = -1;
@@ -192,7 +192,9 @@ final class Participant {
   void beginRequest(Execute request) {
     priority = request.priority();
     snapshotTimestamp = request.snapshotTimestamp();
-    runsLast = request.step() instanceof Step.Commit || request.step() instanceof Step.Discard;
+    runsLast =
+        request.step() instanceof ProtocolStep.Commit
+            || request.step() instanceof ProtocolStep.Discard;
     maxVersionTimestamp = 0;
   }
 

@@ -62,9 +62,9 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
             replicas.values().stream()
                 .mapToLong(replica -> replica.getStore().getMetrics().unflushedBytes())
                 .sum());
-    registerHandler(Messages.EXECUTE, Primary::executeRequest);
-    registerHandler(Messages.READ, Primary::executeRead);
-    registerHandler(Messages.CONFIRM_LOCKS, Primary::confirmLocks);
+    registerHandler(Messages.EXECUTE, PrimaryServices::executeRequest);
+    registerHandler(Messages.READ, PrimaryServices::executeRead);
+    registerHandler(Messages.CONFIRM_LOCKS, PrimaryServices::confirmLocks);
     registerHandler(
         Messages.RESOLVE,
         (primary, resolve) -> primary.commits().resolveCommit(resolve.commitId()));
@@ -155,7 +155,7 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
   }
 
   BulkWriteService getBulkWriteService(int fragmentId) {
-    Primary primary = findPrimary(fragmentId);
+    PrimaryServices primary = findPrimary(fragmentId);
     if (primary == null) {
       throw TransactionErrors.createConflict(fragmentId, "a failover");
     }
@@ -207,13 +207,13 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
     }
   }
 
-  @Nullable Primary findPrimary(int fragmentId) {
+  @Nullable PrimaryServices findPrimary(int fragmentId) {
     FragmentReplica replica = replicas.get(fragmentId);
     return replica == null ? null : replica.findPrimary();
   }
 
   private <Q extends FragmentRequest, R> void registerHandler(
-      RequestType<Q, R> type, BiFunction<Primary, Q, CompletableFuture<R>> primaryHandler) {
+      RequestType<Q, R> type, BiFunction<PrimaryServices, Q, CompletableFuture<R>> primaryHandler) {
     node.rpc()
         .registerRequestHandler(
             type,
@@ -230,8 +230,8 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
   private <Q extends FragmentRequest, R> CompletableFuture<R> serveRequest(
       @Nullable FragmentReplica replica,
       Q request,
-      BiFunction<Primary, Q, CompletableFuture<R>> primaryHandler) {
-    Primary primary = replica == null ? null : replica.findPrimary();
+      BiFunction<PrimaryServices, Q, CompletableFuture<R>> primaryHandler) {
+    PrimaryServices primary = replica == null ? null : replica.findPrimary();
     return primary == null
         ? CompletableFuture.failedFuture(
             TransactionErrors.createNotPrimary(request.fragmentId(), node.getNodeId()))

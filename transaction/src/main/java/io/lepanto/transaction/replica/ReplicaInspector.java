@@ -52,7 +52,7 @@ public final class ReplicaInspector {
   }
 
   private static List<LockStatus> describeLocks(FragmentReplica replica) {
-    Primary primary = replica.findPrimary();
+    PrimaryServices primary = replica.findPrimary();
     if (primary == null) {
       return List.of();
     }

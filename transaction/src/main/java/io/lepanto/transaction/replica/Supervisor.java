@@ -76,10 +76,10 @@ final class Supervisor {
   }
 
   /** Extends the timeouts of a transaction by the time that its gateway has asked for. */
-  void recordAllowance(TransactionId id, int allowanceMillis) {
+  void recordGracePeriod(TransactionId id, int gracePeriodMillis) {
     Participant participant = participants.findParticipant(id);
     if (participant != null) {
-      participant.allowanceTicks = (int) (allowanceMillis / TICK.toMillis());
+      participant.gracePeriodTicks = (int) (gracePeriodMillis / TICK.toMillis());
     }
   }
 
@@ -96,7 +96,7 @@ final class Supervisor {
     if (++tick % PROBE_TICKS == 0) {
       contactTicksByIncarnation.values().removeIf(contact -> tick - contact > 2 * PROBE_TICKS);
       for (Participant participant : List.copyOf(participants.getParticipants())) {
-        if (tick - participant.contactTick >= PROBE_TICKS + participant.allowanceTicks) {
+        if (tick - participant.contactTick >= PROBE_TICKS + participant.gracePeriodTicks) {
           probeGateway(participant);
         }
       }
@@ -140,7 +140,7 @@ final class Supervisor {
       } else if (waiter != null
           && waiter.isOlderThan(blocker)
           && scheduler.hasElapsed(
-              wait.startNanos(), WOUND_DELAY.plus(TICK.multipliedBy(blocker.allowanceTicks)))) {
+              wait.startNanos(), WOUND_DELAY.plus(TICK.multipliedBy(blocker.gracePeriodTicks)))) {
         evictParticipant(blocker, "a conflict with an older transaction");
       } else if (waiter != null && isConvoyStalled(blocker, waiter)) {
         evictParticipant(blocker, "a shared lock that delayed other transactions");
@@ -166,13 +166,14 @@ final class Supervisor {
         probeGateway(blocker);
       }
     } else if (tick - Math.max(getContactTick(blocker), blocker.probeTick)
-        > CONTENDED_SILENCE_TICKS + blocker.allowanceTicks) {
+        > CONTENDED_SILENCE_TICKS + blocker.gracePeriodTicks) {
       evictParticipant(blocker, "a silent gateway");
     }
   }
 
   private boolean isGatewayQuiet(Participant participant) {
-    return tick - getContactTick(participant) > CONTENDED_PROBE_TICKS + participant.allowanceTicks;
+    return tick - getContactTick(participant)
+        > CONTENDED_PROBE_TICKS + participant.gracePeriodTicks;
   }
 
   private long getContactTick(Participant participant) {

@@ -8,7 +8,7 @@ import io.lepanto.transaction.protocol.Scheduler;
 import io.lepanto.transaction.protocol.TransactionErrors;
 import java.util.List;
 
-/** What the parts of a {@link Primary} share, from its election until it steps down. */
+/** What the parts of a {@link PrimaryServices} share, from its election until it steps down. */
 record Term(NodeContext node, FragmentState state, RecordLog log, SpaceGuard space) {
   Term(NodeContext node, FragmentState state, RecordLog log) {
     this(node, state, log, new SpaceGuard(node, log));

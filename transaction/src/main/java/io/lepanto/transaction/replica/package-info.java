@@ -5,7 +5,7 @@
  * <ul>
  *   <li>On both copies: {@link FragmentState} applies each {@link LogRecord}, and {@link
  *       SnapshotReader} serves snapshots.
- *   <li>On the {@link Primary}: {@link ReadService}, {@link BulkWriteService}, {@link
+ *   <li>On the {@link PrimaryServices}: {@link ReadService}, {@link BulkWriteService}, {@link
  *       CommitService} and {@link BarrierService} serve the requests.
  *   <li>Conflicts: {@link LockTable} holds key locks, {@link Validator} checks scans, {@link
  *       ParticipantTable} applies wound-wait, and {@link Supervisor} bounds the waits.

@@ -49,7 +49,7 @@ class ContendedWriteTest {
   }
 
   @Test
-  void releasesLocksOfPowerlessGatewayAfterItsAllowance() {
+  void releasesLocksOfPowerlessGatewayAfterItsGracePeriod() {
     Transaction transaction = cluster.beginTransaction(1);
     cluster.awaitResult(transaction.execute(createCalls(0, 1)));
     cluster.getNode(1).losePower();

@@ -3,7 +3,7 @@ package io.lepanto.transaction.replica;
 import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.Messages;
 import io.lepanto.transaction.protocol.Messages.Execute;
-import io.lepanto.transaction.protocol.Messages.Step;
+import io.lepanto.transaction.protocol.Messages.ProtocolStep;
 import io.lepanto.transaction.protocol.Scheduler;
 import io.lepanto.transaction.protocol.TransactionErrors;
 import io.lepanto.transaction.replica.Participant.Phase;
@@ -17,12 +17,12 @@ import java.util.Set;
  * Tracks the transactions that a change of primary would abort, so that replication can choose when
  * to change it. A keyed batch is not among them, since its gateway repeats it unnoticed.
  */
-final class OpenWork {
+final class OpenTransactionTracker {
   /** How long a keyed commit shows that the fragment has clients who need a fast failover. */
-  private static final Duration KEYED_COMMIT_MEMORY = Duration.ofSeconds(2);
+  private static final Duration KEYED_COMMIT_WINDOW = Duration.ofSeconds(2);
 
   /** Bridges the gaps between the statements of a load. */
-  private static final Duration OPEN_WORK_MEMORY = Duration.ofSeconds(5);
+  private static final Duration OPEN_TRANSACTION_WINDOW = Duration.ofSeconds(5);
 
   /** How long new transactions are held back, at most once in each {@link #DRAIN_INTERVAL}. */
   private static final Duration DRAIN_DURATION = Duration.ofMillis(60);
@@ -42,18 +42,18 @@ final class OpenWork {
   private long lastOpenNanos;
   private long drainStartNanos;
 
-  OpenWork(Term term, ParticipantTable participants) {
+  OpenTransactionTracker(Term term, ParticipantTable participants) {
     this.term = term;
     this.participants = participants;
     scheduler = term.getScheduler();
-    lastKeyedCommitNanos = scheduler.getNanos() - KEYED_COMMIT_MEMORY.toNanos();
-    lastOpenNanos = scheduler.getNanos() - OPEN_WORK_MEMORY.toNanos();
+    lastKeyedCommitNanos = scheduler.getNanos() - KEYED_COMMIT_WINDOW.toNanos();
+    lastOpenNanos = scheduler.getNanos() - OPEN_TRANSACTION_WINDOW.toNanos();
     drainStartNanos = scheduler.getNanos() - DRAIN_INTERVAL.toNanos();
   }
 
   /** Records {@code request}, or refuses it with an error on which its gateway sends it again. */
   void admitRequest(Execute request) {
-    boolean isCommit = !(request.step() instanceof Step.Continue);
+    boolean isCommit = !(request.step() instanceof ProtocolStep.Continue);
     if (isCommit && request.snapshotTimestamp() == Messages.NO_TIMESTAMP) {
       hasNewKeyedCommit = true;
     } else if (request.isFirst()) {
@@ -61,7 +61,7 @@ final class OpenWork {
         throw TransactionErrors.createNotPrimary(term.getFragmentId(), term.node().getNodeId());
       }
       startNanosById.put(request.transactionId(), scheduler.getNanos());
-      if (request.step() instanceof Step.Continue step && step.isLongRetry()) {
+      if (request.step() instanceof ProtocolStep.Continue step && step.isLongRetry()) {
         longRetryIds.add(request.transactionId());
       }
     }
@@ -82,8 +82,8 @@ final class OpenWork {
     }
     longRetryIds.retainAll(startNanosById.keySet());
     return !longRetryIds.isEmpty()
-        || (!scheduler.hasElapsed(lastOpenNanos, OPEN_WORK_MEMORY)
-            && scheduler.hasElapsed(lastKeyedCommitNanos, KEYED_COMMIT_MEMORY));
+        || (!scheduler.hasElapsed(lastOpenNanos, OPEN_TRANSACTION_WINDOW)
+            && scheduler.hasElapsed(lastKeyedCommitNanos, KEYED_COMMIT_WINDOW));
   }
 
   /**

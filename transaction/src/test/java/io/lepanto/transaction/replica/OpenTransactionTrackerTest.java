@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What a change of fragment 0's primary does to open transactions. All times are simulated. */
-class OpenWorkTest {
+class OpenTransactionTrackerTest {
   private static final int NODE_COUNT = 6;
   private static final RowId ROW = new RowId(0, 0, 0);
   private static final RowId OTHER_ROW = new RowId(0, 1, 0);

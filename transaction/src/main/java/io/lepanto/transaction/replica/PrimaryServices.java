@@ -5,16 +5,16 @@ import io.lepanto.transaction.protocol.Messages.ConfirmLocks;
 import io.lepanto.transaction.protocol.Messages.Execute;
 import io.lepanto.transaction.protocol.Messages.Executed;
 import io.lepanto.transaction.protocol.Messages.LocksHeld;
+import io.lepanto.transaction.protocol.Messages.ProtocolStep;
 import io.lepanto.transaction.protocol.Messages.Read;
 import io.lepanto.transaction.protocol.Messages.ReadAnswer;
-import io.lepanto.transaction.protocol.Messages.Step;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * The services of a replica during one term as primary. Nothing here outlives the term: the next
  * primary starts from the {@link FragmentState} alone.
  */
-record Primary(
+record PrimaryServices(
     Term term,
     ParticipantTable participants,
     CommitService commits,
@@ -23,10 +23,10 @@ record Primary(
     ReadService reads,
     BulkWriteService bulkWrites,
     Supervisor supervisor,
-    OpenWork openWork,
+    OpenTransactionTracker openTransactions,
     KeyedDemand demand) {
 
-  static Primary startTerm(Term term, SnapshotReader snapshots, ProcedureHandler handler) {
+  static PrimaryServices startTerm(Term term, SnapshotReader snapshots, ProcedureHandler handler) {
     ParticipantTable participants = new ParticipantTable(term);
     CommitService commits = new CommitService(term, participants, handler);
     Supervisor supervisor = new Supervisor(term, participants, commits);
@@ -34,7 +34,7 @@ record Primary(
     commits.recoverTransactions();
     supervisor.ensureRunning();
     term.space().sampleDisks();
-    return new Primary(
+    return new PrimaryServices(
         term,
         participants,
         commits,
@@ -43,23 +43,23 @@ record Primary(
         new ReadService(term, participants, barriers, snapshots, handler),
         new BulkWriteService(term, participants, snapshots),
         supervisor,
-        new OpenWork(term, participants),
+        new OpenTransactionTracker(term, participants),
         new KeyedDemand(term.getScheduler()));
   }
 
   CompletableFuture<Executed> executeRequest(Execute request) {
-    openWork.admitRequest(request);
+    openTransactions.admitRequest(request);
     if (request.isFirst()
         && request.procedure() != null
-        && !(request.step() instanceof Step.Continue)) {
+        && !(request.step() instanceof ProtocolStep.Continue)) {
       demand.recordCommit();
     }
     CompletableFuture<Executed> answer = commits.executeRequest(request);
     supervisor.recordContact(request.transactionId());
-    if (request.step() instanceof Step.Prepare prepare) {
-      supervisor.recordAllowance(request.transactionId(), prepare.allowanceMillis());
-    } else if (request.step() instanceof Step.Continue step) {
-      supervisor.recordAllowance(request.transactionId(), step.allowanceMillis());
+    if (request.step() instanceof ProtocolStep.Prepare prepare) {
+      supervisor.recordGracePeriod(request.transactionId(), prepare.gracePeriodMillis());
+    } else if (request.step() instanceof ProtocolStep.Continue step) {
+      supervisor.recordGracePeriod(request.transactionId(), step.gracePeriodMillis());
     }
     return answer;
   }
