@@ -14,7 +14,8 @@ also pins versions. These changes were reasoned and model-checked (`models/snaps
   report covers it. For consistency the reader only needs to know which side of T it falls on, and raising the decider's
   clock to T settles that. Only a transaction whose decider was skipped stays in doubt, and the snapshot lists those.
 - **Lazy barriers.** A `SELECT` of one key inside a transaction would log a record on every fragment. Now the first read
-  of a fragment asks for its barrier, and under sales the fragment's clock has usually passed T already.
+  of a fragment asks for its barrier, and under sales the fragment's clock has usually passed T already. This was partly undone:
+  [T is now logged everywhere](#real-time-order-of-unrelated-commits), and only the pushes are lazy.
 - **Pins are leases, not log records.** A lost pin gives 72000, never a wrong answer, so it needs no durability. With 10 s
   of versions kept unasked, a short query sends none.
 
@@ -28,11 +29,34 @@ writes, so they could not have found it.
 
 ## Real-time order of unrelated commits
 
-Timestamps order conflicting transactions whatever the clocks say. Two unrelated ones are ordered by their proposals, so
-with skew a snapshot could hold the later without the earlier. Preventing that entirely means holding back
-acknowledgements while a snapshot is taken, which stalls sales. A textbook hybrid clock does not help much: after hearing
-of a faster clock it only counts up, and falls behind again. Ours adopts the offset and keeps running, which leaves only
-the interval between a forward jump and the next exchange of timestamps.
+Timestamps order conflicting transactions whatever the clocks say. Two unrelated ones are ordered by their nodes' proposals. That was
+first accepted as a short window after a clock jump, which was wrong: with lazy barriers, a fragment that the query had not read yet
+did not know T at all. After one wall clock jumped by 60 s, a snapshot showed a commit and missed one acknowledged half a second earlier.
+
+### What cannot be had
+
+Three requirements conflict: commits touch only their own fragments and never wait for a snapshot, snapshots finish under load, and no
+clock matters. Take two fragments that commit continuously. Between two messages of a snapshot, each commits several times. Every
+interleaving of those commits leaves the same two logs and the same answers, and for any cut, some interleaving puts an excluded commit
+wholly before an included one. More rounds only repeat the situation. So for commits *inside* the rounds, one requirement must be weakened.
+
+| Option | Result |
+| --- | --- |
+| A timestamp for each fragment, cut at its report | No clock, but wrong even with perfect clocks: a commit after an early report precedes one before a late report. |
+| Repeat the reports until two rounds agree | Exact, and never finishes during sales. |
+| Hold acknowledgements from the report until T is known | Exact. Every sale then waits for the slowest node, 100 ms at 256 nodes, and with interactive clients a round is always running. A limit on the hold turns that into snapshots that never finish. |
+| A commit asks the snapshot's gateway which side it is on | Exact, but a purchase then depends on a node that it does not write, and that node receives the whole cluster's commits. |
+| Close T only in the primaries' memory | Saves the log record. A restarted primary with a slower clock commits below T again. |
+| **Close T in every log, drop the wall clock, and compare clocks in both rounds** | Chosen. |
+
+The first five were reasoned, not built. In the chosen design the logs alone decide every commit outside the rounds. Inside them the
+order rests on monotonic clocks, which can be apart only after a node starts. A clock that is corrected records its new value, and T
+moves above it, so all that the clock stamped while it was behind is in the snapshot. One correction is not enough, because the message that
+made it may have been delayed: `models/commit-point.pml` fails with `WITHOUT_REPEATED_CLOSE`. It also fails with
+`WITHOUT_TIMELY_MESSAGE`, which is the remaining assumption.
+
+The close doubles a snapshot's messages under load. It sends one value and combines the answers by a maximum, so it suits a tree.
+[opacity.md](opacity.md#cost) has the measured cost.
 
 ## What the planted bugs showed about the simulator
 

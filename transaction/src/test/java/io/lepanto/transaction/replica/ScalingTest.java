@@ -39,7 +39,7 @@ class ScalingTest {
             "one fragment", () -> cluster.awaitResult(cluster.startCommit(0, purchase))));
     assertCost(
         idle,
-        1,
+        2,
         measureTraffic(
             "snapshot", () -> cluster.awaitResult(cluster.beginTransaction(0).getSnapshot())));
 
