@@ -47,6 +47,7 @@ public final class SessionManager {
   private final SessionServices services;
   private final Rpc rpc;
   private final int maxSessionCount;
+private final SessionSlots slots;
   private final NavigableMap<Integer, Session> sessionsByProcessId = new ConcurrentSkipListMap<>();
   private final SecureRandom random = new SecureRandom();
   private int lastSessionIndex;
@@ -64,7 +65,8 @@ public final class SessionManager {
       Limits limits) {
     this.rpc = rpc;
     maxSessionCount = Math.min(limits.maxSessionCount(), SESSION_INDEX_MASK);
-    SessionMetrics metrics = new SessionMetrics();
+    slots = new SessionSlots(maxSessionCount);
+SessionMetrics metrics = new SessionMetrics();
     CatalogCache catalogCache = new CatalogCache(environment, rpc, transactions, copies);
     services =
         new SessionServices(
@@ -147,11 +149,8 @@ public final class SessionManager {
           SqlState.CANNOT_CONNECT_NOW,
           "node %d is starting up or shutting down".formatted(services.environment().nodeId()));
     }
-    if (getSessionCount() >= maxSessionCount) {
-      throw new DatabaseException(
-          SqlState.TOO_MANY_CONNECTIONS,
-          "sorry, too many clients already: max_connections is " + maxSessionCount);
-    }
+    SessionRole role = parameters.getSettings().getRole();
+slots.acquireSlot(role);
     int processId = allocateProcessId();
     Session session =
         new Session(
@@ -159,7 +158,10 @@ public final class SessionManager {
             new CancelKey(processId, random.nextInt()),
             parameters.getSettings(),
             connection,
-            () -> sessionsByProcessId.remove(processId));
+            () -> {
+sessionsByProcessId.remove(processId);
+slots.releaseSlot(role);
+});
     sessionsByProcessId.put(processId, session);
     services.metrics().countEvent(SessionMetrics.Event.SESSIONS_OPENED);
     session.announceSession();

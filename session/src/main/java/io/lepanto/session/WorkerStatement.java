@@ -199,7 +199,8 @@ final class WorkerStatement {
     return analyzed;
   }
 
-  String runAccessChange(AccessStatement statement) {
+  String runAccessChange(AccessStatement parsed) {
+AccessStatement statement = parsed instanceof AccessStatement.ChangeRoleSetting change ? Settings.normalizeChange(change) : parsed;
     CatalogSnapshot catalog = readCatalog();
     AnalyzedDefinition change =
         createAccessAnalyzer(catalog).analyzeStatement(statement, ScramVerifier::encodePassword);

@@ -1,17 +1,20 @@
 package io.lepanto.catalog.security;
 
+import io.lepanto.sql.security.AccessPolicy;
+import io.lepanto.sql.security.RoleSettings;
 import io.lepanto.sql.security.RoleDescriptor;
 
 /**
  * The role that a session logged in as. Its privileges are looked up by id for each statement.
  *
- * @param wasSuperuser the attribute at login, which only the setting {@code is_superuser} reports
+ * @param wasSuperuser the attribute at login, which exempts it from limits but grants nothing
+ * @param settings as of the login
  */
-public record SessionRole(long id, String name, boolean wasSuperuser) {
-  public static final SessionRole ADMINISTRATOR = describeRole(RoleDescriptor.ADMINISTRATOR);
+public record SessionRole(long id, String name, boolean wasSuperuser, RoleSettings settings) {
+  public static final SessionRole ADMINISTRATOR = describeRole(RoleDescriptor.ADMINISTRATOR, AccessPolicy.EMPTY);
 
-  public static SessionRole describeRole(RoleDescriptor role) {
-    return new SessionRole(role.id(), role.name(), role.isSuperuser());
+  public static SessionRole describeRole(RoleDescriptor role, AccessPolicy policy) {
+    return new SessionRole(role.id(), role.name(), role.isSuperuser(), policy.getRoleSettings(role));
   }
 
   /** Returns whether it is the built-in superuser, whose privileges need no catalog. */

@@ -1,5 +1,6 @@
 package io.lepanto.catalog.system;
 
+import io.lepanto.sql.security.RoleSettings;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.security.AccessPolicy;
@@ -10,19 +11,21 @@ import java.util.stream.Stream;
 final class RoleTables {
   private record Membership(long groupId, long memberId) {}
 
-  private RoleTables() {}
+  private record Role(RoleDescriptor descriptor, RoleSettings settings) {}
+
+private RoleTables() {}
 
   static Stream<VirtualTable.Builder<?>> defineTables() {
     return Stream.of(
         new VirtualTable.Builder<>(
-                Catalog.SYSTEM_SCHEMA, "pg_roles", state -> state.policy().listRoles().stream())
-            .addOid("oid", RoleDescriptor::id)
-            .addText("rolname", RoleDescriptor::name)
-            .addBoolean("rolsuper", RoleDescriptor::isSuperuser)
+                Catalog.SYSTEM_SCHEMA, "pg_roles", state -> listRoles(state.policy()))
+            .addOid("oid", role -> role.descriptor().id())
+            .addText("rolname", role -> role.descriptor().name())
+            .addBoolean("rolsuper", role -> role.descriptor().isSuperuser())
             .addBoolean("rolinherit", _ -> true)
-            .addBoolean("rolcanlogin", RoleDescriptor::canLogin)
+            .addBoolean("rolcanlogin", role -> role.descriptor().canLogin())
             .addBoolean("rolcreaterole rolcreatedb rolreplication rolbypassrls", _ -> false)
-            .addInteger("rolconnlimit", _ -> -1)
+            .addInteger("rolconnlimit", role -> role.settings().connectionLimit()).addColumns(DataType.createArray(DataType.TEXT), "rolconfig", role -> role.settings().formatItems())
             .addColumns(DataType.TIMESTAMPTZ, "rolvaliduntil", _ -> null),
         new VirtualTable.Builder<>(
                 Catalog.SYSTEM_SCHEMA, "pg_auth_members", state -> listMemberships(state.policy()))
@@ -31,7 +34,11 @@ final class RoleTables {
             .addBoolean("admin_option", _ -> false));
   }
 
-  private static Stream<Membership> listMemberships(AccessPolicy policy) {
+  private static Stream<Role> listRoles(AccessPolicy policy) {
+return policy.listRoles().stream().map(role -> new Role(role, policy.getRoleSettings(role)));
+}
+
+private static Stream<Membership> listMemberships(AccessPolicy policy) {
     return policy.listRoles().stream()
         .flatMap(
             role ->

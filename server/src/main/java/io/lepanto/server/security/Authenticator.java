@@ -1,5 +1,6 @@
 package io.lepanto.server.security;
 
+import io.lepanto.catalog.CatalogSnapshot;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
@@ -45,16 +46,15 @@ public final class Authenticator implements LoginService {
 
   /** The result reflects every change of the role that was acknowledged before this call. */
   public CompletableFuture<Account> findAccount(String userName) {
-    return findRole(userName).thenApply(role -> createAccount(userName, role.orElse(null)));
+    return readPolicy(userName).thenApply(policy -> createAccount(userName, policy));
   }
 
   @Override
   public Optional<RoleDescriptor> verifyPassword(String userName, String password) {
-    Optional<RoleDescriptor> role = Futures.awaitResult(findRole(userName));
-    Account account = createAccount(userName, role.orElse(null));
+    AccessPolicy policy = Futures.awaitResult(readPolicy(userName));
+Account account = createAccount(userName, policy);
     return account.verifier().matchesPassword(password) && account.role() != null
-        ? role
-        : Optional.empty();
+        ? Optional.ofNullable(policy.findRole(userName)) : Optional.empty();
   }
 
   @Override
@@ -69,22 +69,24 @@ public final class Authenticator implements LoginService {
         .map(role -> policy.resolvePrincipal(role.id()));
   }
 
-  private CompletableFuture<Optional<RoleDescriptor>> findRole(String userName) {
+  /** Returns a policy in which the role {@code userName} is current. */
+private CompletableFuture<AccessPolicy> readPolicy(String userName) {
     if (userName.equals(RoleDescriptor.ADMINISTRATOR.name())) {
-      return CompletableFuture.completedFuture(Optional.of(RoleDescriptor.ADMINISTRATOR));
+      return CompletableFuture.completedFuture(AccessPolicy.EMPTY);
     }
     return catalogCache
         .confirmEntry(RoleDescriptor.formatKey(userName))
-        .thenApply(catalog -> Optional.ofNullable(catalog.getPolicy().findRole(userName)));
+        .thenApply(CatalogSnapshot::getPolicy);
   }
 
-  private Account createAccount(String userName, @Nullable RoleDescriptor role) {
+  private Account createAccount(String userName, AccessPolicy policy) {
+RoleDescriptor role = policy.findRole(userName);
     if (RoleDescriptor.ADMINISTRATOR.equals(role)) {
       return administrator;
     }
     if (role != null && role.canLogin() && role.verifier() != null) {
       return new Account(
-          ScramVerifier.parseVerifier(role.verifier()), SessionRole.describeRole(role));
+          ScramVerifier.parseVerifier(role.verifier()), SessionRole.describeRole(role, policy));
     }
     byte[] zeroKey = new byte[administrator.verifier().storedKey().length];
     return new Account(

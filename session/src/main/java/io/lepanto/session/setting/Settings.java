@@ -1,5 +1,8 @@
 package io.lepanto.session.setting;
 
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.sql.ast.AccessStatement.ChangeRoleSetting;
 import io.lepanto.catalog.security.SessionRole;
 import io.lepanto.common.type.TimeZones;
 import io.lepanto.dataflow.QueryOptions;
@@ -13,6 +16,11 @@ import java.util.TreeMap;
 
 /** A value for every {@link Setting}. Immutable, so a rollback only restores a reference. */
 public final class Settings {
+  /** The settings for which a role's value is also the most that its sessions may set. */
+  private static final Map<Setting, SettingValues.Quantity> LIMITS = Map.of(
+      Setting.STATEMENT_TIMEOUT, SettingValues.DURATION, Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT, SettingValues.DURATION,
+      Setting.CLIENT_WAIT_TIMEOUT, SettingValues.DURATION, Setting.LOCK_PREEMPTION_TIMEOUT, SettingValues.DURATION, Setting.QUERY_MEMORY_LIMIT, SettingValues.MEMORY);
+
   private final EnumMap<Setting, String> changedValues;
   private final SessionRole role;
   private final String timeZoneName;
@@ -39,7 +47,8 @@ public final class Settings {
     if (normalizedValue.equals(getValue(setting))) {
       return this;
     }
-    EnumMap<Setting, String> values = new EnumMap<>(changedValues);
+    checkRoleLimit(setting, normalizedValue);
+EnumMap<Setting, String> values = new EnumMap<>(changedValues);
     values.put(setting, normalizedValue);
     return new Settings(values, role);
   }
@@ -47,9 +56,20 @@ public final class Settings {
   /** Returns the default settings of a session of {@code role}. */
   public static Settings createForRole(SessionRole role) {
     EnumMap<Setting, String> values = new EnumMap<>(Setting.class);
-    values.put(Setting.SESSION_AUTHORIZATION, role.name());
+    role.settings().values().forEach((name, value) -> values.put(Setting.getByName(name), value));
+values.put(Setting.SESSION_AUTHORIZATION, role.name());
     values.put(Setting.IS_SUPERUSER, role.wasSuperuser() ? "on" : "off");
     return new Settings(values, role);
+  }
+
+  /** Validates {@code change}, and returns it with the usual spellings of its name and value. */
+  public static ChangeRoleSetting normalizeChange(ChangeRoleSetting change) {
+    if (change.name() == null) {
+      return change;
+    }
+    Setting setting = Setting.getByName(change.name());
+    String value = change.value() == null ? null : setting.normalizeValue(change.value());
+    return new ChangeRoleSetting(change.role(), setting.getKey(), value);
   }
 
   public SessionRole getRole() {
@@ -128,6 +148,20 @@ public final class Settings {
       values.put(setting.getKey(), getValue(setting));
     }
     return values;
+  }
+
+  /** Zero means no limit. */
+  private void checkRoleLimit(Setting setting, String value) {
+    String name = setting.getKey();
+    SettingValues.Quantity quantity = LIMITS.get(setting);
+    String limitText = role.settings().values().getOrDefault(name, "0");
+    if (quantity == null || limitText.equals("0") || role.wasSuperuser()) {
+      return;
+    }
+    if (value.equals("0") || quantity.parseValue(name, value) > quantity.parseValue(name, limitText)) {
+      throw new DatabaseException(SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied to set \"%s\" to %s: the limit of role \"%s\" is %s".formatted(name, value, role.name(), limitText));
+    }
   }
 
   private long parseBytes(Setting setting) {

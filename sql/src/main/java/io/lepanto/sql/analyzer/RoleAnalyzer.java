@@ -1,5 +1,8 @@
 package io.lepanto.sql.analyzer;
 
+import java.util.TreeMap;
+import java.util.Map;
+import io.lepanto.sql.security.RoleSettings;
 import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
 
 import io.lepanto.common.error.DatabaseException;
@@ -59,12 +62,27 @@ final class RoleAnalyzer {
     RoleOptions options = alter.options();
     if (role.id() != editor.getPrincipal().id()
         || options.isSuperuser() != null
-        || options.canLogin() != null) {
+        || options.canLogin() != null || options.connectionLimit() != null) {
       editor.getPrincipal().checkSuperuser("change anything but one's own password");
     }
     checkChangeable(role);
     putRole(role, options, role.groupIds());
     editor.invalidatePlans(role.id());
+    return "ALTER ROLE";
+  }
+
+  String changeSetting(AccessStatement.ChangeRoleSetting change) {
+    editor.getPrincipal().checkSuperuser("change the settings of a role");
+    RoleDescriptor role = editor.getRole(change.role());
+    checkChangeable(role);
+    RoleSettings settings = editor.getPolicy().getRoleSettings(role);
+    Map<String, String> values = new TreeMap<>();
+    if (change.name() != null) {
+      values.putAll(settings.values());
+      values.compute(change.name(), (_, _) -> change.value());
+    }
+    putSettings(role, settings.connectionLimit(), values);
+    putRole(role, RoleOptions.UNCHANGED, role.groupIds());
     return "ALTER ROLE";
   }
 
@@ -88,7 +106,8 @@ final class RoleAnalyzer {
           .listRelations()
           .forEach(
               relation -> checkUnreferenced(role, relation.name(), "relation " + relation.name()));
-      editor.replaceEntry(role.getKey(), null);
+      putSettings(role, RoleSettings.NO_LIMIT, Map.of());
+editor.replaceEntry(role.getKey(), null);
       editor.invalidatePlans(role.id());
     }
     return "DROP ROLE";
@@ -119,13 +138,16 @@ final class RoleAnalyzer {
           editor.lockAncestors(group);
         }
       }
-      putRole(member, new RoleOptions(null, null, null), List.copyOf(groupIds));
+      putRole(member, RoleOptions.UNCHANGED, List.copyOf(groupIds));
       editor.invalidatePlans(member.id());
     }
     return change.isGrant() ? "GRANT ROLE" : "REVOKE ROLE";
   }
 
   private void putRole(RoleDescriptor role, RoleOptions options, List<Long> groupIds) {
+    if (options.connectionLimit() != null) {
+      putSettings(role, options.connectionLimit(), editor.getPolicy().getRoleSettings(role).values());
+    }
     String password = options.password();
     String verifier = role.verifier();
     if (password != null) {
@@ -141,6 +163,16 @@ final class RoleAnalyzer {
             Objects.requireNonNullElse(options.canLogin(), role.canLogin()),
             verifier,
             groupIds));
+  }
+
+  /** Empty settings have no row. */
+  private void putSettings(RoleDescriptor role, int connectionLimit, Map<String, String> values) {
+    RoleSettings settings = new RoleSettings(role.name(), editor.allocateId(), connectionLimit, values);
+    if (connectionLimit != RoleSettings.NO_LIMIT || !values.isEmpty()) {
+      editor.replaceEntry(settings.getKey(), settings);
+    } else if (editor.getPolicy().findEntry(settings.getKey()) != null) {
+      editor.replaceEntry(settings.getKey(), null);
+    }
   }
 
   private void checkUnreferenced(RoleDescriptor role, String relationName, String description) {

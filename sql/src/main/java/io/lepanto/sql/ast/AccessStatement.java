@@ -11,6 +11,14 @@ public sealed interface AccessStatement extends Statement {
 
   record AlterRole(RoleName role, RoleOptions options) implements AccessStatement {}
 
+  /**
+   * {@code ALTER ROLE} with {@code SET} or {@code RESET}.
+   *
+   * @param name null for {@code RESET ALL}
+   * @param value null to remove the role's value
+   */
+  record ChangeRoleSetting(RoleName role, @Nullable String name, @Nullable String value) implements AccessStatement {}
+
   record DropRoles(List<String> names, boolean ifExists) implements AccessStatement {}
 
   /** {@code GRANT role TO role}, or its {@code REVOKE}. */
@@ -53,7 +61,10 @@ public sealed interface AccessStatement extends Statement {
    * @param password empty to remove the password
    */
   record RoleOptions(
-      @Nullable Boolean isSuperuser, @Nullable Boolean canLogin, @Nullable String password) {
+      @Nullable Boolean isSuperuser, @Nullable Boolean canLogin, @Nullable String password, @Nullable Integer connectionLimit) {
+public static final RoleOptions UNCHANGED = new RoleOptions(null, null, null, null);
+
+
     @Override
     public String toString() {
       return "RoleOptions[isSuperuser=%s, canLogin=%s]".formatted(isSuperuser, canLogin);

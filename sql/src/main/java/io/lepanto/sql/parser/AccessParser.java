@@ -1,5 +1,8 @@
 package io.lepanto.sql.parser;
 
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.sql.ast.SessionStatement;
 import io.lepanto.sql.ast.AccessStatement;
 import io.lepanto.sql.ast.AccessStatement.PrivilegeItem;
 import io.lepanto.sql.ast.AccessStatement.RoleName;
@@ -23,7 +26,7 @@ final class AccessParser {
 
   private static final Set<String> UNSUPPORTED_ATTRIBUTES =
       Identifiers.splitWords(
-          "admin bypassrls connection createdb createrole in noinherit rename replication reset role set sysid unencrypted user valid");
+          "admin bypassrls createdb createrole in noinherit rename replication reset role set sysid unencrypted user valid");
 
   private static final Set<String> OTHER_OBJECT_KEYWORDS =
       Identifiers.splitWords(
@@ -70,10 +73,10 @@ final class AccessParser {
         yield new AccessStatement.CreateRole(
             name,
             ifNotExists,
-            new RoleOptions(options.isSuperuser(), canLogin, options.password()),
+            new RoleOptions(options.isSuperuser(), canLogin, options.password(), options.connectionLimit()),
             List.copyOf(groups));
       }
-      case "alter" -> new AccessStatement.AlterRole(parseRoleName(), parseOptions(false));
+      case "alter" -> parseAlteration(parseRoleName());
       default -> {
         boolean ifExists = tokens.acceptTokens("if", "exists");
         yield new AccessStatement.DropRoles(
@@ -86,6 +89,7 @@ final class AccessParser {
     Boolean isSuperuser = null;
     Boolean canLogin = null;
     String password = null;
+Integer connectionLimit = null;
     tokens.acceptTokens("with");
     while (!tokens.isAtStatementEnd()) {
       if (tokens.isAt("superuser") || tokens.isAt("nosuperuser")) {
@@ -97,6 +101,9 @@ final class AccessParser {
       } else if (tokens.acceptTokens("password") || tokens.acceptTokens("encrypted", "password")) {
         checkUnset(password);
         password = tokens.acceptTokens("null") ? "" : tokens.expectKind(Kind.STRING);
+      } else if (tokens.acceptTokens("connection", "limit")) {
+        checkUnset(connectionLimit);
+        connectionLimit = parseConnectionLimit();
       } else if (isCreate
           && (tokens.acceptTokens("in", "role") || tokens.acceptTokens("in", "group"))) {
         groups.addAll(tokens.parseList(this::parseRoleName));
@@ -109,7 +116,28 @@ final class AccessParser {
         throw tokens.createSyntaxError();
       }
     }
-    return new RoleOptions(isSuperuser, canLogin, password);
+    return new RoleOptions(isSuperuser, canLogin, password, connectionLimit);
+  }
+
+  private int parseConnectionLimit() {
+    String text = (tokens.acceptTokens("-") ? "-" : "") + tokens.readToken().value();
+    if (!text.matches("-1|\\d{1,9}")) {
+      throw new DatabaseException(SqlState.INVALID_PARAMETER_VALUE, "invalid connection limit: " + text);
+    }
+    return Integer.parseInt(text);
+  }
+
+  private AccessStatement parseAlteration(RoleName role) {
+    if (!tokens.isAt("set") && !tokens.isAt("reset")) {
+      return new AccessStatement.AlterRole(role, parseOptions(false));
+    }
+    int position = tokens.getPosition();
+    return switch (new SessionStatementParser(tokens).parseStatement()) {
+      case SessionStatement.SetSetting set when !set.isLocal() ->
+          new AccessStatement.ChangeRoleSetting(role, set.name(), set.values().isEmpty() ? null : String.join(", ", set.values()));
+      case SessionStatement.ResetSetting reset -> new AccessStatement.ChangeRoleSetting(role, reset.name(), null);
+      default -> throw TokenStream.createSyntaxError("ALTER ROLE can only set a configuration parameter", position);
+    };
   }
 
   private void checkUnset(@Nullable Object option) {

@@ -95,6 +95,11 @@ public final class AccessPolicy {
         : new AccessList(relationName, 0, RoleDescriptor.ADMINISTRATOR.id(), List.of());
   }
 
+  /** Returns the stored settings of {@code role}, or empty ones. */
+  public RoleSettings getRoleSettings(RoleDescriptor role) {
+    return findEntry(RoleSettings.formatKey(role.name())) instanceof RoleSettings settings ? settings : new RoleSettings(role.name(), 0, RoleSettings.NO_LIMIT, Map.of());
+  }
+
   /** A role that has been dropped has only the privileges of PUBLIC. */
   public Principal resolvePrincipal(long roleId) {
     RoleDescriptor role = findRole(roleId);

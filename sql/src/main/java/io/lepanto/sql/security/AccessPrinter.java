@@ -1,5 +1,6 @@
 package io.lepanto.sql.security;
 
+import java.util.TreeMap;
 import static io.lepanto.sql.parser.Identifiers.quoteIdentifier;
 
 import io.lepanto.sql.catalog.Relation;
@@ -31,6 +32,7 @@ public record AccessPrinter(AccessPolicy policy) {
                   role.isSuperuser() ? "SUPERUSER" : "NOSUPERUSER",
                   role.canLogin() ? "LOGIN" : "NOLOGIN",
                   role.verifier() == null ? "NULL" : "'" + role.verifier() + "'"));
+addSettings(role, statements);
     }
     for (RoleDescriptor role : roles) {
       for (RoleDescriptor group : policy.listGroups(role)) {
@@ -76,6 +78,17 @@ public record AccessPrinter(AccessPolicy policy) {
   public String getRoleName(long roleId) {
     RoleDescriptor role = policy.findRole(roleId);
     return role == null ? "unknown (OID=%d)".formatted(roleId) : role.name();
+  }
+
+  private void addSettings(RoleDescriptor role, List<String> statements) {
+    RoleSettings settings = policy.getRoleSettings(role);
+    String prefix = "ALTER ROLE " + formatRole(role.id());
+    if (settings.connectionLimit() != RoleSettings.NO_LIMIT) {
+      statements.add(prefix + " CONNECTION LIMIT " + settings.connectionLimit());
+    }
+    for (Map.Entry<String, String> entry : new TreeMap<>(settings.values()).entrySet()) {
+      statements.add("%s SET %s = '%s'".formatted(prefix, entry.getKey(), entry.getValue().replace("'", "''")));
+    }
   }
 
   private void addPrivileges(Relation relation, List<String> statements) {
