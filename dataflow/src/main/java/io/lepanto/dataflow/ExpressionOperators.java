@@ -16,6 +16,7 @@ import io.lepanto.sql.plan.PlanNode;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The plan nodes that only evaluate expressions, and so never communicate. */
@@ -79,11 +80,21 @@ final class ExpressionOperators {
   DistributedRows projectRows(PlanNode.Project node, DistributedRows input) {
     StatementContext statement = task.getStatementContext();
     RowSource source =
-        input.mapBatches(
-            () -> {
-              Projection projection = Projection.compile(node.expressions(), input.columns());
-              return batch -> projection.project(batch, statement);
-            });
+        input
+            .source()
+            .addOperator(
+                consumer -> {
+                  Consumer<RowBatch> projector =
+                      Projection.compile(node.expressions(), input.columns())
+                          .createSplittingConsumer(
+                              input.getRepresentations(), statement, consumer::accept);
+                  return new ForwardingConsumer(consumer) {
+                    @Override
+                    public void accept(RowBatch batch) {
+                      projector.accept(batch);
+                    }
+                  };
+                });
     return new DistributedRows(
         node.columns(), source, input.distribution().project(node.columns(), node.expressions()));
   }

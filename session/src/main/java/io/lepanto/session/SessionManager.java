@@ -47,7 +47,7 @@ public final class SessionManager {
   private final SessionServices services;
   private final Rpc rpc;
   private final int maxSessionCount;
-private final SessionSlots slots;
+  private final SessionSlots slots;
   private final NavigableMap<Integer, Session> sessionsByProcessId = new ConcurrentSkipListMap<>();
   private final SecureRandom random = new SecureRandom();
   private int lastSessionIndex;
@@ -66,7 +66,7 @@ private final SessionSlots slots;
     this.rpc = rpc;
     maxSessionCount = Math.min(limits.maxSessionCount(), SESSION_INDEX_MASK);
     slots = new SessionSlots(maxSessionCount);
-SessionMetrics metrics = new SessionMetrics();
+    SessionMetrics metrics = new SessionMetrics();
     CatalogCache catalogCache = new CatalogCache(environment, rpc, transactions, copies);
     services =
         new SessionServices(
@@ -150,7 +150,7 @@ SessionMetrics metrics = new SessionMetrics();
           "node %d is starting up or shutting down".formatted(services.environment().nodeId()));
     }
     SessionRole role = parameters.getSettings().getRole();
-slots.acquireSlot(role);
+    slots.acquireSlot(role);
     int processId = allocateProcessId();
     Session session =
         new Session(
@@ -159,9 +159,9 @@ slots.acquireSlot(role);
             parameters.getSettings(),
             connection,
             () -> {
-sessionsByProcessId.remove(processId);
-slots.releaseSlot(role);
-});
+              sessionsByProcessId.remove(processId);
+              slots.releaseSlot(role);
+            });
     sessionsByProcessId.put(processId, session);
     services.metrics().countEvent(SessionMetrics.Event.SESSIONS_OPENED);
     session.announceSession();

@@ -200,7 +200,10 @@ final class WorkerStatement {
   }
 
   String runAccessChange(AccessStatement parsed) {
-AccessStatement statement = parsed instanceof AccessStatement.ChangeRoleSetting change ? Settings.normalizeChange(change) : parsed;
+    AccessStatement statement =
+        parsed instanceof AccessStatement.ChangeRoleSetting change
+            ? Settings.normalizeChange(change)
+            : parsed;
     CatalogSnapshot catalog = readCatalog();
     AnalyzedDefinition change =
         createAccessAnalyzer(catalog).analyzeStatement(statement, ScramVerifier::encodePassword);

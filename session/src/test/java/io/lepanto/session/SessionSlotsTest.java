@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 class SessionSlotsTest {
   @Test
   void reservesLastSlotsForSuperusers() {
-    SessionRole analyst = new SessionRole(99, "analyst", false, SessionRole.ADMINISTRATOR.settings());
+    SessionRole analyst =
+        new SessionRole(99, "analyst", false, SessionRole.ADMINISTRATOR.settings());
     SessionSlots slots = new SessionSlots(5);
     slots.acquireSlot(analyst);
     slots.acquireSlot(analyst);

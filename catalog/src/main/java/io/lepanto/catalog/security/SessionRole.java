@@ -1,8 +1,8 @@
 package io.lepanto.catalog.security;
 
 import io.lepanto.sql.security.AccessPolicy;
-import io.lepanto.sql.security.RoleSettings;
 import io.lepanto.sql.security.RoleDescriptor;
+import io.lepanto.sql.security.RoleSettings;
 
 /**
  * The role that a session logged in as. Its privileges are looked up by id for each statement.
@@ -11,10 +11,12 @@ import io.lepanto.sql.security.RoleDescriptor;
  * @param settings as of the login
  */
 public record SessionRole(long id, String name, boolean wasSuperuser, RoleSettings settings) {
-  public static final SessionRole ADMINISTRATOR = describeRole(RoleDescriptor.ADMINISTRATOR, AccessPolicy.EMPTY);
+  public static final SessionRole ADMINISTRATOR =
+      describeRole(RoleDescriptor.ADMINISTRATOR, AccessPolicy.EMPTY);
 
   public static SessionRole describeRole(RoleDescriptor role, AccessPolicy policy) {
-    return new SessionRole(role.id(), role.name(), role.isSuperuser(), policy.getRoleSettings(role));
+    return new SessionRole(
+        role.id(), role.name(), role.isSuperuser(), policy.getRoleSettings(role));
   }
 
   /** Returns whether it is the built-in superuser, whose privileges need no catalog. */

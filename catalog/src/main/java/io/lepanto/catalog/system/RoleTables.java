@@ -1,10 +1,10 @@
 package io.lepanto.catalog.system;
 
-import io.lepanto.sql.security.RoleSettings;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.security.AccessPolicy;
 import io.lepanto.sql.security.RoleDescriptor;
+import io.lepanto.sql.security.RoleSettings;
 import java.util.stream.Stream;
 
 /** The tables of pg_catalog that describe roles. None of them shows a password's verifier. */
@@ -13,7 +13,7 @@ final class RoleTables {
 
   private record Role(RoleDescriptor descriptor, RoleSettings settings) {}
 
-private RoleTables() {}
+  private RoleTables() {}
 
   static Stream<VirtualTable.Builder<?>> defineTables() {
     return Stream.of(
@@ -25,7 +25,11 @@ private RoleTables() {}
             .addBoolean("rolinherit", _ -> true)
             .addBoolean("rolcanlogin", role -> role.descriptor().canLogin())
             .addBoolean("rolcreaterole rolcreatedb rolreplication rolbypassrls", _ -> false)
-            .addInteger("rolconnlimit", role -> role.settings().connectionLimit()).addColumns(DataType.createArray(DataType.TEXT), "rolconfig", role -> role.settings().formatItems())
+            .addInteger("rolconnlimit", role -> role.settings().connectionLimit())
+            .addColumns(
+                DataType.createArray(DataType.TEXT),
+                "rolconfig",
+                role -> role.settings().formatItems())
             .addColumns(DataType.TIMESTAMPTZ, "rolvaliduntil", _ -> null),
         new VirtualTable.Builder<>(
                 Catalog.SYSTEM_SCHEMA, "pg_auth_members", state -> listMemberships(state.policy()))
@@ -35,10 +39,10 @@ private RoleTables() {}
   }
 
   private static Stream<Role> listRoles(AccessPolicy policy) {
-return policy.listRoles().stream().map(role -> new Role(role, policy.getRoleSettings(role)));
-}
+    return policy.listRoles().stream().map(role -> new Role(role, policy.getRoleSettings(role)));
+  }
 
-private static Stream<Membership> listMemberships(AccessPolicy policy) {
+  private static Stream<Membership> listMemberships(AccessPolicy policy) {
     return policy.listRoles().stream()
         .flatMap(
             role ->

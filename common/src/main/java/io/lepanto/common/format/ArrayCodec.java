@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeOids;
@@ -92,6 +93,7 @@ final class ArrayCodec extends TypeCodec {
       throw createMalformedError(text);
     }
     boolean isNull = quoteCount == 0 && !isEscaped && value.equalsIgnoreCase("null");
+    AllocationMeter.reserveTemporaryObjects(elements.size());
     elements.add(isNull ? null : elementCodec.parseText(value));
     return index;
   }
@@ -146,7 +148,10 @@ final class ArrayCodec extends TypeCodec {
   @Override
   public void formatText(Object value, BinaryWriter output) {
     StringJoiner text = new StringJoiner(",", "{", "}");
-    for (Object element : ArrayValues.decode((ByteString) value)) {
+    List<@Nullable Object> elements = ArrayValues.decode((ByteString) value);
+    for (Object element : elements) {
+      // The decoded elements, their texts and the joined text exist at once.
+      AllocationMeter.reserveTemporaryObjects(2L * elements.size() + text.length() / Long.BYTES);
       text.add(element == null ? "NULL" : quoteElement(elementCodec.formatText(element)));
     }
     byte[] bytes = text.toString().getBytes(UTF_8);

@@ -16,7 +16,7 @@ public final class AllocationMeter {
   private static final int MIN_TEMPORARY_BYTES = 64 << 10;
 
   /** A boxed number or a short string, with its references. */
-  private static final int OBJECT_BYTES = 48;
+  public static final int OBJECT_BYTES = 48;
 
   private static final ThreadLocal<@Nullable AllocationMeter> CURRENT = new ThreadLocal<>();
 
@@ -37,8 +37,8 @@ public final class AllocationMeter {
     try {
       return body.get();
     } finally {
+      releaseTemporaryBytes();
       CURRENT.set(previous);
-      account.addBytes(-meter.temporaryBytes);
     }
   }
 
@@ -113,7 +113,7 @@ public final class AllocationMeter {
 
   /**
    * Reserves memory that the caller drops before it returns. The thread keeps the largest such
-   * amount, so a function that is called for each row reserves it only once.
+   * amount until {@link #releaseTemporaryBytes}, so a function reserves it once for a whole batch.
    */
   public static void reserveTemporaryBytes(long byteCount) {
     AllocationMeter meter = byteCount < MIN_TEMPORARY_BYTES ? null : findActiveMeter();
@@ -121,6 +121,15 @@ public final class AllocationMeter {
       long addedBytes = Math.max(byteCount - meter.temporaryBytes, MIN_TEMPORARY_BYTES);
       meter.account.reserveBytes(addedBytes);
       meter.temporaryBytes += addedBytes;
+    }
+  }
+
+  /** Declares that this thread has dropped its temporary memory. */
+  public static void releaseTemporaryBytes() {
+    AllocationMeter meter = CURRENT.get();
+    if (meter != null && meter.temporaryBytes > 0) {
+      meter.account.addBytes(-meter.temporaryBytes);
+      meter.temporaryBytes = 0;
     }
   }
 

@@ -27,9 +27,18 @@ import org.jspecify.annotations.Nullable;
  * them.
  */
 public final class BytesVector extends ColumnVector {
+  /** Asks the caller to compute fewer values at a time; see {@link #setSplitThreshold}. */
+  public static final class SplitRequiredException extends RuntimeException {
+    private SplitRequiredException() {
+      super(null, null, false, false);
+    }
+  }
+
   /** No memory limit admits a larger vector, so refusing one keeps a mistake from being fatal. */
   private static final int MAX_DATA_BYTES =
       (int) Math.min(Integer.MAX_VALUE - 16, Runtime.getRuntime().maxMemory() / 3);
+
+  private static final int MAX_SMALL_DATA_BYTES = 4096;
 
   /** A value of up to this many bytes is copied or compared as two longs, if the arrays allow. */
   private static final int SHORT_BYTES = 2 * Long.BYTES;
@@ -45,6 +54,7 @@ public final class BytesVector extends ColumnVector {
   private byte[] ownedData = new byte[0];
   private int ownedSize;
   private long expectedDataBytes;
+  private long splitThresholdBytes = Long.MAX_VALUE;
 
   /** Either {@code ownedData} or an array that this vector must not modify. */
   private byte[] data = ownedData;
@@ -181,6 +191,23 @@ public final class BytesVector extends ColumnVector {
   /** Makes the first growth of the data, if there is any, reach {@code byteCount} at once. */
   public void expectDataBytes(long byteCount) {
     expectedDataBytes = byteCount;
+  }
+
+  /** Makes several values that need over {@code byteCount} throw {@link SplitRequiredException}. */
+  public void setSplitThreshold(long byteCount) {
+    splitThresholdBytes = byteCount;
+  }
+
+  public long getSplitThreshold() {
+    return splitThresholdBytes;
+  }
+
+  /** Clears this vector and drops its data if that is more than a few kilobytes. */
+  public void releaseLargeData() {
+    if (Math.max(data.length, ownedData.length) > MAX_SMALL_DATA_BYTES) {
+      ownedData = new byte[0];
+      clear();
+    }
   }
 
   void shareData(byte[] sharedData) {
@@ -320,7 +347,9 @@ public final class BytesVector extends ColumnVector {
   }
 
   private void growData(long requiredBytes) {
-    if (requiredBytes > MAX_DATA_BYTES) {
+    if (requiredBytes > splitThresholdBytes && size > 1) {
+      throw new SplitRequiredException();
+    } else if (requiredBytes > MAX_DATA_BYTES) {
       throw new DatabaseException(
           requiredBytes > Integer.MAX_VALUE
               ? SqlState.PROGRAM_LIMIT_EXCEEDED

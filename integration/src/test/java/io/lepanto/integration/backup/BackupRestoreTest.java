@@ -78,7 +78,9 @@ class BackupRestoreTest {
       CREATE ROLE "current_user" IN ROLE "option";
       ALTER TABLE public.lepanto_nodes OWNER TO "current_user";
       ALTER VIEW public.pg_roles OWNER TO "option";
-      CREATE ROLE clerk LOGIN PASSWORD 'secret';
+      CREATE ROLE clerk LOGIN PASSWORD 'secret' CONNECTION LIMIT 20;
+      ALTER ROLE clerk SET statement_timeout = '1h';
+      ALTER ROLE clerk SET application_name = 'clerk''s';
       GRANT analysts TO clerk;
       GRANT SELECT ON regions TO analysts;
       GRANT SELECT (label) ON "Odd ""name""\" TO clerk""";
@@ -94,6 +96,7 @@ class BackupRestoreTest {
           "TABLE empty",
           "TABLE public.lepanto_nodes",
           "TABLE public.pg_roles",
+          "SELECT rolname, rolconnlimit, rolconfig FROM pg_catalog.pg_roles",
           "TABLE derived",
           "TABLE replaced_count",
           "TABLE fresh",

@@ -69,10 +69,16 @@ class ResourceLimitsTest {
                   connection,
                   "SELECT count(*) FROM (SELECT DISTINCT n, body FROM numbers, texts) AS t"))
           .isEqualTo("6000");
+      assertThat(queryValue(connection, "SELECT sum(length(repeat(n::text, 40000))) FROM numbers"))
+          .isEqualTo("915720000");
+      assertThat(
+              queryValue(
+                  connection, "SELECT sum(n) FROM numbers WHERE repeat(n::text, 40000) LIKE '%0'"))
+          .isEqualTo("1803000");
       for (String query :
           List.of(
-              "SELECT max(md5(repeat(n::text, 1000000))) FROM numbers",
-              "SELECT count(*) FROM numbers WHERE repeat(n::text, 1000000) LIKE '%0'",
+              "SELECT max(cardinality(string_to_array(repeat(body, 100), NULL))) FROM texts",
+              "SELECT count(*) FROM texts WHERE upper(repeat(body, 600)) LIKE '%0'",
               "SELECT length(string_agg(body, n::text)) FROM numbers, texts",
               "SELECT cardinality(array_agg(n * m)) FROM numbers, generate_series(1, 6000) m")) {
         assertThatThrownBy(() -> queryValue(connection, query))
@@ -83,6 +89,12 @@ class ResourceLimitsTest {
                     assertThat(error.getSQLState()).as("%s: %s", query, error).isEqualTo("53200"));
       }
       assertAnswersWideExpressions(connection);
+      // Each text has a cached plan of its own, which must not keep the value that it has read.
+      executeSql(connection, "INSERT INTO texts VALUES (2, repeat('x', 900000))");
+      for (int position = 1; position <= 400; position++) {
+        String query = "SELECT substr(body, %d, 1) FROM texts WHERE id = 2".formatted(position);
+        assertThat(queryValue(connection, query)).isEqualTo("x");
+      }
     }
   }
 

@@ -380,7 +380,11 @@ final class AccessControlTest {
         "DROP ROLE missing | 42704",
         "DROP ROLE IF EXISTS missing | 00000",
         "DROP ROLE lepanto | 55006",
-        "DROP ROLE sellers | 2BP01", "ALTER ROLE seller CONNECTION LIMIT -2 | 22023", "ALTER ROLE seller SET statement_timeout = soon | 22023", "ALTER ROLE seller SET missing = 1 | 42704", "ALTER ROLE seller SET is_superuser = on | 55P02",
+        "DROP ROLE sellers | 2BP01",
+        "ALTER ROLE seller CONNECTION LIMIT -2 | 22023",
+        "ALTER ROLE seller SET statement_timeout = soon | 22023",
+        "ALTER ROLE seller SET missing = 1 | 42704",
+        "ALTER ROLE seller SET is_superuser = on | 55P02",
         "GRANT seller TO sellers | 0LP01",
         "GRANT DELETE (id) ON orders TO seller | 0LP01",
         "GRANT SELECT (missing) ON orders TO seller | 42703",
@@ -401,15 +405,28 @@ final class AccessControlTest {
     executeSql(administrator, "CREATE USER analyst CONNECTION LIMIT 1 PASSWORD '" + PASSWORD + "'");
     executeSql(administrator, "ALTER ROLE analyst SET statement_timeout = 120000");
     executeSql(administrator, "ALTER ROLE analyst SET query_memory_limit TO '1MB'");
-    assertThat(queryValue(administrator, "SELECT rolconnlimit || rolconfig::text FROM pg_roles WHERE rolname = 'analyst'"))
+    assertThat(
+            queryValue(
+                administrator,
+                "SELECT rolconnlimit || rolconfig::text FROM pg_roles WHERE rolname = 'analyst'"))
         .isEqualTo("1{query_memory_limit=1MB,statement_timeout=2min}");
     try (Connection analyst = logIn("analyst", PASSWORD)) {
       assertThat(getSqlState(() -> logIn("analyst", PASSWORD).close())).isEqualTo("53300");
-      for (String sql : List.of("SET statement_timeout = 0", "SET statement_timeout = '121s'", "SELECT set_config('query_memory_limit', '2MB', false)",
-          "ALTER ROLE analyst RESET ALL", "ALTER ROLE analyst CONNECTION LIMIT -1")) {
+      for (String sql :
+          List.of(
+              "SET statement_timeout = 0",
+              "SET statement_timeout = '121s'",
+              "SELECT set_config('query_memory_limit', '2MB', false)",
+              "ALTER ROLE analyst RESET ALL",
+              "ALTER ROLE analyst CONNECTION LIMIT -1")) {
         assertThat(getSqlState(() -> executeSql(analyst, sql))).as(sql).isEqualTo(DENIED);
       }
-      assertThat(catchThrowable(() -> executeSql(analyst, "SELECT repeat('x', n * 45000000) FROM generate_series(1, 1) n")))
+      assertThat(
+              catchThrowable(
+                  () ->
+                      executeSql(
+                          analyst,
+                          "SELECT repeat('x', n * 45000000) FROM generate_series(1, 1) n")))
           .hasMessageContaining("query_memory_limit is exceeded");
       executeSql(analyst, "SET statement_timeout = '1min'");
       executeSql(analyst, "RESET ALL");
@@ -417,7 +434,8 @@ final class AccessControlTest {
 
       executeSql(administrator, "ALTER ROLE analyst CONNECTION LIMIT -1");
       executeSql(administrator, "ALTER ROLE analyst SET statement_timeout = 500");
-      assertThat(runAs("analyst", "SELECT count(*) FROM generate_series(1, 1e15::bigint)")).isEqualTo("57014");
+      assertThat(runAs("analyst", "SELECT count(*) FROM generate_series(1, 1e15::bigint)"))
+          .isEqualTo("57014");
     }
     executeSql(administrator, "DROP ROLE analyst; CREATE USER analyst PASSWORD '" + PASSWORD + "'");
     assertThat(runAs("analyst", "SET statement_timeout = 0")).isEqualTo(SUCCESS);

@@ -1,6 +1,7 @@
 package io.lepanto.operator.expression;
 
 import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
 import java.util.ArrayList;
@@ -43,6 +44,12 @@ final class BufferAllocator {
 
   RowSubset allocateSubset() {
     return (RowSubset) allocateBuffer(SUBSET_KIND, RowSubset::new);
+  }
+
+  BytesVector[] listBytesVectors() {
+    return buffersByKind.get(Representation.BYTES.ordinal()).stream()
+        .map(BytesVector.class::cast)
+        .toArray(BytesVector[]::new);
   }
 
   /** Compiles {@code operands}, of whose results at most one is in use at any time. */

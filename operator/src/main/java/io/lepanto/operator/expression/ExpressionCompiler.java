@@ -40,6 +40,10 @@ final class ExpressionCompiler {
     this.layout = layout;
   }
 
+  BufferAllocator getBuffers() {
+    return buffers;
+  }
+
   /** Returns the ascending indexes in the layout of the columns that compiled nodes read. */
   int[] getUsedColumns() {
     return usedColumns.stream().toArray();

@@ -1,23 +1,28 @@
 package io.lepanto.operator.expression;
 
+import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.ColumnLoader;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.common.vector.RowView;
 import io.lepanto.operator.function.StatementContext;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Evaluates a list of expressions on batches, as {@link ExpressionEvaluator} does for one. */
 public final class Projection implements ColumnLoader {
   private final List<ExpressionEvaluator> evaluators;
   private final RowBatch output;
+  private final BufferAllocator buffers;
   private RowBatch input;
 
-  private Projection(List<ExpressionEvaluator> evaluators) {
+  private Projection(List<ExpressionEvaluator> evaluators, BufferAllocator buffers) {
+    this.buffers = buffers;
     this.evaluators = evaluators;
     output = new RowBatch(new ColumnVector[evaluators.size()], 0);
     input = output;
@@ -44,8 +49,31 @@ public final class Projection implements ColumnLoader {
                 ? constants.computeIfAbsent(expression, factory)
                 : factory.apply(expression);
     return alternatives.stream()
-        .map(expressions -> new Projection(expressions.stream().map(sharingFactory).toList()))
+        .map(
+            expressions ->
+                new Projection(
+                    expressions.stream().map(sharingFactory).toList(), compiler.getBuffers()))
         .toList();
+  }
+
+  /**
+   * Returns a consumer that projects each batch into {@code downstream}, in parts if the results
+   * are long. Nothing else may use this projection afterwards.
+   */
+  public Consumer<RowBatch> createSplittingConsumer(
+      List<Representation> inputRepresentations,
+      StatementContext context,
+      Consumer<RowBatch> downstream) {
+    BatchSplitter splitter = new BatchSplitter(buffers);
+    RowView part = new RowView(inputRepresentations);
+    return batch ->
+        splitter.processParts(
+            batch.getRowCount(),
+            (rows, count) ->
+                downstream.accept(
+                    project(
+                        count == batch.getRowCount() ? batch : part.selectRows(batch, rows, count),
+                        context)));
   }
 
   /** Returns a read-only batch that is valid until the next call or until {@code batch} changes. */

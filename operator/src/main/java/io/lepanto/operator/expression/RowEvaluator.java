@@ -2,6 +2,7 @@ package io.lepanto.operator.expression;
 
 import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.type.ByteString;
+import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.operator.function.Casts;
@@ -38,24 +39,45 @@ public interface RowEvaluator {
     Node root = compiler.compile(expression);
     int[] usedColumns = compiler.getUsedColumns();
     if (root instanceof ScalarNode scalar) {
-      return (_, context) -> scalar.getValue(context);
+      return releaseLargeBuffers(compiler.getBuffers(), (_, context) -> scalar.getValue(context));
     } else if (root instanceof ColumnNode) {
       int columnIndex = usedColumns[0];
       return (row, _) -> row.get(columnIndex);
     }
     RowBatch batch = new RowBatch(new ColumnVector[layout.size()], 1);
     for (int index : usedColumns) {
-      batch.setColumn(index, ColumnVector.create(layout.get(index).type().getRepresentation()));
+      batch.setColumn(
+          index,
+          compiler.getBuffers().allocateVector(layout.get(index).type().getRepresentation()));
+    }
+    return releaseLargeBuffers(
+        compiler.getBuffers(),
+        (row, context) -> {
+          for (int index : usedColumns) {
+            if (row.get(index) instanceof ByteString bytes) {
+              WorkMeter.addWork(bytes.getLength() / Long.BYTES);
+            }
+            batch.getColumn(index).fill(row.get(index), 1);
+          }
+          Frame frame = new Frame(batch, context);
+          return root.evaluate(frame, frame.getAllRows(), 1).getValue(0);
+        });
+  }
+
+  /** Thousands of evaluators stay in the caches of plans, so none may keep a large buffer. */
+  private static RowEvaluator releaseLargeBuffers(BufferAllocator buffers, RowEvaluator evaluator) {
+    BytesVector[] vectors = buffers.listBytesVectors();
+    if (vectors.length == 0) {
+      return evaluator;
     }
     return (row, context) -> {
-      for (int index : usedColumns) {
-        if (row.get(index) instanceof ByteString bytes) {
-          WorkMeter.addWork(bytes.getLength() / Long.BYTES);
+      try {
+        return evaluator.evaluate(row, context);
+      } finally {
+        for (BytesVector vector : vectors) {
+          vector.releaseLargeData();
         }
-        batch.getColumn(index).fill(row.get(index), 1);
       }
-      Frame frame = new Frame(batch, context);
-      return root.evaluate(frame, frame.getAllRows(), 1).getValue(0);
     };
   }
 }

@@ -15,20 +15,23 @@ import org.jspecify.annotations.Nullable;
 public final class RowFilter {
   private final Node root;
   private final int[] usedColumns;
+  private final BatchSplitter splitter;
+  private int selectedCount;
   private int[] ownSelection = new int[0];
   private final List<Column> layout;
   private @Nullable RowView output;
 
-  private RowFilter(Node root, int[] usedColumns, List<Column> layout) {
+  private RowFilter(Node root, ExpressionCompiler compiler, List<Column> layout) {
     this.layout = layout;
     this.root = root;
-    this.usedColumns = usedColumns;
+    usedColumns = compiler.getUsedColumns();
+    splitter = new BatchSplitter(compiler.getBuffers());
   }
 
   /** Compiles {@code condition} for batches whose columns are {@code layout}. */
   public static RowFilter compile(Expression condition, List<Column> layout) {
     ExpressionCompiler compiler = new ExpressionCompiler(layout);
-    return new RowFilter(compiler.compile(condition), compiler.getUsedColumns(), layout);
+    return new RowFilter(compiler.compile(condition), compiler, layout);
   }
 
   /** Returns the indexes of the only columns that selecting rows reads. */
@@ -42,8 +45,18 @@ public final class RowFilter {
    */
   public int selectRows(RowBatch batch, StatementContext context, int[] selection) {
     Frame frame = new Frame(batch, context);
-    int rowCount = batch.getRowCount();
-    return rowCount == 0 ? 0 : root.selectRows(frame, frame.getAllRows(), rowCount, selection);
+    selectedCount = 0;
+    splitter.processParts(
+        batch.getRowCount(),
+        (rows, count) -> {
+          int[] matches = selectedCount == 0 ? selection : new int[selection.length];
+          int matchCount = root.selectRows(frame, rows, count, matches);
+          if (selectedCount > 0) {
+            System.arraycopy(matches, 0, selection, selectedCount, matchCount);
+          }
+          selectedCount += matchCount;
+        });
+    return selectedCount;
   }
 
   /**

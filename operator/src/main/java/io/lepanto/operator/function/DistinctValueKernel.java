@@ -87,6 +87,9 @@ final class DistinctValueKernel implements Kernel {
       return;
     }
     if (newCount > 0) {
+      if (result instanceof BytesVector strings) {
+        ((BytesVector) newResults).setSplitThreshold(strings.getSplitThreshold());
+      }
       appendResults(arguments, newCount, context);
     }
     lastContext = context;
@@ -131,6 +134,7 @@ final class DistinctValueKernel implements Kernel {
       newArguments[index] = ColumnVector.create(arguments[index].getRepresentation());
       newArguments[index].gather(arguments[index], newRows, newCount);
     }
+
     newResults.reset(newCount);
     kernel.apply(newArguments, newResults, context);
     results.appendRange(newResults, 0, newCount);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.WorkMeter;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.Utf8;
 import java.io.ByteArrayOutputStream;
 import java.lang.invoke.MethodHandles;
@@ -38,6 +39,7 @@ final class LikePattern {
   /** Compiles {@code pattern}, whose escape character is the backslash. */
   LikePattern(String pattern) {
     byte[] bytes = pattern.getBytes(UTF_8);
+    AllocationMeter.reserveBytes(this, 2L * Integer.BYTES * bytes.length);
     IntStream.Builder builder = IntStream.builder();
     for (int index = 0; index < bytes.length; index++) {
       if (bytes[index] != '\\') {
@@ -70,6 +72,7 @@ final class LikePattern {
         return null;
       } else if (token == ANY_SEQUENCE) {
         parts.add(part.toByteArray());
+        AllocationMeter.reserveTemporaryObjects(parts.size());
         part.reset();
       } else {
         part.write(token);

@@ -190,7 +190,7 @@ final class RegexFunctions {
     int start = 0;
     while (search.findNext()) {
       if (search.getStart(0) < text.length() && search.getEnd(0) > start) {
-        parts.add(text.substring(start, search.getStart(0)));
+        StringFunctions.addPart(parts, text.substring(start, search.getStart(0)));
         start = search.getEnd(0);
       }
     }

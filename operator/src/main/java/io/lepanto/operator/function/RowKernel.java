@@ -70,6 +70,7 @@ final class RowKernel implements Kernel {
       arguments.setRow(row);
       result.setValue(row, convertToScalar(function.apply(arguments)));
     }
+    AllocationMeter.releaseTemporaryBytes();
   }
 
   private static @Nullable Object convertToScalar(@Nullable Object value) {

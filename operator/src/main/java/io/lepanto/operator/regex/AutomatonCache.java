@@ -1,5 +1,6 @@
 package io.lepanto.operator.regex;
 
+import io.lepanto.common.memory.AllocationMeter;
 import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -11,6 +12,7 @@ final class AutomatonCache {
   private final IdentityHashMap<Term, Map<Automaton.Direction, Automaton>> automata =
       new IdentityHashMap<>();
   private long reservedBytes;
+  private long peakBytes;
 
   Automaton getAutomaton(Term term, Automaton.Direction direction) {
     Automaton automaton = automata.getOrDefault(term, Map.of()).get(direction);
@@ -26,6 +28,10 @@ final class AutomatonCache {
   /** Accounts for new states. If they exceed the bound, evicts all automata and returns false. */
   boolean tryReserveBytes(long byteCount) {
     reservedBytes += byteCount;
+    if (reservedBytes > peakBytes) {
+      AllocationMeter.reserveBytes(this, reservedBytes - peakBytes);
+      peakBytes = reservedBytes;
+    }
     if (reservedBytes <= MAX_BYTES) {
       return true;
     }

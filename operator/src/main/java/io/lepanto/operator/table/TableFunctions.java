@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.format.ArrayValues;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.Interval;
@@ -67,9 +68,7 @@ public final class TableFunctions {
         "unnest",
         List.of(DataType.createArray(DataType.UNKNOWN)),
         DataType.UNKNOWN,
-        (arguments, _) ->
-            ValueGenerator.fromIterator(
-                ArrayValues.decode((ByteString) arguments.getFirst()).iterator()));
+        (arguments, _) -> createElementGenerator((ByteString) arguments.getFirst()));
   }
 
   private TableFunctions() {}
@@ -115,6 +114,14 @@ public final class TableFunctions {
     return input.addOperator(
         downstream ->
             new RowExpander(context, evaluators.get(), generators, representation, downstream));
+  }
+
+  private static ValueGenerator createElementGenerator(ByteString array) {
+    List<@Nullable Object> elements = ArrayValues.decode(array);
+    AllocationMeter.releaseTemporaryBytes();
+    AllocationMeter.reserveBytes(
+        elements, array.getLength() + (long) AllocationMeter.OBJECT_BYTES * elements.size());
+    return ValueGenerator.fromIterator(elements.iterator());
   }
 
   private static ValueGenerator createIntegerSeries(List<Object> arguments) {

@@ -1,10 +1,10 @@
 package io.lepanto.server.security;
 
-import io.lepanto.catalog.CatalogSnapshot;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
 import io.lepanto.catalog.CatalogCache;
+import io.lepanto.catalog.CatalogSnapshot;
 import io.lepanto.catalog.security.ScramVerifier;
 import io.lepanto.catalog.security.SessionRole;
 import io.lepanto.sql.security.AccessPolicy;
@@ -52,9 +52,10 @@ public final class Authenticator implements LoginService {
   @Override
   public Optional<RoleDescriptor> verifyPassword(String userName, String password) {
     AccessPolicy policy = Futures.awaitResult(readPolicy(userName));
-Account account = createAccount(userName, policy);
+    Account account = createAccount(userName, policy);
     return account.verifier().matchesPassword(password) && account.role() != null
-        ? Optional.ofNullable(policy.findRole(userName)) : Optional.empty();
+        ? Optional.ofNullable(policy.findRole(userName))
+        : Optional.empty();
   }
 
   @Override
@@ -70,7 +71,7 @@ Account account = createAccount(userName, policy);
   }
 
   /** Returns a policy in which the role {@code userName} is current. */
-private CompletableFuture<AccessPolicy> readPolicy(String userName) {
+  private CompletableFuture<AccessPolicy> readPolicy(String userName) {
     if (userName.equals(RoleDescriptor.ADMINISTRATOR.name())) {
       return CompletableFuture.completedFuture(AccessPolicy.EMPTY);
     }
@@ -80,7 +81,7 @@ private CompletableFuture<AccessPolicy> readPolicy(String userName) {
   }
 
   private Account createAccount(String userName, AccessPolicy policy) {
-RoleDescriptor role = policy.findRole(userName);
+    RoleDescriptor role = policy.findRole(userName);
     if (RoleDescriptor.ADMINISTRATOR.equals(role)) {
       return administrator;
     }

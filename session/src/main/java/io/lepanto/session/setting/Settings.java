@@ -1,12 +1,12 @@
 package io.lepanto.session.setting;
 
+import io.lepanto.catalog.security.SessionRole;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.sql.ast.AccessStatement.ChangeRoleSetting;
-import io.lepanto.catalog.security.SessionRole;
 import io.lepanto.common.type.TimeZones;
 import io.lepanto.dataflow.QueryOptions;
 import io.lepanto.session.response.Response;
+import io.lepanto.sql.ast.AccessStatement.ChangeRoleSetting;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.EnumMap;
@@ -17,9 +17,18 @@ import java.util.TreeMap;
 /** A value for every {@link Setting}. Immutable, so a rollback only restores a reference. */
 public final class Settings {
   /** The settings for which a role's value is also the most that its sessions may set. */
-  private static final Map<Setting, SettingValues.Quantity> LIMITS = Map.of(
-      Setting.STATEMENT_TIMEOUT, SettingValues.DURATION, Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT, SettingValues.DURATION,
-      Setting.CLIENT_WAIT_TIMEOUT, SettingValues.DURATION, Setting.LOCK_PREEMPTION_TIMEOUT, SettingValues.DURATION, Setting.QUERY_MEMORY_LIMIT, SettingValues.MEMORY);
+  private static final Map<Setting, SettingValues.Quantity> LIMITS =
+      Map.of(
+          Setting.STATEMENT_TIMEOUT,
+          SettingValues.DURATION,
+          Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+          SettingValues.DURATION,
+          Setting.CLIENT_WAIT_TIMEOUT,
+          SettingValues.DURATION,
+          Setting.LOCK_PREEMPTION_TIMEOUT,
+          SettingValues.DURATION,
+          Setting.QUERY_MEMORY_LIMIT,
+          SettingValues.MEMORY);
 
   private final EnumMap<Setting, String> changedValues;
   private final SessionRole role;
@@ -48,7 +57,7 @@ public final class Settings {
       return this;
     }
     checkRoleLimit(setting, normalizedValue);
-EnumMap<Setting, String> values = new EnumMap<>(changedValues);
+    EnumMap<Setting, String> values = new EnumMap<>(changedValues);
     values.put(setting, normalizedValue);
     return new Settings(values, role);
   }
@@ -57,7 +66,7 @@ EnumMap<Setting, String> values = new EnumMap<>(changedValues);
   public static Settings createForRole(SessionRole role) {
     EnumMap<Setting, String> values = new EnumMap<>(Setting.class);
     role.settings().values().forEach((name, value) -> values.put(Setting.getByName(name), value));
-values.put(Setting.SESSION_AUTHORIZATION, role.name());
+    values.put(Setting.SESSION_AUTHORIZATION, role.name());
     values.put(Setting.IS_SUPERUSER, role.wasSuperuser() ? "on" : "off");
     return new Settings(values, role);
   }
@@ -158,9 +167,12 @@ values.put(Setting.SESSION_AUTHORIZATION, role.name());
     if (quantity == null || limitText.equals("0") || role.wasSuperuser()) {
       return;
     }
-    if (value.equals("0") || quantity.parseValue(name, value) > quantity.parseValue(name, limitText)) {
-      throw new DatabaseException(SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied to set \"%s\" to %s: the limit of role \"%s\" is %s".formatted(name, value, role.name(), limitText));
+    if (value.equals("0")
+        || quantity.parseValue(name, value) > quantity.parseValue(name, limitText)) {
+      throw new DatabaseException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied to set \"%s\" to %s: the limit of role \"%s\" is %s"
+              .formatted(name, value, role.name(), limitText));
     }
   }
 

@@ -48,7 +48,7 @@ public final class AccessAnalyzer {
         switch (statement) {
           case AccessStatement.CreateRole create -> roles.createRole(create);
           case AccessStatement.AlterRole alter -> roles.alterRole(alter);
-case AccessStatement.ChangeRoleSetting change -> roles.changeSetting(change);
+          case AccessStatement.ChangeRoleSetting change -> roles.changeSetting(change);
           case AccessStatement.DropRoles drop -> roles.dropRoles(drop);
           case AccessStatement.ChangeMembership change -> roles.changeMembership(change);
           case AccessStatement.ChangeTablePrivileges change -> changeTablePrivileges(change);

@@ -1,8 +1,5 @@
 package io.lepanto.sql.analyzer;
 
-import java.util.TreeMap;
-import java.util.Map;
-import io.lepanto.sql.security.RoleSettings;
 import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
 
 import io.lepanto.common.error.DatabaseException;
@@ -13,10 +10,13 @@ import io.lepanto.sql.ast.AccessStatement.RoleName;
 import io.lepanto.sql.ast.AccessStatement.RoleOptions;
 import io.lepanto.sql.security.AccessList;
 import io.lepanto.sql.security.RoleDescriptor;
+import io.lepanto.sql.security.RoleSettings;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
 /** Analyzes the statements that change roles and memberships. Each method returns its tag. */
@@ -62,7 +62,8 @@ final class RoleAnalyzer {
     RoleOptions options = alter.options();
     if (role.id() != editor.getPrincipal().id()
         || options.isSuperuser() != null
-        || options.canLogin() != null || options.connectionLimit() != null) {
+        || options.canLogin() != null
+        || options.connectionLimit() != null) {
       editor.getPrincipal().checkSuperuser("change anything but one's own password");
     }
     checkChangeable(role);
@@ -107,7 +108,7 @@ final class RoleAnalyzer {
           .forEach(
               relation -> checkUnreferenced(role, relation.name(), "relation " + relation.name()));
       putSettings(role, RoleSettings.NO_LIMIT, Map.of());
-editor.replaceEntry(role.getKey(), null);
+      editor.replaceEntry(role.getKey(), null);
       editor.invalidatePlans(role.id());
     }
     return "DROP ROLE";
@@ -146,7 +147,8 @@ editor.replaceEntry(role.getKey(), null);
 
   private void putRole(RoleDescriptor role, RoleOptions options, List<Long> groupIds) {
     if (options.connectionLimit() != null) {
-      putSettings(role, options.connectionLimit(), editor.getPolicy().getRoleSettings(role).values());
+      putSettings(
+          role, options.connectionLimit(), editor.getPolicy().getRoleSettings(role).values());
     }
     String password = options.password();
     String verifier = role.verifier();
@@ -167,7 +169,8 @@ editor.replaceEntry(role.getKey(), null);
 
   /** Empty settings have no row. */
   private void putSettings(RoleDescriptor role, int connectionLimit, Map<String, String> values) {
-    RoleSettings settings = new RoleSettings(role.name(), editor.allocateId(), connectionLimit, values);
+    RoleSettings settings =
+        new RoleSettings(role.name(), editor.allocateId(), connectionLimit, values);
     if (connectionLimit != RoleSettings.NO_LIMIT || !values.isEmpty()) {
       editor.replaceEntry(settings.getKey(), settings);
     } else if (editor.getPolicy().findEntry(settings.getKey()) != null) {

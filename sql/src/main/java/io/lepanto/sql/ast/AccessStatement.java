@@ -17,7 +17,8 @@ public sealed interface AccessStatement extends Statement {
    * @param name null for {@code RESET ALL}
    * @param value null to remove the role's value
    */
-  record ChangeRoleSetting(RoleName role, @Nullable String name, @Nullable String value) implements AccessStatement {}
+  record ChangeRoleSetting(RoleName role, @Nullable String name, @Nullable String value)
+      implements AccessStatement {}
 
   record DropRoles(List<String> names, boolean ifExists) implements AccessStatement {}
 
@@ -61,9 +62,11 @@ public sealed interface AccessStatement extends Statement {
    * @param password empty to remove the password
    */
   record RoleOptions(
-      @Nullable Boolean isSuperuser, @Nullable Boolean canLogin, @Nullable String password, @Nullable Integer connectionLimit) {
-public static final RoleOptions UNCHANGED = new RoleOptions(null, null, null, null);
-
+      @Nullable Boolean isSuperuser,
+      @Nullable Boolean canLogin,
+      @Nullable String password,
+      @Nullable Integer connectionLimit) {
+    public static final RoleOptions UNCHANGED = new RoleOptions(null, null, null, null);
 
     @Override
     public String toString() {

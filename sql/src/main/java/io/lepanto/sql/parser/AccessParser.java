@@ -2,12 +2,12 @@ package io.lepanto.sql.parser;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.sql.ast.SessionStatement;
 import io.lepanto.sql.ast.AccessStatement;
 import io.lepanto.sql.ast.AccessStatement.PrivilegeItem;
 import io.lepanto.sql.ast.AccessStatement.RoleName;
 import io.lepanto.sql.ast.AccessStatement.RoleOptions;
 import io.lepanto.sql.ast.RelationName;
+import io.lepanto.sql.ast.SessionStatement;
 import io.lepanto.sql.parser.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +73,8 @@ final class AccessParser {
         yield new AccessStatement.CreateRole(
             name,
             ifNotExists,
-            new RoleOptions(options.isSuperuser(), canLogin, options.password(), options.connectionLimit()),
+            new RoleOptions(
+                options.isSuperuser(), canLogin, options.password(), options.connectionLimit()),
             List.copyOf(groups));
       }
       case "alter" -> parseAlteration(parseRoleName());
@@ -89,7 +90,7 @@ final class AccessParser {
     Boolean isSuperuser = null;
     Boolean canLogin = null;
     String password = null;
-Integer connectionLimit = null;
+    Integer connectionLimit = null;
     tokens.acceptTokens("with");
     while (!tokens.isAtStatementEnd()) {
       if (tokens.isAt("superuser") || tokens.isAt("nosuperuser")) {
@@ -122,7 +123,8 @@ Integer connectionLimit = null;
   private int parseConnectionLimit() {
     String text = (tokens.acceptTokens("-") ? "-" : "") + tokens.readToken().value();
     if (!text.matches("-1|\\d{1,9}")) {
-      throw new DatabaseException(SqlState.INVALID_PARAMETER_VALUE, "invalid connection limit: " + text);
+      throw new DatabaseException(
+          SqlState.INVALID_PARAMETER_VALUE, "invalid connection limit: " + text);
     }
     return Integer.parseInt(text);
   }
@@ -134,9 +136,13 @@ Integer connectionLimit = null;
     int position = tokens.getPosition();
     return switch (new SessionStatementParser(tokens).parseStatement()) {
       case SessionStatement.SetSetting set when !set.isLocal() ->
-          new AccessStatement.ChangeRoleSetting(role, set.name(), set.values().isEmpty() ? null : String.join(", ", set.values()));
-      case SessionStatement.ResetSetting reset -> new AccessStatement.ChangeRoleSetting(role, reset.name(), null);
-      default -> throw TokenStream.createSyntaxError("ALTER ROLE can only set a configuration parameter", position);
+          new AccessStatement.ChangeRoleSetting(
+              role, set.name(), set.values().isEmpty() ? null : String.join(", ", set.values()));
+      case SessionStatement.ResetSetting reset ->
+          new AccessStatement.ChangeRoleSetting(role, reset.name(), null);
+      default ->
+          throw TokenStream.createSyntaxError(
+              "ALTER ROLE can only set a configuration parameter", position);
     };
   }
 

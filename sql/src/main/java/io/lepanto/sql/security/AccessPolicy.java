@@ -97,7 +97,9 @@ public final class AccessPolicy {
 
   /** Returns the stored settings of {@code role}, or empty ones. */
   public RoleSettings getRoleSettings(RoleDescriptor role) {
-    return findEntry(RoleSettings.formatKey(role.name())) instanceof RoleSettings settings ? settings : new RoleSettings(role.name(), 0, RoleSettings.NO_LIMIT, Map.of());
+    return findEntry(RoleSettings.formatKey(role.name())) instanceof RoleSettings settings
+        ? settings
+        : new RoleSettings(role.name(), 0, RoleSettings.NO_LIMIT, Map.of());
   }
 
   /** A role that has been dropped has only the privileges of PUBLIC. */

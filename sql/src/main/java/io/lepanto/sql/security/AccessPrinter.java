@@ -1,6 +1,5 @@
 package io.lepanto.sql.security;
 
-import java.util.TreeMap;
 import static io.lepanto.sql.parser.Identifiers.quoteIdentifier;
 
 import io.lepanto.sql.catalog.Relation;
@@ -13,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +32,7 @@ public record AccessPrinter(AccessPolicy policy) {
                   role.isSuperuser() ? "SUPERUSER" : "NOSUPERUSER",
                   role.canLogin() ? "LOGIN" : "NOLOGIN",
                   role.verifier() == null ? "NULL" : "'" + role.verifier() + "'"));
-addSettings(role, statements);
+      addSettings(role, statements);
     }
     for (RoleDescriptor role : roles) {
       for (RoleDescriptor group : policy.listGroups(role)) {
@@ -87,7 +87,9 @@ addSettings(role, statements);
       statements.add(prefix + " CONNECTION LIMIT " + settings.connectionLimit());
     }
     for (Map.Entry<String, String> entry : new TreeMap<>(settings.values()).entrySet()) {
-      statements.add("%s SET %s = '%s'".formatted(prefix, entry.getKey(), entry.getValue().replace("'", "''")));
+      statements.add(
+          "%s SET %s = '%s'"
+              .formatted(prefix, entry.getKey(), entry.getValue().replace("'", "''")));
     }
   }
 
