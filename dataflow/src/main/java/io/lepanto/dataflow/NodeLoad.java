@@ -11,6 +11,7 @@ import java.util.function.ToDoubleFunction;
  * @param peakMemoryBytes the most that the query's operators have reserved
  * @param receivedRowCount the rows that it has taken from exchanges, its own included
  * @param busyNanos see {@link BusyTimer}
+ * @param activityNanos the time of all its threads, by the ordinal of {@code Activity}
  */
 public record NodeLoad(
     int nodeId,
@@ -21,7 +22,8 @@ public record NodeLoad(
     long spilledBytes,
     long peakMemoryBytes,
     long receivedRowCount,
-    long busyNanos) {
+    long busyNanos,
+    long[] activityNanos) {
 
   private static final int REFERENCE_RANK = 8;
 

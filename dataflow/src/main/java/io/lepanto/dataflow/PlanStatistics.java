@@ -23,7 +23,12 @@ final class PlanStatistics {
 
   /** Returns the values so far, as the summary of the task on {@code nodeId}. */
   TaskSummary summarize(
-      int nodeId, long writtenRowCount, long peakMemoryBytes, long busyNanos, boolean hasEnded) {
+      int nodeId,
+      long writtenRowCount,
+      long peakMemoryBytes,
+      long busyNanos,
+      long[] activityNanos,
+      boolean hasEnded) {
     List<NodeStatistics> statistics = nodes.stream().map(this::getStatistics).toList();
     List<Summary> summaries = statistics.stream().map(NodeStatistics::summarize).toList();
 
@@ -37,7 +42,8 @@ final class PlanStatistics {
             sumCounter(summaries, Counter.SPILLED_BYTES),
             peakMemoryBytes,
             sumCounter(summaries, Counter.RECEIVED_ROWS),
-            busyNanos);
+            busyNanos,
+            activityNanos);
     return new TaskSummary(writtenRowCount, summaries, List.of(load));
   }
 

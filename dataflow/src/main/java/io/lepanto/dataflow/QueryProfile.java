@@ -1,10 +1,12 @@
 package io.lepanto.dataflow;
 
+import io.lepanto.common.io.Activity;
 import io.lepanto.dataflow.NodeStatistics.Counter;
 import io.lepanto.dataflow.NodeStatistics.Summary;
 import io.lepanto.sql.plan.Plan;
 import io.lepanto.sql.plan.PlanNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
@@ -15,6 +17,7 @@ import java.util.stream.Collectors;
 /** What each node of a plan did over the whole cluster. */
 public final class QueryProfile {
   private static final double NANOS_PER_MILLISECOND = 1e6;
+  private static final int MAX_LISTED_NODE_COUNT = 16;
 
   private final IdentityHashMap<PlanNode, Summary> summariesByNode = new IdentityHashMap<>();
   private final int taskCount;
@@ -77,9 +80,25 @@ public final class QueryProfile {
               sorted.getLast().nodeId(),
               (double) sorted.getLast().busyNanos() / NANOS_PER_MILLISECOND));
     }
+    sorted.reversed().stream()
+        .limit(MAX_LISTED_NODE_COUNT)
+        .map(QueryProfile::formatActivities)
+        .forEach(lines::add);
     if (!slowNodes.isEmpty()) {
       lines.add("slices of slow nodes: " + slowNodes);
     }
+  }
+
+  private static String formatActivities(NodeLoad load) {
+    return Arrays.stream(Activity.values())
+        .map(
+            activity ->
+                String.format(
+                    Locale.ROOT,
+                    "%s %.1f",
+                    activity.name().toLowerCase(Locale.ROOT).replace('_', ' '),
+                    (double) load.activityNanos()[activity.ordinal()] / NANOS_PER_MILLISECOND))
+        .collect(Collectors.joining(", ", "node " + load.nodeId() + ": ", " ms"));
   }
 
   private String formatCounter(Summary summary, Counter counter) {

@@ -16,6 +16,7 @@ import io.lepanto.operator.filter.RuntimeFilter;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.Scan;
 import io.lepanto.storage.Morsel;
+import io.lepanto.storage.MorselQueue;
 import io.lepanto.storage.ReadView;
 import io.lepanto.storage.ScanCursor;
 import java.util.ArrayList;
@@ -25,14 +26,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Scans the slices that a task owns, all through one view of each fragment. */
 final class ScanExecutor implements AutoCloseable {
   /** Below this many rows for each driver, starting another costs more than it saves. */
   private static final int MIN_ROWS_PER_DRIVER = 4 * RowBatch.TARGET_ROW_COUNT;
 
-  private record FragmentMorsel(ReadView view, Morsel morsel) {}
+  private record FragmentMorsels(ReadView view, List<Morsel> morsels) {}
 
   /**
    * What a scan reads before any runtime filter is known.
@@ -40,7 +40,7 @@ final class ScanExecutor implements AutoCloseable {
    * @param sliceMasks this node's slices, by fragment
    */
   private record ScanPlan(
-      ScanConstraint constraint, Map<Integer, Integer> sliceMasks, List<FragmentMorsel> morsels) {}
+      ScanConstraint constraint, Map<Integer, Integer> sliceMasks, List<FragmentMorsels> morsels) {}
 
   private final TaskState task;
   private final WorkAssignment assignment;
@@ -98,7 +98,7 @@ final class ScanExecutor implements AutoCloseable {
         }
       }
     }
-    List<FragmentMorsel> morsels =
+    List<FragmentMorsels> morsels =
         keyFilters.isEmpty()
             ? plan.morsels()
             : listMorsels(scan, plan.sliceMasks(), new ScanConstraint(constraints));
@@ -114,7 +114,7 @@ final class ScanExecutor implements AutoCloseable {
   }
 
   private RowSource createSource(
-      Scan scan, List<ScanDriver.KeyFilter> keyFilters, List<FragmentMorsel> morsels) {
+      Scan scan, List<ScanDriver.KeyFilter> keyFilters, List<FragmentMorsels> morsels) {
     TaskContext context = task.getContext();
     NodeStatistics statistics = task.getStatistics(scan);
     ScanDriver.Specification specification =
@@ -129,28 +129,31 @@ final class ScanExecutor implements AutoCloseable {
             Math.min(
                 context.getDriverCount(), Math.ceilDiv(countRows(morsels), MIN_ROWS_PER_DRIVER));
 
-    AtomicInteger nextMorselIndex = new AtomicInteger();
-    return consumers ->
+    return consumers -> {
+      List<MorselQueue> queues =
+          morsels.stream().map(fragment -> fragment.view().openQueue(fragment.morsels())).toList();
+      try {
         context.runDrivers(
             driverCount,
             _ -> {
               BatchConsumer consumer = consumers.get();
               ScanDriver driver = new ScanDriver(specification, context, consumer);
-              IdentityHashMap<ReadView, ScanCursor> cursors = new IdentityHashMap<>();
-              int index;
-              while (!consumer.isSatisfied()
-                  && (index = nextMorselIndex.getAndIncrement()) < morsels.size()) {
-                FragmentMorsel next = morsels.get(index);
-                driver.scanMorsel(
-                    cursors.computeIfAbsent(next.view(), ReadView::createCursor), next.morsel());
-                statistics.addFinishedRows(next.morsel().getRowCount());
-              }
-
-              consumer.finish();
-              for (ScanCursor cursor : cursors.values()) {
+              for (int index = 0; index < queues.size(); index++) {
+                ScanCursor cursor = morsels.get(index).view().createCursor();
+                Morsel morsel;
+                while (!consumer.isSatisfied()
+                    && (morsel = queues.get(index).pollMorsel()) != null) {
+                  driver.scanMorsel(cursor, morsel);
+                  statistics.addFinishedRows(morsel.getRowCount());
+                }
                 statistics.addCount(Counter.READ_BYTES, cursor.getBytesRead());
               }
+              consumer.finish();
             });
+      } finally {
+        queues.forEach(MorselQueue::close);
+      }
+    };
   }
 
   private ScanPlan planScan(Scan scan) {
@@ -179,7 +182,7 @@ final class ScanExecutor implements AutoCloseable {
     if (gateway != null) {
       gateway.getTransaction().recordScan(schema.tableId(), constraint, neededSlices.keySet());
     }
-    List<FragmentMorsel> morsels = listMorsels(scan, localSlices, constraint);
+    List<FragmentMorsels> morsels = listMorsels(scan, localSlices, constraint);
     task.getStatistics(scan).setPlannedRowCount(countRows(morsels));
     return new ScanPlan(constraint, localSlices, morsels);
   }
@@ -197,16 +200,15 @@ final class ScanExecutor implements AutoCloseable {
     return fragmentId;
   }
 
-  private List<FragmentMorsel> listMorsels(
+  private List<FragmentMorsels> listMorsels(
       Scan scan, Map<Integer, Integer> sliceMasks, ScanConstraint constraint) {
-    List<FragmentMorsel> morsels = new ArrayList<>();
+    List<FragmentMorsels> morsels = new ArrayList<>();
     sliceMasks.forEach(
         (fragmentId, sliceMask) -> {
           ReadView view = getView(fragmentId);
-          for (Morsel morsel :
-              view.planScan(scan.table().schema().tableId(), sliceMask, constraint)) {
-            morsels.add(new FragmentMorsel(view, morsel));
-          }
+          morsels.add(
+              new FragmentMorsels(
+                  view, view.planScan(scan.table().schema().tableId(), sliceMask, constraint)));
         });
     return morsels;
   }
@@ -216,7 +218,10 @@ final class ScanExecutor implements AutoCloseable {
         fragmentId, _ -> task.getFragmentAccess().openReadView(task.getTransaction(), fragmentId));
   }
 
-  private static long countRows(List<FragmentMorsel> morsels) {
-    return morsels.stream().mapToLong(entry -> entry.morsel().getRowCount()).sum();
+  private static long countRows(List<FragmentMorsels> morsels) {
+    return morsels.stream()
+        .flatMap(fragment -> fragment.morsels().stream())
+        .mapToLong(Morsel::getRowCount)
+        .sum();
   }
 }

@@ -2,6 +2,7 @@ package io.lepanto.dataflow;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.StatementThreads;
 import io.lepanto.dataflow.NodeStatistics.Counter;
 import io.lepanto.dataflow.TaskMessages.ProgressRequest;
 import io.lepanto.dataflow.TaskMessages.TaskCompletion;
@@ -160,6 +161,9 @@ final class Task {
         context.runRootDriver(() -> writtenRowCount.set(executor.runPlan()));
       }
       channels.deregister();
+      if (state.getOptions().measuresTime()) {
+        StatementThreads.flushTimes();
+      }
       state
           .getStatistics(descriptor.request().plan().root())
           .addCount(Counter.RETRANSMITS, readRetransmitCount() - earlierRetransmitCount);

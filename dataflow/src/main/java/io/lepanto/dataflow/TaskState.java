@@ -1,5 +1,6 @@
 package io.lepanto.dataflow;
 
+import io.lepanto.common.io.Activity;
 import io.lepanto.common.memory.PeakReservation;
 import io.lepanto.dataflow.TaskMessages.TaskDescriptor;
 import io.lepanto.dataflow.exchange.Exchange;
@@ -14,6 +15,7 @@ import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.transaction.FragmentAccess;
 import io.lepanto.transaction.TransactionHandle;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -144,6 +146,7 @@ final class TaskState {
         writtenRowCount,
         context.getMemoryAccount().getPeakBytes(),
         context.getProfiler().getBusyNanos(),
+        Arrays.stream(Activity.values()).mapToLong(context.getThreads()::getNanos).toArray(),
         hasEnded);
   }
 }

@@ -44,8 +44,28 @@ class LagDetectorTest {
               .mapToObj(
                   nodeId ->
                       nodeId == busyNodeId
-                          ? new NodeLoad(nodeId, 0, scannedCount, 0, 0, 0, 0, receivedCount, nanos)
-                          : new NodeLoad(nodeId, 0, ROW_COUNT, 0, 0, 0, 0, ROW_COUNT, typicalNanos))
+                          ? new NodeLoad(
+                              nodeId,
+                              0,
+                              scannedCount,
+                              0,
+                              0,
+                              0,
+                              0,
+                              receivedCount,
+                              nanos,
+                              new long[0])
+                          : new NodeLoad(
+                              nodeId,
+                              0,
+                              ROW_COUNT,
+                              0,
+                              0,
+                              0,
+                              0,
+                              ROW_COUNT,
+                              typicalNanos,
+                              new long[0]))
               .toList();
       List<Integer> laggingIds = detector.findLaggingNodes(report, nanos);
       if (!laggingIds.isEmpty()) {

@@ -125,7 +125,7 @@ class StragglerDetectorTest {
                 nodeId -> {
                   double nanos =
                       sliceNanos * sliceCounts[nodeId] * slowdowns.getOrDefault(nodeId, 1.0);
-                  return new NodeLoad(nodeId, 1, 0, 0, 0, 0, 0, 0, (long) nanos);
+                  return new NodeLoad(nodeId, 1, 0, 0, 0, 0, 0, 0, (long) nanos, new long[0]);
                 })
             .toList());
   }

@@ -32,7 +32,7 @@ public record ReplicationOptions(
           64 << 20,
           1 << 30,
           48 << 20,
-          Duration.ofHours(1));
+          Duration.ofDays(1));
 
   public ReplicationOptions withTimers(Duration newSuspicionTimeout, Duration newScrubInterval) {
     return new ReplicationOptions(

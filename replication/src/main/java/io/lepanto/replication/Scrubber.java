@@ -7,6 +7,7 @@ import io.lepanto.replication.register.AcceptorStore;
 import io.lepanto.storage.wal.LogEntry;
 import io.lepanto.storage.wal.WriteAheadLog;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +24,7 @@ final class Scrubber {
   private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);
 
   /** The first pass comes early, or a node that restarts often would never be checked. */
-  private static final int FIRST_DELAY_DIVISOR = 12;
+  private static final Duration MAX_FIRST_DELAY = Duration.ofMinutes(5);
 
   private static final int RATE_DIVISOR = 4;
 
@@ -50,7 +51,9 @@ final class Scrubber {
   }
 
   void start() {
-    environment.eventLoop().schedule(interval.dividedBy(FIRST_DELAY_DIVISOR), () -> scrubStore(0));
+    environment
+        .eventLoop()
+        .schedule(Collections.min(List.of(interval, MAX_FIRST_DELAY)), () -> scrubStore(0));
   }
 
   private void scrubStore(int slot) {

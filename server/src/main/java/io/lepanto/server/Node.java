@@ -97,7 +97,9 @@ public final class Node implements AutoCloseable {
             environment,
             rpc,
             new StorageEngine(
-                environment, StorageConfiguration.createForMemory(memory.storageBytes())),
+                environment,
+                StorageConfiguration.createForMemory(
+                    memory.storageBytes(), limits.getScanCacheBytes())),
             List.of(CatalogTable.SCHEMA),
             new CatalogProcedures(new KeyedProcedures()));
     replication =

@@ -122,7 +122,8 @@ public record NodeConfiguration(
                 settings.readInt("network_mb_per_second", 0),
                 settings.readInt("max_connections", ResourceLimits.DEFAULT_MAX_CONNECTIONS),
                 settings.readInt("suspicion_timeout_ms", 0),
-                settings.readInt("scrub_interval_s", 0)),
+                settings.readInt("scrub_interval_s", 0),
+                settings.readInt("scan_cache_mb", 0)),
             settings.readOptionalPath("tls_directory"));
     settings.rejectUnreadSettings();
     return configuration;
@@ -148,6 +149,7 @@ public record NodeConfiguration(
       writeSetting(writer, "max_connections", limits.maxConnections());
       writeSetting(writer, "suspicion_timeout_ms", limits.suspicionTimeoutMillis());
       writeSetting(writer, "scrub_interval_s", limits.scrubIntervalSeconds());
+      writeSetting(writer, "scan_cache_mb", limits.scanCacheMegabytes());
     }
   }
 

@@ -1,6 +1,8 @@
 package io.lepanto.server;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.lepanto.replication.ReplicationOptions;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
 /**
@@ -15,6 +17,7 @@ import java.time.Duration;
  * @param suspicionTimeoutMillis the least lateness of a peer that causes a failover; 0 means the
  *     default
  * @param scrubIntervalSeconds the time between two checks of all files; 0 means the default
+ * @param scanCacheMegabytes the cache for scans outside the heap, in MiB; 0 means the default
  */
 public record ResourceLimits(
     int memoryMegabytes,
@@ -22,7 +25,8 @@ public record ResourceLimits(
     int networkMegabytesPerSecond,
     int maxConnections,
     int suspicionTimeoutMillis,
-    int scrubIntervalSeconds) {
+    int scrubIntervalSeconds,
+    int scanCacheMegabytes) {
   public static final int DEFAULT_MAX_CONNECTIONS = 50_000;
   public static final ResourceLimits DEFAULT = new ResourceLimits(0, 0, 0, DEFAULT_MAX_CONNECTIONS);
 
@@ -37,6 +41,7 @@ public record ResourceLimits(
     ConfigurationException.checkRange("max_connections", maxConnections, 1, maximum);
     ConfigurationException.checkRange("suspicion_timeout_ms", suspicionTimeoutMillis, 0, maximum);
     ConfigurationException.checkRange("scrub_interval_s", scrubIntervalSeconds, 0, maximum);
+    ConfigurationException.checkRange("scan_cache_mb", scanCacheMegabytes, 0, maximum);
   }
 
   public ResourceLimits(
@@ -44,7 +49,14 @@ public record ResourceLimits(
       int diskMegabytesPerSecond,
       int networkMegabytesPerSecond,
       int maxConnections) {
-    this(memoryMegabytes, diskMegabytesPerSecond, networkMegabytesPerSecond, maxConnections, 0, 0);
+    this(
+        memoryMegabytes,
+        diskMegabytesPerSecond,
+        networkMegabytesPerSecond,
+        maxConnections,
+        0,
+        0,
+        0);
   }
 
   public ResourceLimits withMemory(int megabytes) {
@@ -54,7 +66,8 @@ public record ResourceLimits(
         networkMegabytesPerSecond,
         maxConnections,
         suspicionTimeoutMillis,
-        scrubIntervalSeconds);
+        scrubIntervalSeconds,
+        scanCacheMegabytes);
   }
 
   public ResourceLimits withSuspicionTimeout(int millis) {
@@ -64,7 +77,8 @@ public record ResourceLimits(
         networkMegabytesPerSecond,
         maxConnections,
         millis,
-        scrubIntervalSeconds);
+        scrubIntervalSeconds,
+        scanCacheMegabytes);
   }
 
   ReplicationOptions getReplicationOptions() {
@@ -82,6 +96,20 @@ public record ResourceLimits(
   long getMemoryBytes() {
     long heapBytes = Runtime.getRuntime().maxMemory();
     return memoryMegabytes == 0 ? heapBytes : Math.min(heapBytes, (long) memoryMegabytes << 20);
+  }
+
+  /** By default it is half of what the heap leaves, and at most half of {@code memory_mb}. */
+  long getScanCacheBytes() {
+    if (scanCacheMegabytes > 0) {
+      return (long) scanCacheMegabytes << 20;
+    }
+    long machineBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return Math.clamp(
+            machineBytes - Runtime.getRuntime().maxMemory(),
+            0,
+            memoryMegabytes == 0 ? machineBytes : getMemoryBytes())
+        / 2;
   }
 
   long getDiskBytesPerSecond() {

@@ -28,7 +28,7 @@ final class NodeConfigurationTest {
   void readsWhatItWrites() throws IOException {
     NodeConfiguration expected =
         NodeConfiguration.createLocal(
-            directory, 2, 4, 6000, new ResourceLimits(512, 200, 125, 9, 500, 60));
+            directory, 2, 4, 6000, new ResourceLimits(512, 200, 125, 9, 500, 60, 70));
     expected.writeFile(directory.resolve("node.properties"));
     assertThat(NodeConfiguration.readFile(directory.resolve("node.properties")))
         .isEqualTo(expected);

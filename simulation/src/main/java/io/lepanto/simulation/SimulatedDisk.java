@@ -5,12 +5,14 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.Disk;
 import io.lepanto.common.io.DiskFile;
 import io.lepanto.common.io.IoPriority;
+import io.lepanto.common.io.ReadBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +59,8 @@ public final class SimulatedDisk implements Disk {
   public SimulatedDisk(RandomGenerator random) {
     this(random, () -> {});
   }
+
+  private final AtomicInteger openBatchCount = new AtomicInteger();
 
   SimulatedDisk(RandomGenerator random, Runnable powerLossListener) {
     this.random = random;
@@ -166,6 +170,16 @@ public final class SimulatedDisk implements Disk {
   public synchronized DiskFile openFile(String path) {
     checkPower();
     return new OpenFile(path, getInode(path));
+  }
+
+  @Override
+  public synchronized ReadBatch tryCreateBatch(int readAheadDepth) {
+    openBatchCount.incrementAndGet();
+    return new SimulatedReadBatch(openBatchCount::decrementAndGet);
+  }
+
+  public int getOpenBatchCount() {
+    return openBatchCount.get();
   }
 
   @Override

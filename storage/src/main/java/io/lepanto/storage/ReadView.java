@@ -23,6 +23,9 @@ public interface ReadView extends AutoCloseable {
   /** Returns a cursor for one thread, which can read the morsels of any table. Does not block. */
   ScanCursor createCursor();
 
+  /** Returns a queue of {@code morsels}, which one scan of this view has planned. */
+  MorselQueue openQueue(List<Morsel> morsels);
+
   /** Returns the approximate row count of a table from metadata. Does not block. */
   long estimateRowCount(long tableId);
 

@@ -66,7 +66,8 @@ public final class StorageBenchmark {
             simulated.random(),
             simulated.fatalErrorHandler());
     store =
-        new StorageEngine(environment, new StorageConfiguration(cacheBytes, 64 << 20, 0))
+        new StorageEngine(
+                environment, new StorageConfiguration(cacheBytes, cacheBytes, 64 << 20, 0))
             .openStore("", _ -> {});
     WriteSet writes = new WriteSet();
     writes.putSchema(SCHEMA);

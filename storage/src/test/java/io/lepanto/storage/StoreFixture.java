@@ -47,7 +47,7 @@ final class StoreFixture {
   StoreFixture(long seed, long cacheBytes) {
     simulation = new Simulation(seed, 1);
     node = simulation.getNode(0);
-    configuration = new StorageConfiguration(cacheBytes, 1 << 20, 1);
+    configuration = new StorageConfiguration(cacheBytes, cacheBytes / 4, 1 << 20, 1);
     node.getDisk().createDirectories(DIRECTORY);
     restart();
   }
@@ -171,7 +171,8 @@ final class StoreFixture {
     RowBatch selected = RowBatch.create(schema.getRepresentations());
     ScanCursor cursor = view.createCursor();
     List<List<Object>> rows = new ArrayList<>();
-    for (Morsel morsel : view.planScan(tableId, sliceMask, constraint)) {
+    MorselQueue morsels = view.openQueue(view.planScan(tableId, sliceMask, constraint));
+    for (Morsel morsel; (morsel = morsels.pollMorsel()) != null; ) {
       cursor.openMorsel(morsel);
       for (int count = cursor.nextBatch(); count > 0; count = cursor.nextBatch()) {
         int[] selection = IntStream.range(0, count).filter(row -> row * 7 % 11 < 2).toArray();
@@ -186,6 +187,7 @@ final class StoreFixture {
             .isEqualTo(morsel.getSlice());
       }
     }
+    morsels.close();
     return rows;
   }
 

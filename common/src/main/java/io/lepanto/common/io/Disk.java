@@ -2,6 +2,7 @@ package io.lepanto.common.io;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's data directory. Paths are relative and separated by {@code /}; the empty path is the
@@ -19,6 +20,16 @@ public interface Disk {
 
   /** Opens an existing file for reading and writing. It stays readable after its deletion. */
   DiskFile openFile(String path);
+
+  /**
+   * Returns an empty batch, or null if no buffer is free for it.
+   *
+   * @param readAheadDepth 0 if the caller waits for it at once, and otherwise how many batches the
+   *     caller will then hold. It gets at most half of the free ones.
+   */
+  default @Nullable ReadBatch tryCreateBatch(int readAheadDepth) {
+    return null;
+  }
 
   /** Returns whether a file or directory exists at {@code path}. */
   boolean exists(String path);

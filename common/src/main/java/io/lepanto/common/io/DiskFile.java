@@ -18,6 +18,11 @@ public interface DiskFile extends AutoCloseable {
     return false;
   }
 
+  /** Returns whether the operating system is known to have a range in memory. It is only a hint. */
+  default boolean isCached(long position, int length) {
+    return false;
+  }
+
   /** Writes the remainder of {@code source}, extending the file if necessary. */
   void write(long position, ByteBuffer source, IoPriority priority);
 

@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Disk} in a directory of the local file system, with one limit for reads and writes. */
 public final class LocalDisk implements Disk {
@@ -32,6 +33,7 @@ public final class LocalDisk implements Disk {
     this.root = root.toAbsolutePath();
     this.rateLimiter = new RateLimiter(SystemClock.INSTANCE, bytesPerSecond);
     createDirectoryDurably(this.root);
+    DirectReadBatch.startReaders();
   }
 
   public RateLimiter getRateLimiter() {
@@ -52,6 +54,11 @@ public final class LocalDisk implements Disk {
   @Override
   public DiskFile openFile(String path) {
     return openPath(root.resolve(path), StandardOpenOption.READ, StandardOpenOption.WRITE);
+  }
+
+  @Override
+  public @Nullable ReadBatch tryCreateBatch(int readAheadDepth) {
+    return DirectReadBatch.tryCreateBatch(rateLimiter, readAheadDepth);
   }
 
   @Override

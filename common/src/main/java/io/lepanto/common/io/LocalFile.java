@@ -3,6 +3,9 @@ package io.lepanto.common.io;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.OpenOption;
@@ -26,6 +29,15 @@ final class LocalFile implements DiskFile {
   /** Bounds the JDK's per-thread copy buffer and the time that a log write waits in the device. */
   private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
+  private static final int NOT_OPENED = -2;
+  private static final int PAGE_BYTES = 4096;
+
+  /**
+   * A {@code struct cachestat_range}, and a {@code struct cachestat} that starts with the pages
+   * cached.
+   */
+  private static final int CACHESTAT_LONG_COUNT = 7;
+
   private static final ExecutorService CALLING_THREAD = new CallingThreadExecutor();
 
   private final Path path;
@@ -35,6 +47,9 @@ final class LocalFile implements DiskFile {
 
   /** Only files that are read by key spend a second descriptor. */
   private volatile @Nullable PageCacheReader cacheReader;
+
+  /** Only files that are scanned spend this one. */
+  private volatile int directDescriptor = NOT_OPENED;
 
   LocalFile(Path path, RateLimiter rateLimiter, Runnable fullListener, OpenOption... options) {
     this.fullListener = fullListener;
@@ -53,6 +68,26 @@ final class LocalFile implements DiskFile {
   public boolean tryReadCached(long position, byte[] output, int offset, int length) {
     PageCacheReader reader = cacheReader;
     return reader != null && reader.tryRead(position, output, offset, length);
+  }
+
+  @Override
+  public boolean isCached(long position, int length) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment fields = arena.allocate(ValueLayout.JAVA_LONG, CACHESTAT_LONG_COUNT);
+      fields.setAtIndex(ValueLayout.JAVA_LONG, 0, position);
+      fields.setAtIndex(ValueLayout.JAVA_LONG, 1, length);
+      SystemCall.CACHESTAT.invoke(
+          getDirectDescriptor(), fields.address(), fields.address() + 2L * Long.BYTES);
+      return fields.getAtIndex(ValueLayout.JAVA_LONG, 2) * PAGE_BYTES >= length;
+    }
+  }
+
+  /** Returns a descriptor with {@code O_DIRECT}, or {@link SystemCall#FAILED}. */
+  int getDirectDescriptor() {
+    if (directDescriptor == NOT_OPENED) {
+      openDirectDescriptor();
+    }
+    return directDescriptor;
   }
 
   @Override
@@ -114,6 +149,10 @@ final class LocalFile implements DiskFile {
 
   @Override
   public synchronized void close() {
+    if (directDescriptor != NOT_OPENED) {
+      SystemCall.closeFile(directDescriptor);
+    }
+    directDescriptor = SystemCall.FAILED;
     if (cacheReader != null) {
       cacheReader.close();
     }
@@ -121,6 +160,12 @@ final class LocalFile implements DiskFile {
       channel.close();
     } catch (IOException failure) {
       throw LocalDisk.createIoError("close", path, failure);
+    }
+  }
+
+  private synchronized void openDirectDescriptor() {
+    if (directDescriptor == NOT_OPENED) {
+      directDescriptor = SystemCall.openFile(path, SystemCall.O_DIRECT);
     }
   }
 
@@ -141,13 +186,17 @@ final class LocalFile implements DiskFile {
   /** Returns a view of the next chunk of {@code buffer} once the throttle admits it. */
   private ByteBuffer admitChunk(ByteBuffer buffer, IoPriority priority) {
     int length = Math.min(buffer.remaining(), MAX_TRANSFER_BYTES);
-    long waitNanos = rateLimiter.reserveBytes(length, priority.isUrgent());
+    awaitThrottle(rateLimiter, length, priority);
+    return buffer.slice(buffer.position(), length);
+  }
+
+  static void awaitThrottle(RateLimiter limiter, int byteCount, IoPriority priority) {
+    long waitNanos = limiter.reserveBytes(byteCount, priority.isUrgent());
     long deadlineNanos = System.nanoTime() + waitNanos;
     while (waitNanos > 0 && !Thread.currentThread().isInterrupted()) {
       LockSupport.parkNanos(waitNanos);
       waitNanos = deadlineNanos - System.nanoTime();
     }
-    return buffer.slice(buffer.position(), length);
   }
 
   private int getResult(String operation, Future<Integer> completedTransfer) {

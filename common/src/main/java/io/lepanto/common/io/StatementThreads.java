@@ -7,7 +7,7 @@ import java.lang.reflect.Constructor;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -32,11 +32,11 @@ public final class StatementThreads implements Executor {
   private static final Constructor<?> BUILDER_CONSTRUCTOR = findBuilderConstructor();
 
   /** A read from disk blocks its carrier, so even one core has two. */
-  private static final CarrierPool SHORT_WORK_CARRIERS =
-      new CarrierPool("short-work", PROCESSOR_COUNT + 1, ThreadPriority.SHORT_WORK);
+  private static final ThreadPool SHORT_WORK_CARRIERS =
+      new ThreadPool("short-work", PROCESSOR_COUNT + 1, ThreadPriority.SHORT_WORK);
 
-  private static final CarrierPool LONG_WORK_CARRIERS =
-      new CarrierPool("long-work", PROCESSOR_COUNT, ThreadPriority.BACKGROUND);
+  private static final ThreadPool LONG_WORK_CARRIERS =
+      new ThreadPool("long-work", PROCESSOR_COUNT, ThreadPriority.BACKGROUND);
 
   private static final ScopedValue<ThreadState> CURRENT = ScopedValue.newInstance();
 
@@ -56,7 +56,7 @@ public final class StatementThreads implements Executor {
   private final AdmissionController admission;
   private final Runnable checkpoint;
   private final ThreadFactory factory;
-  private final AtomicLong cpuNanos = new AtomicLong();
+  private final AtomicLongArray nanosByActivity = new AtomicLongArray(Activity.values().length);
 
   /**
    * Starts no thread yet.
@@ -82,9 +82,23 @@ public final class StatementThreads implements Executor {
     factory.newThread(body).start();
   }
 
-  /** Returns the threads' CPU time, up to the last time that each yielded or blocked. */
-  public long getCpuNanos() {
-    return cpuNanos.get();
+  /** Returns a sum over the threads, each up to the last time that it yielded or blocked. */
+  public long getNanos(Activity activity) {
+    return nanosByActivity.get(activity.ordinal());
+  }
+
+  /** Makes {@link #getNanos} include the time of the calling thread so far. */
+  public static void flushTimes() {
+    LockSupport.parkNanos(1);
+  }
+
+  /** Runs {@code wait}, and adds its time to the caller's statement if it has one. */
+  public static void runWait(Activity activity, Runnable wait) {
+    long startNanos = System.nanoTime();
+    wait.run();
+    if (CURRENT.isBound()) {
+      CURRENT.get().owner.addNanos(activity, System.nanoTime() - startNanos);
+    }
   }
 
   /** Runs {@code task} on a new thread, which belongs to the caller's statement if it has one. */
@@ -104,12 +118,13 @@ public final class StatementThreads implements Executor {
     }
     ThreadState thread = CURRENT.get();
     boolean isLongWork = thread.owner.isLongWork();
-    if (isLongWork) {
-      LockSupport.parkNanos(thread.owner.admission.getPauseNanos());
+    long pauseNanos = isLongWork ? thread.owner.admission.getPauseNanos() : 0;
+    if (pauseNanos > 0) {
+      runWait(Activity.THROTTLED, () -> LockSupport.parkNanos(pauseNanos));
     }
     if (System.nanoTime() - thread.sliceStartNanos > TIME_SLICE_NANOS) {
       // Short work always yields, because only its carrier can read the CPU time.
-      if (!thread.hasMigrated || LONG_WORK_CARRIERS.hasWaitingThreads()) {
+      if (!thread.hasMigrated || LONG_WORK_CARRIERS.hasWaitingTasks()) {
         Thread.yield();
         thread.hasMigrated = isLongWork;
       }
@@ -125,16 +140,23 @@ public final class StatementThreads implements Executor {
   }
 
   boolean isLongWork() {
-    return cpuNanos.get() > SHORT_WORK_BUDGET.toNanos();
+    return getNanos(Activity.RUNNING) > SHORT_WORK_BUDGET.toNanos();
+  }
+
+  private void addNanos(Activity activity, long nanos) {
+    nanosByActivity.addAndGet(activity.ordinal(), nanos);
   }
 
   private void scheduleContinuation(Runnable continuation) {
+    long readyNanos = System.nanoTime();
     (isLongWork() ? LONG_WORK_CARRIERS : SHORT_WORK_CARRIERS)
         .execute(
             () -> {
               long startNanos = THREADS.getCurrentThreadCpuTime();
               continuation.run();
-              cpuNanos.addAndGet(THREADS.getCurrentThreadCpuTime() - startNanos);
+              long cpuNanos = THREADS.getCurrentThreadCpuTime() - startNanos;
+              addNanos(Activity.RUNNING, cpuNanos);
+              addNanos(Activity.WAITING_FOR_CPU, System.nanoTime() - readyNanos - cpuNanos);
             });
   }
 

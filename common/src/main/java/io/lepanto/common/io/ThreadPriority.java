@@ -1,6 +1,5 @@
 package io.lepanto.common.io;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -8,17 +7,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ThreadFactory;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How Linux schedules a thread, relative to its process, which needs no privilege. Since Linux 6.12
@@ -38,16 +32,6 @@ public enum ThreadPriority {
   /** Threads of long work. They get about a tenth of a contended core. This cannot be undone. */
   BACKGROUND(10, Duration.ofMillis(3));
 
-  private record SystemCallNumbers(long getAttributes, long setAttributes) {}
-
-  /** {@code sched_getattr(2)} and {@code sched_setattr(2)}, which glibc wraps only since 2.41. */
-  private static final @Nullable SystemCallNumbers NUMBERS =
-      Map.of(
-              "Linux amd64", new SystemCallNumbers(315, 314),
-              "Linux aarch64", new SystemCallNumbers(275, 274))
-          .get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
-
-  private static final MethodHandle SYSCALL = linkSyscall();
   private static final long PROCESS_ID = ProcessHandle.current().pid();
   private static final long CALLING_THREAD_ID = 0;
 
@@ -92,17 +76,16 @@ public enum ThreadPriority {
   }
 
   private void applyToThread(long threadId) {
-    if (NUMBERS == null) {
-      return;
-    }
+
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-      if (invokeSyscall(NUMBERS.getAttributes(), PROCESS_ID, attributes, ATTRIBUTES_BYTES) == 0) {
+      if (SystemCall.SCHED_GETATTR.invoke(PROCESS_ID, attributes.address(), ATTRIBUTES_BYTES)
+          == 0) {
         // The kernel limits the sum to 19.
         attributes.set(
             JAVA_INT, NICE_OFFSET, attributes.get(JAVA_INT, NICE_OFFSET) + niceIncrement);
         attributes.set(JAVA_LONG, RUNTIME_OFFSET, timeSlice.toNanos());
-        invokeSyscall(NUMBERS.setAttributes(), threadId, attributes, 0);
+        SystemCall.SCHED_SETATTR.invoke(threadId, attributes.address(), 0);
       }
     }
   }
@@ -115,23 +98,5 @@ public enum ThreadPriority {
               applyToCurrentThread();
               task.run();
             });
-  }
-
-  private static long invokeSyscall(
-      long number, long threadId, MemorySegment attributes, long size) {
-    try {
-      return (long) SYSCALL.invokeExact(number, threadId, attributes, size, 0L);
-    } catch (Throwable failure) {
-      throw new IllegalStateException("could not make a system call: number=" + number, failure);
-    }
-  }
-
-  @SuppressWarnings("restricted") // Nodes run with --enable-native-access.
-  private static MethodHandle linkSyscall() {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow("syscall"),
-        FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
-        Linker.Option.firstVariadicArg(1));
   }
 }

@@ -7,6 +7,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,6 +17,32 @@ class LocalDiskTest {
 
   LocalDiskTest(@TempDir Path root) {
     disk = new LocalDisk(root.resolve("data"), 100_000_000);
+  }
+
+  @Test
+  void readsUnalignedRangesInOneBatch(@TempDir Path directory) {
+    LocalDisk disk = new LocalDisk(directory, RateLimiter.UNLIMITED);
+    byte[] content = new byte[300_001];
+    new Random(1).nextBytes(content);
+    disk.replaceFile("file", content, IoPriority.QUERY);
+    byte[] output = new byte[100_000];
+    try (DiskFile file = disk.openFile("file");
+        ReadBatch batch = disk.tryCreateBatch(0)) {
+      int[] positions = {7, 4096, 200_001, 200_002};
+      for (int position : positions) {
+        batch.addRange(file, position, output.length);
+      }
+      assertThat(batch.addRange(file, 0, DirectReadBatch.BUFFER_BYTES))
+          .isEqualTo(ReadBatch.NOT_ADDED);
+      batch.submitRanges();
+      for (int index = 0; index < 3; index++) {
+        assertThat(batch.tryCopyRange(index, output)).isTrue();
+        assertThat(output)
+            .isEqualTo(
+                Arrays.copyOfRange(content, positions[index], positions[index] + output.length));
+      }
+      assertThat(batch.tryCopyRange(3, output)).as("a range beyond the end").isFalse();
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.lepanto.dataflow.exchange;
 import io.lepanto.common.codec.Codec;
 import io.lepanto.common.codec.RecordCodec;
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.io.Activity;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.dataflow.exchange.ExchangeMessage.ExchangeId;
@@ -388,7 +389,7 @@ public final class Exchange {
 
   private <T> T awaitTotal(CompletableFuture<T> total) {
     try {
-      channels.getMonitor().runWait(total::join);
+      channels.getMonitor().runWait(Activity.WAITING_FOR_PEERS, total::join);
       return total.join();
     } catch (CompletionException failure) {
       throw DatabaseException.fromThrowable(failure);

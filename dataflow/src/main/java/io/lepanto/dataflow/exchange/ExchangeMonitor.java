@@ -1,5 +1,8 @@
 package io.lepanto.dataflow.exchange;
 
+import io.lepanto.common.io.Activity;
+import io.lepanto.common.io.StatementThreads;
+
 /** Learns what exchanges cost. Each method is called by the driver that incurs the cost. */
 public interface ExchangeMonitor {
   /** Records what one exchange sent to other nodes. */
@@ -15,4 +18,9 @@ public interface ExchangeMonitor {
 
   /** Runs {@code wait}, which blocks until another driver or node has made progress. */
   void runWait(Runnable wait);
+
+  /** Like the other overload, and counts the time for {@code activity}. */
+  default void runWait(Activity activity, Runnable wait) {
+    runWait(() -> StatementThreads.runWait(activity, wait));
+  }
 }

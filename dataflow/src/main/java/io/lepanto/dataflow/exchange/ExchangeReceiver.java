@@ -3,6 +3,7 @@ package io.lepanto.dataflow.exchange;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.Activity;
 import io.lepanto.common.memory.HeapAccount;
 import io.lepanto.common.memory.PeakReservation;
 import io.lepanto.common.type.Representation;
@@ -380,7 +381,7 @@ final class ExchangeReceiver {
         if (senderId != ANY_SENDER) {
           grantCredit(getInflow(senderId));
         }
-        monitor.runWait(this::awaitChange);
+        monitor.runWait(Activity.WAITING_FOR_PEERS, this::awaitChange);
       }
     } finally {
       controller.getLock().unlock();

@@ -2,6 +2,7 @@ package io.lepanto.dataflow.exchange;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.Activity;
 import io.lepanto.common.io.Network;
 import io.lepanto.common.memory.PeakReservation;
 import io.lepanto.dataflow.exchange.ExchangeMessage.Chunk;
@@ -359,7 +360,7 @@ final class ExchangeSender {
 
   private void waitUntil(BooleanSupplier condition) {
     while (failure == null && !condition.getAsBoolean()) {
-      monitor.runWait(chunksSent::awaitUninterruptibly);
+      monitor.runWait(Activity.WAITING_FOR_NETWORK, chunksSent::awaitUninterruptibly);
     }
     if (failure != null) {
       throw failure;

@@ -19,6 +19,7 @@ import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
 import io.lepanto.sql.parser.Identifiers;
 import io.lepanto.sql.parser.Parser;
 import io.lepanto.storage.Morsel;
+import io.lepanto.storage.MorselQueue;
 import io.lepanto.storage.ReadView;
 import io.lepanto.storage.ScanCursor;
 import java.io.IOException;
@@ -81,11 +82,13 @@ final class TableExporter {
   /** Creates the file, makes it durable, and reads it back. */
   DataFileSummary exportRows(ReadView view, int sliceMask) {
     try (FileChannel channel =
-        FileModes.openChannel(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            FileModes.openChannel(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        MorselQueue morsels =
+            view.openQueue(
+                view.planScan(table.schema().tableId(), sliceMask, ScanConstraint.ALL_ROWS))) {
       encoder.encodeHeader(buffer);
       ScanCursor cursor = view.createCursor();
-      for (Morsel morsel :
-          view.planScan(table.schema().tableId(), sliceMask, ScanConstraint.ALL_ROWS)) {
+      for (Morsel morsel; (morsel = morsels.pollMorsel()) != null; ) {
         cursor.openMorsel(morsel);
         for (int count = cursor.nextBatch(); count > 0; count = cursor.nextBatch()) {
           writeBatch(cursor, count, channel);

@@ -1,6 +1,8 @@
 package io.lepanto.storage.engine;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.io.BlockingTasks;
+import io.lepanto.common.io.NativeMemory;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.storage.FragmentStore;
 import io.lepanto.storage.StorageConfiguration;
@@ -9,6 +11,7 @@ import io.lepanto.storage.file.DataFile;
 import io.lepanto.storage.file.FileDescription;
 import io.lepanto.storage.file.OpenFiles;
 import io.lepanto.storage.file.StoreDirectory;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
@@ -23,7 +26,7 @@ public final class StorageEngine {
     this.environment = environment;
     this.configuration = configuration;
     openFiles = new OpenFiles(configuration.blockCacheBytes());
-    blockCache = new BlockCache(configuration.blockCacheBytes());
+    blockCache = new BlockCache(configuration.blockCacheBytes(), configuration.scanCacheBytes());
   }
 
   /**
@@ -44,6 +47,7 @@ public final class StorageEngine {
             new StoreDirectory(environment, directory, blockCache, openFiles, listener),
             configuration);
     isOpen.set(true);
+    populateScanCache(store.getMetrics().fileBytes());
     return store;
   }
 
@@ -58,6 +62,28 @@ public final class StorageEngine {
       } finally {
         file.close();
       }
+    }
+  }
+
+  /**
+   * Touches up to {@code byteCount} more bytes of the scan cache, in the background and with
+   * pauses. In a virtual machine the first touch of a page costs more than a scan of it.
+   */
+  private void populateScanCache(long byteCount) {
+    long startNanos = environment.clock().getNanos();
+    if (byteCount >= NativeMemory.HUGE_PAGE_BYTES) {
+      BlockingTasks.createForBackground(environment)
+          .submitTask(
+              blockCache.getScanCache()::populateNextPage,
+              hadPage ->
+                  environment
+                      .eventLoop()
+                      .schedule(
+                          Duration.ofNanos(environment.clock().getNanos() - startNanos),
+                          () ->
+                              populateScanCache(
+                                  hadPage ? byteCount - NativeMemory.HUGE_PAGE_BYTES : 0)),
+              environment.fatalErrorHandler()::accept);
     }
   }
 

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * A node's verified blocks, bounded in bytes and evicted by the CLOCK algorithm. A hit takes no
  * lock. Cached arrays are never modified, so a reader may keep one after its eviction. Thread-safe.
  *
- * <p>Scans add their blocks to a {@link ScanCache}, which shares up to half of the capacity with
- * the footers and delete vectors of open segments.
+ * <p>The footers and delete vectors of open segments may take up to half of the capacity. Scans add
+ * their blocks to a separate {@link ScanCache}.
  */
 public final class BlockCache {
   private static final int ENTRY_OVERHEAD_BYTES = 128;
@@ -67,10 +67,10 @@ public final class BlockCache {
     }
   }
 
-  public BlockCache(long capacityBytes) {
+  public BlockCache(long capacityBytes, long scanCacheBytes) {
     this.capacityBytes = capacityBytes;
     guaranteedBytes = Math.max(capacityBytes / 2, Math.min(capacityBytes, MIN_GUARANTEED_BYTES));
-    scanCache = new ScanCache((capacityBytes - guaranteedBytes) / 4 * 3);
+    scanCache = new ScanCache(scanCacheBytes);
   }
 
   /** Returns the capacity that reads by key keep, whatever scans and metadata take. */
@@ -91,7 +91,7 @@ public final class BlockCache {
   }
 
   /** Evicts blocks until they fit beside the scan cache and the metadata, which may have grown. */
-  public synchronized void evictExcess() {
+  private synchronized void evictExcess() {
 
     long limitBytes = computeLimitBytes();
     int sparedLimit = clock.size();
@@ -114,8 +114,7 @@ public final class BlockCache {
   }
 
   private long computeLimitBytes() {
-    return Math.max(
-        guaranteedBytes, capacityBytes - scanCache.getAllocatedBytes() - metadataBytes.get());
+    return Math.max(guaranteedBytes, capacityBytes - metadataBytes.get());
   }
 
   private synchronized void addUsedBytes(long deltaBytes) {
@@ -123,7 +122,7 @@ public final class BlockCache {
   }
 
   public synchronized long getUsedBytes() {
-    return usedBytes + scanCache.getAllocatedBytes();
+    return usedBytes;
   }
 
   public byte @Nullable [] findBlock(DataFile file, Block block) {
@@ -139,8 +138,7 @@ public final class BlockCache {
   public synchronized void addBlock(DataFile file, Block block, byte[] data) {
     Entry added = new Entry(new Key(file, block.offset(), block.length()), data);
     long addedBytes = (long) data.length + ENTRY_OVERHEAD_BYTES;
-    if (addedBytes > capacityBytes - scanCache.getAllocatedBytes()
-        || entries.putIfAbsent(added.key, added) != null) {
+    if (addedBytes > capacityBytes || entries.putIfAbsent(added.key, added) != null) {
       return;
     }
     addUsedBytes(addedBytes);

@@ -3,15 +3,16 @@ package io.lepanto.storage.file;
 import io.lepanto.common.codec.Checksums;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.common.io.Clock;
 import io.lepanto.common.io.Disk;
 import io.lepanto.common.io.DiskFile;
 import io.lepanto.common.io.IoPriority;
 import io.lepanto.storage.wal.SharedLogFile;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -113,12 +114,23 @@ public final class DataFile {
     getBlockCache().addMetadataBytes(byteCount - metadataBytes.getAndSet(byteCount));
   }
 
-  /** Like {@link #readBlock}, and returns the nanoseconds that the disk took. */
-  public long readBlockTimed(Block block, byte[] output, IoPriority priority) {
-    Clock clock = directory.environment().clock();
-    long startNanos = clock.getNanos();
-    readBlock(block, output, priority);
-    return clock.getNanos() - startNanos;
+  /** Returns whether reading {@code block} needs no device. */
+  public boolean isCached(Block block) {
+    return isInMemory() || callWithHandle(file -> file.isCached(block.offset(), block.length()));
+  }
+
+  /** Reads {@code block} without verifying it, past the operating system's cache if possible. */
+  public void readUncached(Block block, byte[] output) {
+    try (BlockBatch batch = isInMemory() ? null : BlockBatch.tryCreateBatch(this, 0)) {
+      if (batch != null) {
+        batch.addBlocks(this, List.of(block));
+        batch.submitBlocks();
+        if (batch.tryCopyBlock(block, output)) {
+          return;
+        }
+      }
+    }
+    readBytes(block.offset(), output, 0, block.length(), IoPriority.QUERY);
   }
 
   /** Returns whether the content is in memory only, so that reads do not block. */
@@ -230,7 +242,7 @@ public final class DataFile {
       return getSize();
     }
     byte[] buffer = new byte[(int) Math.min(getSize() - position, VERIFY_BUFFER_BYTES)];
-    readBytes(position, buffer, 0, buffer.length, IoPriority.BACKGROUND);
+    readUncached(new Block(position, buffer.length, 0), buffer);
     checksum.update(buffer);
     if (position + buffer.length == getSize()) {
       checkChecksum(0, (int) checksum.getValue(), description.checksum());
@@ -291,12 +303,25 @@ public final class DataFile {
     return openHandle;
   }
 
-  /** Runs {@code reader} on the open file, and reports its failure as damage. */
   private void useHandle(Consumer<DiskFile> reader) {
+    callWithHandle(
+        file -> {
+          reader.accept(file);
+          return true;
+        });
+  }
+
+  /** Returns the open file, which stays so until {@link #releaseHandle}. */
+  DiskFile pinHandle() {
+    return callWithHandle(_ -> acquireHandle());
+  }
+
+  /** Applies {@code reader} to the open file, and reports its failure as damage. */
+  private <T> T callWithHandle(Function<DiskFile, T> reader) {
     try {
       DiskFile openHandle = acquireHandle();
       try {
-        reader.accept(openHandle);
+        return reader.apply(openHandle);
       } finally {
         releaseHandle();
       }
@@ -316,7 +341,7 @@ public final class DataFile {
     return handle;
   }
 
-  private synchronized void releaseHandle() {
+  synchronized void releaseHandle() {
     handleUseCount--;
   }
 

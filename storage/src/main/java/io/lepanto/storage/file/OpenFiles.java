@@ -14,7 +14,7 @@ import java.util.SequencedSet;
 public final class OpenFiles {
   private static final int MIN_CAPACITY = 4;
 
-  /** With two descriptors for each, this leaves most of a usual limit to connections. */
+  /** With three descriptors for each, this leaves most of a usual limit to connections. */
   private static final int MAX_CAPACITY = 2048;
 
   private static final long CACHE_BYTES_PER_FILE = 32 << 10;

@@ -1,14 +1,13 @@
 package io.lepanto.storage.file;
 
-import static java.util.Objects.requireNonNull;
-
+import io.lepanto.common.io.NativeMemory;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The verified blocks that scans have read, in a ring of a few very large arrays. The collector
- * never copies those, so filling the cache does not lengthen its pauses. A hit copies the block out
+ * The verified blocks that scans have read, in a ring outside the heap. A hit copies the block out
  * and takes no lock. Thread-safe.
  *
  * <p>There is no index. The owner of a block keeps a <em>ticket</em> for it: zero at first, the end
@@ -17,78 +16,72 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A block that the operating system had in memory costs less to read again than to store, and a
  * scan that is larger than the cache would evict every block before its reuse. So a block is stored
- * if it missed recently as well, or if it was slow to read and the ring has room.
+ * if it missed recently as well, or if it came from the device and the ring has room.
  */
 public final class ScanCache {
-  /** With its header, an array of this size still ends within a heap region. */
-  private static final int MAX_SLAB_BYTES = (16 << 20) - 64;
+  /** Reading a smaller block again is mostly its system call. */
+  private static final int MIN_CHEAP_BLOCK_BYTES = 4096;
 
-  /** A read that takes longer for each byte came from a device, or is mostly its system call. */
-  private static final int SLOW_NANOS_PER_BYTE = 1;
-
-  private final int slabBytes;
   private final long capacityBytes;
-  private final byte[] @Nullable [] slabs;
+  private final MemorySegment ring;
+  private final AtomicLong populatedBytes = new AtomicLong();
   private final AtomicLong missedBytes = new AtomicLong();
 
   /** The end of the newest block, counted over all rounds of the ring. */
   private volatile long head;
 
-  ScanCache(long limitBytes) {
-    slabBytes = Math.clamp(limitBytes, 1, MAX_SLAB_BYTES);
-    slabs = new byte[(int) Math.max(1, limitBytes / slabBytes)][];
-    capacityBytes = (long) slabs.length * slabBytes;
+  ScanCache(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+    ring = NativeMemory.allocateMemory(capacityBytes);
   }
 
-  /** Returns the bytes of the arrays that have been allocated. */
-  long getAllocatedBytes() {
-    return Math.min(capacityBytes, Math.ceilDiv(head, slabBytes) * slabBytes);
+  /** Backs the next huge page with physical memory, and returns false if there is none. */
+  public boolean populateNextPage() {
+    long offset = populatedBytes.getAndAdd(NativeMemory.HUGE_PAGE_BYTES);
+    boolean hasPage = offset + NativeMemory.HUGE_PAGE_BYTES <= capacityBytes;
+    if (hasPage) {
+      NativeMemory.populatePages(ring.asSlice(offset, NativeMemory.HUGE_PAGE_BYTES));
+    }
+    return hasPage;
+  }
+
+  public boolean hasBlock(long ticket, int length) {
+    return ticket > 0 && head - (ticket - length) <= capacityBytes;
   }
 
   /** Copies a block to the start of {@code output}; returns false if the cache lacks it. */
   public boolean tryCopyBlock(long ticket, int length, byte[] output) {
-    long start = ticket - length;
-    if (ticket <= 0 || head - start > capacityBytes) {
+    if (!hasBlock(ticket, length)) {
       return false;
     }
-    byte[] slab = requireNonNull(slabs[getSlabIndex(start)]);
-    System.arraycopy(slab, (int) (start % slabBytes), output, 0, length);
+    MemorySegment.copy(
+        ring, ValueLayout.JAVA_BYTE, (ticket - length) % capacityBytes, output, 0, length);
     // A writer advances the head before it overwrites anything.
     VarHandle.acquireFence();
-    return head - start <= capacityBytes;
+    return hasBlock(ticket, length);
   }
 
   /**
    * Records that {@code data[0, length)} had to be read, stores it if that is worthwhile, and
    * returns the block's new ticket.
    */
-  public long recordMiss(long ticket, byte[] data, int length, long readNanos) {
+  public long recordMiss(long ticket, byte[] data, int length, boolean isFromDevice) {
     long missPosition = missedBytes.addAndGet(length);
     boolean isRecent = ticket < 0 && missPosition + ticket < capacityBytes;
-    boolean isSlow = readNanos > (long) SLOW_NANOS_PER_BYTE * length;
-    return length <= slabBytes / 4 && (isRecent || (isSlow && head + length < capacityBytes))
+    boolean isSlow = isFromDevice || length < MIN_CHEAP_BLOCK_BYTES;
+    return length <= capacityBytes / 4 && (isRecent || (isSlow && head + length < capacityBytes))
         ? storeBlock(data, length)
         : -missPosition;
   }
 
   private synchronized long storeBlock(byte[] data, int length) {
     long start = head;
-    if (start % slabBytes + length > slabBytes) {
-      start += slabBytes - start % slabBytes;
-    }
-    int slabIndex = getSlabIndex(start);
-    byte[] slab = slabs[slabIndex];
-    if (slab == null) {
-      slab = new byte[slabBytes];
-      slabs[slabIndex] = slab;
+    if (start % capacityBytes + length > capacityBytes) {
+      start += capacityBytes - start % capacityBytes;
     }
     head = start + length;
     VarHandle.storeStoreFence();
-    System.arraycopy(data, 0, slab, (int) (start % slabBytes), length);
+    MemorySegment.copy(data, 0, ring, ValueLayout.JAVA_BYTE, start % capacityBytes, length);
     return start + length;
-  }
-
-  private int getSlabIndex(long position) {
-    return (int) (position / slabBytes % slabs.length);
   }
 }

@@ -34,6 +34,7 @@ final class MorselCursor implements ScanCursor {
   private int[] batchIndexes = new int[0];
   private int[] selectedIndexes = new int[0];
   private TableScan.@Nullable GroupMorsel morsel;
+  private ReadAheadQueue.@Nullable QueuedMorsel queued;
 
   /** One bit for each page of the morsel that remains to be read. */
   private int pageMask;
@@ -49,7 +50,9 @@ final class MorselCursor implements ScanCursor {
 
   @Override
   public void openMorsel(Morsel opened) {
-    TableScan.GroupMorsel next = (TableScan.GroupMorsel) opened;
+    queued = opened instanceof ReadAheadQueue.QueuedMorsel entry ? entry : null;
+    reader.beginScan(queued == null ? null : queued.getBlocks());
+    TableScan.GroupMorsel next = queued == null ? (TableScan.GroupMorsel) opened : queued.morsel();
     morsel = next;
     VersionFilter filter = next.scan().filter();
     deletedWords =
@@ -80,6 +83,11 @@ final class MorselCursor implements ScanCursor {
     }
     scannedBytes.add(reader.getBytesRead() - reportedBytes);
     reportedBytes = reader.getBytesRead();
+    if (queued != null) {
+      queued.queue().finishMorsel(queued, reader.getUsedSlots());
+      queued = null;
+      reader.beginScan(null);
+    }
     return 0;
   }
 

@@ -13,6 +13,7 @@ import io.lepanto.storage.DistinctSketch;
 import io.lepanto.storage.DuplicateKey;
 import io.lepanto.storage.KeyRange;
 import io.lepanto.storage.Morsel;
+import io.lepanto.storage.MorselQueue;
 import io.lepanto.storage.ReadView;
 import io.lepanto.storage.ScanCursor;
 import io.lepanto.storage.StagedSegment;
@@ -76,6 +77,11 @@ public final class StoreView implements ReadView {
   public List<Morsel> planScan(long tableId, int sliceMask, ScanConstraint constraint) {
     VersionFilter filter = new VersionFilter(timestamp, VersionFilter.SNAPSHOT);
     return TableScan.planMorsels(getOverlaidTable(tableId), sliceMask, constraint, filter);
+  }
+
+  @Override
+  public MorselQueue openQueue(List<Morsel> morsels) {
+    return new ReadAheadQueue(morsels);
   }
 
   @Override

@@ -10,14 +10,18 @@ import io.lepanto.common.type.ByteString;
 import io.lepanto.storage.KeyRange;
 import io.lepanto.storage.encoding.LittleEndian;
 import io.lepanto.storage.file.Block;
+import io.lepanto.storage.file.BlockBatch;
 import io.lepanto.storage.file.BlockCache;
 import io.lepanto.storage.file.DataFile;
 import io.lepanto.storage.file.ScanCache;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -167,8 +171,24 @@ public final class Segment implements ValueFileResolver {
     return requireNonNull(valueFiles.get(reference.fileId()));
   }
 
+  /** Returns the blocks in the selected slots of a group that a scan would read from the device. */
+  public List<Block> listUncachedBlocks(int groupIndex, IntPredicate isSlotSelected) {
+    Block[] blocks = groups[groupIndex].blocks();
+    List<Block> uncached = new ArrayList<>();
+    ScanCache scanCache = file.getBlockCache().getScanCache();
+    for (int slot = 0; slot < blocks.length; slot++) {
+      if (isSlotSelected.test(slot)
+          && !scanCache.hasBlock(
+              cacheTickets.get(groupIndex * blocks.length + slot), blocks[slot].length())
+          && !file.isCached(blocks[slot])) {
+        uncached.add(blocks[slot]);
+      }
+    }
+    return uncached;
+  }
+
   /** Returns an array that starts with a verified block: {@code buffer}, or a cached one. */
-  byte[] scanBlock(int groupIndex, int slot, byte[] buffer) {
+  byte[] scanBlock(int groupIndex, int slot, byte[] buffer, @Nullable BlockBatch readAhead) {
     Block[] blocks = groups[groupIndex].blocks();
     Block block = blocks[slot];
     BlockCache blockCache = file.getBlockCache();
@@ -182,12 +202,18 @@ public final class Segment implements ValueFileResolver {
     if (cached != null) {
       return cached;
     }
-    long readNanos = file.readBlockTimed(block, buffer, IoPriority.QUERY);
-    ticket = scanCache.recordMiss(ticket, buffer, block.length(), readNanos);
-    cacheTickets.set(ticketIndex, ticket);
-    if (ticket > 0) {
-      blockCache.evictExcess();
+    boolean isFromDevice = true;
+    if (readAhead == null || !readAhead.tryCopyBlock(block, buffer)) {
+      isFromDevice = !file.isCached(block);
+      if (isFromDevice) {
+        file.readUncached(block, buffer);
+      } else {
+        file.readBytes(block.offset(), buffer, 0, block.length(), IoPriority.QUERY);
+      }
     }
+    file.verifyBlock(block, buffer, 0);
+    cacheTickets.set(
+        ticketIndex, scanCache.recordMiss(ticket, buffer, block.length(), isFromDevice));
     return buffer;
   }
 

@@ -15,9 +15,11 @@ import io.lepanto.storage.encoding.PooledEntries;
 import io.lepanto.storage.encoding.RowSelection;
 import io.lepanto.storage.file.Block;
 import io.lepanto.storage.file.BlockAccess;
+import io.lepanto.storage.file.BlockBatch;
 import io.lepanto.storage.file.DataFile;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,8 @@ public final class SegmentReader {
 
   private @Nullable PartialBlock[] partialBlocks = new PartialBlock[0];
   private @Nullable RowGroup currentGroup;
+  private final BitSet usedSlots = new BitSet();
+  private @Nullable BlockBatch readAhead;
   private long bytesRead;
   private long pageCacheLimitBytes;
 
@@ -52,6 +56,17 @@ public final class SegmentReader {
   /** Returns the encoded bytes consumed so far. */
   public long getBytesRead() {
     return bytesRead;
+  }
+
+  /** Starts a scan of a row group, some of whose blocks may be in {@code blocks}. */
+  public void beginScan(@Nullable BlockBatch blocks) {
+    readAhead = blocks;
+    usedSlots.clear();
+  }
+
+  /** Returns the slots of the blocks that were loaded since {@link #beginScan}. */
+  public BitSet getUsedSlots() {
+    return usedSlots;
   }
 
   /** Starts a read by key, which renews the allowance of {@link BlockAccess#PAGE_CACHE}. */
@@ -88,12 +103,13 @@ public final class SegmentReader {
   /** Returns an array that starts with one of the {@link RowGroup#blocks} of a group. */
   public byte[] loadBlock(Segment segment, int groupIndex, int slot) {
     RowGroup group = selectGroup(segment, groupIndex);
+    usedSlots.set(slot);
     byte[] data = loadedBlocks[slot];
     if (data == null) {
       Block block = group.blocks()[slot];
       data =
           access == BlockAccess.SCAN
-              ? segment.scanBlock(groupIndex, slot, getBuffer(slot, block.length()))
+              ? segment.scanBlock(groupIndex, slot, getBuffer(slot, block.length()), readAhead)
               : getAccess().loadBlock(segment.getFile(), block, length -> getBuffer(slot, length));
       loadedBlocks[slot] = data;
       bytesRead += block.length();

@@ -8,17 +8,16 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ScanCacheTest {
-  private static final int BLOCK_BYTES = 100;
-  private static final long SLOW_NANOS = 1_000_000;
+  private static final int BLOCK_BYTES = 4096;
 
   private final ScanCache cache = new ScanCache(10 * BLOCK_BYTES + 50);
   private final byte[] output = new byte[BLOCK_BYTES];
 
   @Test
   void storesFastBlockAtItsSecondMiss() {
-    long ticket = cache.recordMiss(0, createBlock(1), BLOCK_BYTES, 0);
+    long ticket = cache.recordMiss(0, createBlock(1), BLOCK_BYTES, false);
     assertThat(cache.tryCopyBlock(ticket, BLOCK_BYTES, output)).isFalse();
-    ticket = cache.recordMiss(ticket, createBlock(1), BLOCK_BYTES, 0);
+    ticket = cache.recordMiss(ticket, createBlock(1), BLOCK_BYTES, false);
     assertThat(cache.tryCopyBlock(ticket, BLOCK_BYTES, output)).isTrue();
     assertThat(output).isEqualTo(createBlock(1));
   }
@@ -41,7 +40,7 @@ class ScanCacheTest {
             seed -> {
               long[] tickets = new long[6];
               new Random(seed)
-                  .ints(200_000, 0, tickets.length)
+                  .ints(50_000, 0, tickets.length)
                   .forEach(block -> readBlock(tickets, block));
             });
   }
@@ -53,7 +52,7 @@ class ScanCacheTest {
       assertThat(data).isEqualTo(createBlock(block));
       return true;
     }
-    tickets[block] = cache.recordMiss(tickets[block], createBlock(block), BLOCK_BYTES, SLOW_NANOS);
+    tickets[block] = cache.recordMiss(tickets[block], createBlock(block), BLOCK_BYTES, true);
     return false;
   }
 

@@ -7,6 +7,7 @@ import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.storage.DuplicateKey;
 import io.lepanto.storage.Morsel;
+import io.lepanto.storage.MorselQueue;
 import io.lepanto.storage.ReadView;
 import io.lepanto.storage.RowWrite;
 import io.lepanto.storage.ScanCursor;
@@ -120,6 +121,11 @@ record InDoubtWrites(List<Entry> entries) {
     @Override
     public TableSchema getSchema(long tableId) {
       return view.getSchema(tableId);
+    }
+
+    @Override
+    public MorselQueue openQueue(List<Morsel> morsels) {
+      return view.openQueue(morsels);
     }
 
     @Override

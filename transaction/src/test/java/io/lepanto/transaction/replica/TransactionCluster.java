@@ -62,7 +62,8 @@ public final class TransactionCluster implements FaultInjector.Cluster {
   static final Duration SHORT_SCRUB_INTERVAL = Duration.ofSeconds(3);
 
   private static final Duration REMOTE_CALL_TIMEOUT = Duration.ofSeconds(20);
-  private static final StorageConfiguration STORAGE = new StorageConfiguration(16_384, 32_768, 2);
+  private static final StorageConfiguration STORAGE =
+      new StorageConfiguration(16_384, 16_384, 32_768, 2);
   private static final ReplicationOptions REPLICATION =
       new ReplicationOptions(
           ReplicationOptions.DEFAULTS.suspicionTimeout(),

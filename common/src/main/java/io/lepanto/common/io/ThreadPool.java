@@ -6,31 +6,30 @@ import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadFactory;
 
 /**
- * A fixed number of platform threads of one priority, which run virtual threads in the order in
- * which they became runnable. Submitting takes no lock, so the event loop never waits for a carrier
- * of low priority.
+ * A fixed number of platform threads of one priority, which run tasks in order. Submitting takes no
+ * lock, so the event loop never waits for a thread of low priority. A task must not throw.
  */
-final class CarrierPool implements Executor {
+final class ThreadPool implements Executor {
   private final BlockingQueue<Runnable> runQueue = new LinkedTransferQueue<>();
 
-  CarrierPool(String threadName, int threadCount, ThreadPriority priority) {
+  ThreadPool(String threadName, int threadCount, ThreadPriority priority) {
     ThreadFactory factory =
         priority.wrapFactory(Thread.ofPlatform().name(threadName + "-", 0).daemon().factory());
     for (int index = 0; index < threadCount; index++) {
-      factory.newThread(this::runCarrier).start();
+      factory.newThread(this::runTasks).start();
     }
   }
 
   @Override
-  public void execute(Runnable continuation) {
-    runQueue.add(continuation);
+  public void execute(Runnable task) {
+    runQueue.add(task);
   }
 
-  boolean hasWaitingThreads() {
+  boolean hasWaitingTasks() {
     return !runQueue.isEmpty();
   }
 
-  private void runCarrier() {
+  private void runTasks() {
     while (true) {
       try {
         runQueue.take().run();
