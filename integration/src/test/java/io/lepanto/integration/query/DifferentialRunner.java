@@ -50,19 +50,13 @@ public final class DifferentialRunner {
   }
 
   public static void main(String[] arguments) throws SQLException {
-    if (arguments.length != 4) {
-      System.err.println("usage: DifferentialRunner LEPANTO_URL POSTGRESQL_URL FIRST_SEED COUNT");
-      System.exit(2);
-    }
-    long firstSeed = Long.parseLong(arguments[2]);
+    SeedRange range = SeedRange.parseArguments("DifferentialRunner", arguments);
     try (Connection lepanto = DriverManager.getConnection(arguments[0]);
         Connection postgres = DriverManager.getConnection(arguments[1])) {
-      DifferentialRunner runner = new DifferentialRunner(lepanto, postgres, firstSeed);
-      for (long seed = firstSeed; seed < firstSeed + Long.parseLong(arguments[3]); seed++) {
-        runner.findMismatches(seed).forEach(System.out::println);
-      }
+      DifferentialRunner runner = new DifferentialRunner(lepanto, postgres, range.firstSeed());
+      int mismatchCount = range.printMismatches(runner::findMismatches);
       System.out.println(runner.outcomeCounts);
-      System.exit(runner.countOutcomes(Outcome.MISMATCH) == 0 ? 0 : 1);
+      System.exit(mismatchCount == 0 ? 0 : 1);
     }
   }
 

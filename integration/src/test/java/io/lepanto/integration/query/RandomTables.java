@@ -68,10 +68,15 @@ final class RandomTables {
   /** Creates and fills the tables. Equal seeds give equal rows. */
   static void createTables(Connection connection, long seed, boolean isLepanto)
       throws SQLException {
+    createTables(connection, TABLES, seed, isLepanto);
+  }
+
+  static void createTables(Connection connection, List<Table> tables, long seed, boolean isLepanto)
+      throws SQLException {
     Random random = new Random(seed);
     try (Statement statement = connection.createStatement()) {
-      for (Table table : TABLES) {
-        statement.execute("DROP TABLE IF EXISTS " + table.name());
+      for (Table table : tables) {
+        statement.execute("DROP TABLE IF EXISTS " + table.name() + " CASCADE");
         statement.execute(
             "CREATE TABLE %s (id integer NOT NULL, k bigint, v integer, n numeric(10, 2), s text, b boolean, d date%s) %s"
                 .formatted(
@@ -84,9 +89,9 @@ final class RandomTables {
             rows.clear();
           }
         }
-      }
-      if (!isLepanto) {
-        statement.execute("ANALYZE");
+        if (!isLepanto) {
+          statement.execute("ANALYZE " + table.name());
+        }
       }
     }
   }

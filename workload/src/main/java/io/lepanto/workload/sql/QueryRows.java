@@ -18,20 +18,26 @@ public final class QueryRows {
       Connection connection, String sql, UnaryOperator<BigDecimal> rounding) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(sql)) {
-      int columnCount = result.getMetaData().getColumnCount();
-      List<String> rows = new ArrayList<>();
-      while (result.next()) {
-        List<String> values = new ArrayList<>();
-        for (int column = 1; column <= columnCount; column++) {
-          String text = result.getString(column);
-          values.add(
-              result.getObject(column) instanceof Number
-                  ? rounding.apply(new BigDecimal(text)).stripTrailingZeros().toPlainString()
-                  : text);
-        }
-        rows.add(values.toString());
-      }
-      return rows;
+      return readRows(result, rounding);
     }
+  }
+
+  /** Like {@link #fetchRows}, for the result of a statement that has run. */
+  public static List<String> readRows(ResultSet result, UnaryOperator<BigDecimal> rounding)
+      throws SQLException {
+    int columnCount = result.getMetaData().getColumnCount();
+    List<String> rows = new ArrayList<>();
+    while (result.next()) {
+      List<String> values = new ArrayList<>();
+      for (int column = 1; column <= columnCount; column++) {
+        String text = result.getString(column);
+        values.add(
+            result.getObject(column) instanceof Number
+                ? rounding.apply(new BigDecimal(text)).stripTrailingZeros().toPlainString()
+                : text);
+      }
+      rows.add(values.toString());
+    }
+    return rows;
   }
 }
