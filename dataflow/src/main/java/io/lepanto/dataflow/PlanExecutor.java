@@ -1,13 +1,9 @@
 package io.lepanto.dataflow;
 
-import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.error.SqlState;
 import io.lepanto.dataflow.Distribution.Fixed;
 import io.lepanto.dataflow.exchange.Exchange;
-import io.lepanto.operator.BatchSink;
 import io.lepanto.operator.Limit;
 import io.lepanto.operator.OperatorContext;
-import io.lepanto.operator.RowBuffer;
 import io.lepanto.operator.RowSource;
 import io.lepanto.operator.aggregate.AggregationSpecification;
 import io.lepanto.operator.aggregate.HashAggregation;
@@ -82,7 +78,7 @@ final class PlanExecutor implements AutoCloseable {
   long runPlan() {
     Plan plan = task.getRequest().plan();
     scanExecutor.checkRelations();
-    plan.initPlans().forEach(initPlan -> task.addParameter(evaluateInitPlan(initPlan)));
+    new InitPlanExecutor(task, node -> execute(node, Demand.ALL_ROWS)).evaluateInitPlans();
     DistributedRows rows = execute(plan.root(), new Demand(List.of(), null, true));
     if (task.getRequest().returnsRows()) {
       redistributor
@@ -96,29 +92,6 @@ final class PlanExecutor implements AutoCloseable {
   @Override
   public void close() {
     scanExecutor.close();
-  }
-
-  private @Nullable Object evaluateInitPlan(PlanNode initPlan) {
-    DistributedRows rows = execute(initPlan, Demand.ALL_ROWS);
-    RowSource firstRows = Limit.limitRows(rows.source(), 0, 2);
-    List<@Nullable Object> values = new ArrayList<>();
-    try (RowBuffer buffer =
-        redistributor.broadcast(
-            rows.withSource(firstRows), source -> redistributor.materialize(rows, source))) {
-      if (buffer.getRowCount() > 1) {
-        throw new DatabaseException(
-            SqlState.CARDINALITY_VIOLATION,
-            "more than one row returned by a subquery used as an expression");
-      }
-      buffer.replayInOrder(
-          new BatchSink(
-              batch -> {
-                if (batch.getRowCount() > 0) {
-                  values.add(batch.getColumn(0).getValue(0));
-                }
-              }));
-    }
-    return values.isEmpty() ? null : values.getFirst();
   }
 
   private DistributedRows execute(PlanNode node, Demand demand) {

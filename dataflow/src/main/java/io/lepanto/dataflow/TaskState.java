@@ -115,8 +115,9 @@ final class TaskState {
   }
 
   /** Appends the value of an init plan to the parameters. */
-  void addParameter(@Nullable Object value) {
-    List<@Nullable Object> parameters = new ArrayList<>(statementContext.parameters());
+  void setLastParameter(int index, @Nullable Object value) {
+    List<@Nullable Object> parameters =
+        new ArrayList<>(statementContext.parameters().subList(0, index));
     parameters.add(value);
     statementContext = statementContext.withParameters(parameters);
   }

@@ -5,8 +5,8 @@ import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.codec.RecordCodec;
 import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.WorkMeter;
+import io.lepanto.operator.function.DeferredError;
 import io.lepanto.operator.function.StatementContext;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,12 +44,6 @@ final class CompiledProgram {
     root = compilePipeline(program.root());
   }
 
-  static DatabaseException createCardinalityError() {
-    return new DatabaseException(
-        SqlState.CARDINALITY_VIOLATION,
-        "more than one row returned by a subquery used as an expression");
-  }
-
   int getEncodedLength() {
     return encodedLength;
   }
@@ -63,21 +57,32 @@ final class CompiledProgram {
     run.startStatement(readContext(request));
     List<List<@Nullable Object>> inputRows = readRows(request);
     for (int index = 0; index < initPipelines.size(); index++) {
-      CompiledPipeline pipeline = initPipelines.get(index);
-      List<List<@Nullable Object>> emptyRow = new ArrayList<>(1);
-      emptyRow.add(Rows.createRow(program.layout().size(), 0));
-      List<List<@Nullable Object>> rows = pipeline.run(emptyRow, run);
-      if (rows.size() > 1) {
-        throw createCardinalityError();
-      }
       // No expression reads this parameter earlier, so none has cached its previous value.
       run.getContext()
           .parameters()
           .set(
               program.parameterCount() + index,
-              rows.isEmpty() ? null : rows.getFirst().get(pipeline.outputIndexes()[0]));
+              evaluateInitPipeline(initPipelines.get(index), run));
     }
     writeResult(root.run(inputRows, run), response);
+  }
+
+  /** Returns the scalar of {@code pipeline}, or the error that is thrown if a row needs it. */
+  private @Nullable Object evaluateInitPipeline(CompiledPipeline pipeline, FragmentRun run) {
+    List<List<@Nullable Object>> emptyRow = new ArrayList<>(1);
+    emptyRow.add(Rows.createRow(program.layout().size(), 0));
+    try {
+      List<List<@Nullable Object>> rows = pipeline.run(emptyRow, run);
+      if (rows.size() > 1) {
+        return DeferredError.createCardinalityError();
+      }
+      return rows.isEmpty() ? null : rows.getFirst().get(pipeline.outputIndexes()[0]);
+    } catch (DatabaseException error) {
+      if (!DeferredError.isDeferrable(error)) {
+        throw error;
+      }
+      return error;
+    }
   }
 
   private CompiledPipeline compilePipeline(Program.Pipeline pipeline) {

@@ -2,6 +2,7 @@ package io.lepanto.keyed;
 
 import io.lepanto.common.table.ValueRange;
 import io.lepanto.operator.expression.RowEvaluator;
+import io.lepanto.operator.function.DeferredError;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.JoinType;
@@ -56,7 +57,7 @@ final class LookupStep implements CompiledStep {
         }
       }
       if (type == JoinType.SINGLE && matchCount > 1) {
-        throw CompiledProgram.createCardinalityError();
+        throw DeferredError.createCardinalityError();
       } else if (type == JoinType.MARK) {
         row.set(markIndex, matchCount > 0 ? 1L : 0L);
         output.add(row);

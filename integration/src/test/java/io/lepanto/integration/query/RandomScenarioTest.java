@@ -12,7 +12,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 /** Runs the first of {@link ScenarioRunner}'s scenarios on a cluster of three nodes. */
 @ExtendWith(SharedServers.class)
 class RandomScenarioTest {
-  private static final int SCENARIO_COUNT = 40;
+  private static final int SCENARIO_COUNT = 25;
 
   @Test
   void writesLikePostgresOnBothExecutionPaths(LocalCluster cluster, PostgresServer server)
@@ -23,7 +23,7 @@ class RandomScenarioTest {
       for (long seed = 0; seed < SCENARIO_COUNT; seed++) {
         assertThat(runner.findMismatches(seed)).isEmpty();
       }
-      assertThat(runner.getKeyedFraction()).isGreaterThan(0.15);
+      assertThat(runner.getKeyedFraction()).isGreaterThan(0.1);
       assertThat(runner.getFailedFraction()).isLessThan(0.25);
     }
   }

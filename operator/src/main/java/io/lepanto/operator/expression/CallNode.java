@@ -46,17 +46,26 @@ final class CallNode extends Node {
     }
     WorkMeter.addWork((long) count * operands.length);
     result.reset(count);
+    try {
+      applyKernel(frame.context(), mayHaveNulls, count);
+    } catch (DatabaseException error) {
+      frame.context().throwOrDeferError(error);
+      result.fill(null, count);
+    }
+    return result;
+  }
+
+  private void applyKernel(StatementContext context, boolean mayHaveNulls, int count) {
     if (!mayHaveNulls || nullHandling == Kernel.NullHandling.VISIBLE) {
-      kernel.apply(arguments, result, frame.context());
-      return result;
+      kernel.apply(arguments, result, context);
+      return;
     }
     for (ColumnVector argument : arguments) {
       addNulls(argument, result);
     }
-    if (nullHandling == Kernel.NullHandling.REMOVED || !applySpeculatively(frame.context())) {
-      applyToNonNullRows(frame.context(), count);
+    if (nullHandling == Kernel.NullHandling.REMOVED || !applySpeculatively(context)) {
+      applyToNonNullRows(context, count);
     }
-    return result;
   }
 
   private boolean applySpeculatively(StatementContext context) {

@@ -17,7 +17,10 @@ import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.KeyTypes;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Turns one {@link Expression} into a tree of {@link Node}s. */
@@ -28,6 +31,7 @@ final class ExpressionCompiler {
   private final List<Column> layout;
   private final BufferAllocator buffers = new BufferAllocator();
   private final BitSet usedColumns = new BitSet();
+  private final Map<Expression.Variable, LetNode.Binding> bindings = new HashMap<>();
 
   /** Counts the column references and volatile calls compiled so far. */
   private int rowDependencyCount;
@@ -91,8 +95,13 @@ final class ExpressionCompiler {
           new ScalarNode(representation, _ -> constant.value(), buffers);
       case Expression.Parameter parameter ->
           new ScalarNode(
-              representation, context -> context.parameters().get(parameter.index()), buffers);
+              representation, context -> context.getParameter(parameter.index()), buffers);
       case Expression.Call call -> compileCall(call);
+      case Expression.Let let -> compileLet(let);
+      case Expression.Variable variable -> {
+        rowDependencyCount++;
+        yield Objects.requireNonNull(bindings.get(variable)).createVariable(buffers);
+      }
       case Expression.Cast cast -> compileCast(cast);
       case Expression.Case conditional -> compileCase(conditional);
       case Expression.Coalesce coalesce ->
@@ -139,6 +148,15 @@ final class ExpressionCompiler {
     }
     throw new IllegalArgumentException(
         "the input lacks a column: column=%s, layout=%s".formatted(column, layout));
+  }
+
+  private Node compileLet(Expression.Let let) {
+    Node value = compile(let.value());
+    LetNode.Binding binding = new LetNode.Binding(let.value().type().getRepresentation(), buffers);
+    LetNode.Binding shadowed = bindings.put(let.variable(), binding);
+    Node body = compile(let.body());
+    bindings.compute(let.variable(), (_, _) -> shadowed);
+    return new LetNode(binding, value, body);
   }
 
   private Node compileCall(Expression.Call call) {

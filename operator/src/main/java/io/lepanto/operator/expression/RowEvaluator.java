@@ -33,7 +33,7 @@ public interface RowEvaluator {
     if (operation instanceof Expression.Constant constant) {
       return (_, _) -> constant.value();
     } else if (operation instanceof Expression.Parameter parameter) {
-      return (_, context) -> context.parameters().get(parameter.index());
+      return (_, context) -> context.getParameter(parameter.index());
     }
     ExpressionCompiler compiler = new ExpressionCompiler(layout);
     Node root = compiler.compile(expression);

@@ -28,6 +28,7 @@ import io.lepanto.sql.plan.Expression.Comparison;
 import io.lepanto.sql.plan.Expression.ComparisonOperator;
 import io.lepanto.sql.plan.Expression.Constant;
 import io.lepanto.sql.plan.Expression.IsNull;
+import io.lepanto.sql.plan.Expression.Not;
 import io.lepanto.sql.plan.Expression.When;
 import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.JoinType;
@@ -57,6 +58,10 @@ final class ConflictAnalyzer {
   private final boolean isSingleRow;
   private final List<Column> proposedRow;
   private final List<Ordering> sourceOrder = new ArrayList<>();
+
+  /** A proposed row that violates one of these conflicts with nothing, so the write reports it. */
+  private final List<Expression> rowConstraints;
+
   private PlanNode plan;
   private List<Column> oldRow = List.of();
 
@@ -78,6 +83,7 @@ final class ConflictAnalyzer {
     plan = writes.completeRow(source.input(), values, sortOutputs);
     List<Column> columns = plan.getOutputs();
     proposedRow = columns.subList(0, table.columns().size());
+    rowConstraints = writes.listRowConstraints(proposedRow);
     for (SortKey key : source.ordering()) {
       Column column = columns.get(proposedRow.size() + sourceOrder.size());
       sourceOrder.add(
@@ -178,7 +184,7 @@ final class ConflictAnalyzer {
    * Returns whether a counter over the proposed rows with an equal key is 1, or the key is NULL.
    */
   private Expression addCounterTest(String functionName, Arbiter arbiter, List<Ordering> order) {
-    return acceptNullKeys(
+    return acceptNonConflictingRows(
         arbiter, Expressions.createBigintEquality(addCounter(functionName, arbiter, order), 1));
   }
 
@@ -186,7 +192,8 @@ final class ConflictAnalyzer {
   private Expression addLastRowTest(Arbiter arbiter) {
     Expression number = new ColumnReference(addCounter("row_number", arbiter, sourceOrder));
     Expression count = new ColumnReference(addCounter("count", arbiter, List.of()));
-    return acceptNullKeys(arbiter, new Comparison(ComparisonOperator.EQUAL, number, count));
+    return acceptNonConflictingRows(
+        arbiter, new Comparison(ComparisonOperator.EQUAL, number, count));
   }
 
   private Column addCounter(String functionName, Arbiter arbiter, List<Ordering> order) {
@@ -196,45 +203,54 @@ final class ConflictAnalyzer {
     return plan.getOutputs().getLast();
   }
 
-  private Expression acceptNullKeys(Arbiter arbiter, Expression test) {
+  /** Makes {@code test} also true for a row that has a NULL key or violates a constraint. */
+  private Expression acceptNonConflictingRows(Arbiter arbiter, Expression test) {
     List<Expression> alternatives = new ArrayList<>();
     Expressions.selectReferences(proposedRow, arbiter.columns())
         .forEach(value -> alternatives.add(new IsNull(value)));
     alternatives.add(test);
+    rowConstraints.forEach(constraint -> alternatives.add(new Not(constraint)));
     return Expressions.combineOperands(false, alternatives);
   }
 
-  /** Returns a condition that is true if {@code isOnlyWrite} is, and otherwise fails. */
-  private Expression rejectSecondWrite(Expression isOnlyWrite) {
-    Expression failure =
-        functions.createFailure(
+  /** Returns the failure for a proposed row whose key an earlier one has written. */
+  private Expression createSecondWriteFailure(Arbiter arbiter, List<Expression> updatedRow) {
+    boolean keepsKey =
+        arbiter.columns().stream()
+            .allMatch(
+                index ->
+                    Expressions.createReferences(List.of(oldRow.get(index), proposedRow.get(index)))
+                        .contains(updatedRow.get(index)));
+    return keepsKey
+        ? functions.createFailure(
             SqlState.CARDINALITY_VIOLATION,
-            "ON CONFLICT DO UPDATE command cannot affect row a second time");
-    return Expressions.createChoice(isOnlyWrite, Constant.TRUE, failure);
+            "ON CONFLICT DO UPDATE command cannot affect row a second time")
+        : functions.createFailure(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "ON CONFLICT DO UPDATE that changes the conflict key is not supported for proposed rows with equal keys");
   }
 
   private void joinExistingRows(
       JoinType type, PlanNode.Scan scan, Arbiter arbiter, List<Integer> scanKey) {
-    List<Expression> equalities = new ArrayList<>();
+    List<Expression> conditions = new ArrayList<>(rowConstraints);
     for (int index = 0; index < scanKey.size(); index++) {
-      equalities.add(
+      Expression proposed = new ColumnReference(proposedRow.get(arbiter.columns().get(index)));
+      conditions.remove(new Not(new IsNull(proposed))); // The equality implies it.
+      conditions.add(
           new Comparison(
               ComparisonOperator.EQUAL,
-              new ColumnReference(proposedRow.get(arbiter.columns().get(index))),
+              proposed,
               new ColumnReference(scan.columns().get(scanKey.get(index)))));
     }
-    plan = RowSource.createJoin(type, plan, scan, Expressions.combineOperands(true, equalities));
+    plan = RowSource.createJoin(type, plan, scan, Expressions.combineOperands(true, conditions));
   }
 
   private PlanNode.Write planDoUpdate(
       DataStatement.OnConflict clause, Arbiter arbiter, String targetName) {
-    if (!isSingleRow && clause.where() == null) {
-      Expression isFirst = addCounterTest("row_number", arbiter, List.of());
-      plan = new PlanNode.Filter(plan, rejectSecondWrite(isFirst));
-    }
+
     PlanNode.Scan scan = context.createScan(table);
     oldRow = scan.columns();
-    joinExistingRows(JoinType.LEFT, scan, arbiter, arbiter.columns());
+
     Scope updateScope =
         scope.withVariables(
             RangeVariable.concatenate(
@@ -242,6 +258,12 @@ final class ConflictAnalyzer {
                 List.of(writes.createTarget("excluded", proposedRow))));
     List<Expression> updatedRow =
         writes.analyzeAssignments(updateScope, clause.assignments(), oldRow);
+    Expression failure = createSecondWriteFailure(arbiter, updatedRow);
+    if (!isSingleRow && clause.where() == null) {
+      Expression isFirst = addCounterTest("row_number", arbiter, List.of());
+      plan = new PlanNode.Filter(plan, Expressions.createChoice(isFirst, Constant.TRUE, failure));
+    }
+    joinExistingRows(JoinType.LEFT, scan, arbiter, arbiter.columns());
     Expression isNew = new IsNull(new ColumnReference(oldRow.get(arbiter.columns().getFirst())));
     if (clause.where() != null) {
       Expression condition =
@@ -250,7 +272,9 @@ final class ConflictAnalyzer {
       Expression isWritten = Expressions.createChoice(isNew, Constant.TRUE, condition);
       if (!isSingleRow) {
         isWritten =
-            Expressions.createOptional(isWritten, rejectSecondWrite(addLastRowTest(arbiter)));
+            Expressions.createOptional(
+                isWritten,
+                Expressions.createChoice(addLastRowTest(arbiter), Constant.TRUE, failure));
       }
       plan = new PlanNode.Filter(plan, isWritten);
     }

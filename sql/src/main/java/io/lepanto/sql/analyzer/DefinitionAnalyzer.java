@@ -94,6 +94,9 @@ final class DefinitionAnalyzer {
   /** Returns the relation that already has the name of a new one, or null. */
   private @Nullable Relation findExistingRelation(RelationName name) {
     String schema = name.schema();
+    if ("pg_temp".equals(schema)) {
+      throw AnalysisErrors.createUnsupported("a temporary table or view", name.position());
+    }
     if (schema != null && !schema.equals(Catalog.USER_SCHEMA)) {
       throw schema.equals(Catalog.SYSTEM_SCHEMA) || schema.equals("information_schema")
           ? createError(
@@ -315,6 +318,10 @@ final class DefinitionAnalyzer {
           SqlState.UNDEFINED_TABLE,
           "relation \"" + alter.name() + "\" does not exist");
       return "ALTER TABLE";
+    }
+    if (relation instanceof ViewDescriptor
+        && alter.alterations().stream().allMatch(AlterDefault.class::isInstance)) {
+      throw DatabaseException.createUnsupported("a default for a column of a view");
     }
     checkKind(relation, false);
     TableDescriptor before = (TableDescriptor) relation;

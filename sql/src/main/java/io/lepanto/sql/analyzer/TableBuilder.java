@@ -160,9 +160,6 @@ final class TableBuilder {
         check -> listCheckColumns(Parser.parseExpression(check.conditionSql())).contains(index));
     uniqueKeys.values().removeIf(key -> key.contains(index));
     hideColumn(index);
-    if (columns.stream().allMatch(ColumnDescriptor::isHidden)) {
-      throw DatabaseException.createUnsupported("a table without columns");
-    }
   }
 
   private void hideColumn(int index) {
@@ -256,6 +253,7 @@ final class TableBuilder {
   private void addUniqueKey(KeyConstraint key) {
     List<Integer> keyColumns = resolveKeyColumns(key.columns(), "key", key.position());
     if (key.name() != null
+        || original != null
         || !(keyColumns.equals(primaryKey) || uniqueKeys.containsValue(keyColumns))) {
       uniqueKeys.put(chooseConstraintName(key.name(), keyColumns, "key"), keyColumns);
     }
@@ -341,6 +339,9 @@ final class TableBuilder {
   }
 
   TableDescriptor buildTable(LongSupplier idGenerator) {
+    if (original != null && columns.stream().allMatch(ColumnDescriptor::isHidden)) {
+      throw DatabaseException.createUnsupported("a table without columns");
+    }
     if (!primaryKey.isEmpty() && !primaryKey.containsAll(distributionKey)) {
       throw createError(
               SqlState.INVALID_TABLE_DEFINITION,

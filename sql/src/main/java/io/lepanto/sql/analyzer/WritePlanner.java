@@ -30,7 +30,11 @@ import io.lepanto.sql.parser.Parser;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.Expression.Comparison;
+import io.lepanto.sql.plan.Expression.ComparisonOperator;
 import io.lepanto.sql.plan.Expression.Constant;
+import io.lepanto.sql.plan.Expression.IsNull;
+import io.lepanto.sql.plan.Expression.Not;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.security.Privilege;
 import java.util.ArrayList;
@@ -228,17 +232,7 @@ final class WritePlanner {
       List<Column> oldRow,
       List<Column> newRow,
       PlanNode.@Nullable SourceLine sourceLine) {
-    List<PlanNode.Check> checks =
-        newRow.isEmpty()
-            ? List.of()
-            : table.checks().stream()
-                .sorted(Comparator.comparing(CheckConstraint::name))
-                .map(
-                    check ->
-                        new PlanNode.Check(
-                            check.name(),
-                            analyzeCheck(Parser.parseExpression(check.conditionSql()), newRow)))
-                .toList();
+    List<PlanNode.Check> checks = newRow.isEmpty() ? List.of() : analyzeChecks(newRow);
     return new PlanNode.Write(
         input,
         table,
@@ -246,6 +240,35 @@ final class WritePlanner {
         List.copyOf(newRow),
         checks,
         sourceLine);
+  }
+
+  private List<PlanNode.Check> analyzeChecks(List<Column> row) {
+    return table.checks().stream()
+        .sorted(Comparator.comparing(CheckConstraint::name))
+        .map(
+            check ->
+                new PlanNode.Check(
+                    check.name(), analyzeCheck(Parser.parseExpression(check.conditionSql()), row)))
+        .toList();
+  }
+
+  /**
+   * Returns conditions that are all true if {@code row} satisfies NOT NULL and CHECK. None is NULL.
+   */
+  List<Expression> listRowConstraints(List<Column> row) {
+    List<Expression> conditions = new ArrayList<>();
+    for (int index = 0; index < row.size(); index++) {
+      if (!table.columns().get(index).isNullable()) {
+        conditions.add(new Not(new IsNull(new ColumnReference(row.get(index)))));
+      }
+    }
+    analyzeChecks(row)
+        .forEach(
+            check ->
+                conditions.add(
+                    new Comparison(
+                        ComparisonOperator.DISTINCT, check.condition(), Constant.FALSE)));
+    return conditions;
   }
 
   /** Stacks on {@code write} a write to each unique index whose columns may change. */

@@ -53,6 +53,10 @@ public final class ExpressionPrinter {
       case Call call -> formatCall(call.function().name(), operands);
       case Cast cast -> operands.getFirst() + "::" + cast.type();
       case Case _ -> formatCase(operands);
+      case Expression.Let let ->
+          "LET %s := %s IN (%s)"
+              .formatted(formatExpression(let.variable()), operands.getFirst(), operands.getLast());
+      case Expression.Variable variable -> "@" + variable.index();
       case Coalesce _ -> formatCall("coalesce", operands);
       case Comparison comparison ->
           String.join(" " + getSymbol(comparison.operator()) + " ", operands);

@@ -5,7 +5,6 @@ import io.lepanto.common.type.TypeKind;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.Call;
-import io.lepanto.sql.plan.Expression.Cast;
 import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression.Comparison;
 import io.lepanto.sql.plan.Expression.ComparisonOperator;
@@ -15,6 +14,7 @@ import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.Filter;
 import io.lepanto.sql.plan.PlanNode.Join;
 import io.lepanto.sql.plan.PlanNode.Project;
+import io.lepanto.sql.plan.PlanNode.TableFunction;
 import io.lepanto.sql.plan.PlanNode.With;
 import io.lepanto.sql.plan.PlanTrees;
 import io.lepanto.sql.plan.RowErrors;
@@ -35,7 +35,10 @@ record Correlation(PlanningContext context, List<Column> outerColumns) {
         && !Plans.usesAny(with.definition(), outerColumns)) {
       return isVolatile(with.body());
     }
-    return Plans.isVolatile(plan) || plan.getInputs().stream().anyMatch(this::isVolatile);
+    // PostgreSQL keeps the rows of a table function whose arguments use no outer column.
+    return (!(plan instanceof TableFunction)
+            && PlanTrees.getExpressions(plan).stream().anyMatch(Expressions::isVolatile))
+        || plan.getInputs().stream().anyMatch(this::isVolatile);
   }
 
   /** Returns whether {@code condition} holds for a node at or above a use of an outer column. */
@@ -64,8 +67,14 @@ record Correlation(PlanningContext context, List<Column> outerColumns) {
             reference ->
                 expressions.stream()
                     .anyMatch(expression -> usesOutsideComparison(expression, reference)))
-        .<Expression>map(reference -> new Cast(reference, DataType.TEXT, true))
+        .map(this::formatValue)
         .toList();
+  }
+
+  /** Unlike a cast to text, concat keeps the padding of a char. */
+  private Expression formatValue(Expression value) {
+    return new Call(
+        context.getFunction("concat", List.of(value.type())), List.of(value), DataType.TEXT);
   }
 
   private static boolean usesOutsideComparison(Expression expression, ColumnReference reference) {

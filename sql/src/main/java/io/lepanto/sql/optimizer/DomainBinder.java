@@ -1,6 +1,7 @@
 package io.lepanto.sql.optimizer;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.plan.AggregateCall;
 import io.lepanto.sql.plan.Column;
@@ -28,6 +29,7 @@ import io.lepanto.sql.plan.PlanNode.Project;
 import io.lepanto.sql.plan.PlanNode.Sort;
 import io.lepanto.sql.plan.PlanNode.Unary;
 import io.lepanto.sql.plan.PlanNode.UnionAll;
+import io.lepanto.sql.plan.PlanNode.Values;
 import io.lepanto.sql.plan.PlanNode.Window;
 import io.lepanto.sql.plan.PlanNode.With;
 import io.lepanto.sql.plan.PlanTrees;
@@ -114,6 +116,10 @@ final class DomainBinder {
       case Join join -> bindJoin(join);
       case UnionAll union -> bindUnion(union);
       case With with -> bindWith(with);
+      case Values values ->
+          bindPlan(
+              new Expand(
+                  new Values(List.of(), List.of(List.of())), values.columns(), values.rows()));
       case CteScan scan -> {
         List<Column> keys = context.copyColumns(outerColumns);
         yield new Bound(new CteScan(scan.cteId(), Plans.concatenate(scan.columns(), keys)), keys);
@@ -247,7 +253,13 @@ final class DomainBinder {
     Constant zero = new Constant(DataType.BIGINT, 0L);
     Expression rank = new ColumnReference(numbered.getOutputs().getLast());
     if (limit.offset() != null) {
-      Expression offset = new Coalesce(List.of(limit.offset(), zero), DataType.BIGINT);
+      Expression offset =
+          new Coalesce(
+              List.of(
+                  rejectNegative(
+                      limit.offset(), SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, "OFFSET"),
+                  zero),
+              DataType.BIGINT);
       rank =
           new Call(
               context.getFunction("-", List.of(DataType.BIGINT, DataType.BIGINT)),
@@ -258,7 +270,10 @@ final class DomainBinder {
         new ArrayList<>(List.of(new Comparison(ComparisonOperator.GREATER, rank, zero)));
     if (limit.count() != null) {
       Expression isWithinLimit =
-          new Comparison(ComparisonOperator.LESS_OR_EQUAL, rank, limit.count());
+          new Comparison(
+              ComparisonOperator.LESS_OR_EQUAL,
+              rank,
+              rejectNegative(limit.count(), SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, "LIMIT"));
       conjuncts.add(
           PlanProperties.isNeverNull(limit.count(), _ -> false)
               ? isWithinLimit
@@ -266,6 +281,21 @@ final class DomainBinder {
     }
     return new Bound(
         Plans.addFilter(numbered, bindExpressions(conjuncts, input.keys())), input.keys());
+  }
+
+  private Expression rejectNegative(Expression rowCount, SqlState sqlState, String clause) {
+    if (rowCount instanceof Constant(_, Long value) && value >= 0) {
+      return rowCount;
+    }
+    Expression failure =
+        Expressions.createFailure(
+            context.getFunction("raise_error", List.of(DataType.TEXT, DataType.TEXT)),
+            sqlState,
+            clause + " must not be negative");
+    Expression isNegative =
+        new Comparison(ComparisonOperator.LESS, rowCount, new Constant(DataType.BIGINT, 0L));
+    return Expressions.createOptional(
+        Expressions.createChoice(isNegative, failure, Constant.TRUE), rowCount);
   }
 
   private Bound bindJoin(Join join) {

@@ -26,9 +26,11 @@ import io.lepanto.sql.plan.PlanNode.Values;
 import io.lepanto.sql.plan.PlanNode.Window;
 import io.lepanto.sql.plan.PlanNode.With;
 import io.lepanto.sql.plan.PlanTrees;
+import io.lepanto.sql.plan.RowErrors;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,25 +68,8 @@ final class PredicatePushdown {
       return new Values(node.getOutputs(), List.of());
     }
     return switch (node) {
-      case Scan scan -> {
-        List<Expression> all =
-            Plans.selectMatching(
-                Plans.concatenate(Expressions.splitConjuncts(scan.filter()), conjuncts),
-                conjunct -> !isImpliedByTable(conjunct, scan));
-        yield new Scan(
-            scan.table(),
-            scan.tableColumns(),
-            scan.columns(),
-            Expressions.combineConjuncts(orderByCost(all)));
-      }
-      case Filter filter -> {
-        List<Expression> own = Expressions.splitConjuncts(filter.condition());
-        List<Expression> movable =
-            Plans.selectMatching(own, conjunct -> !Expressions.isVolatile(conjunct));
-        yield Plans.addFilter(
-            pushConjuncts(filter.input(), Plans.concatenate(movable, conjuncts)),
-            Plans.selectMatching(own, Expressions::isVolatile));
-      }
+      case Scan scan -> pushIntoScan(scan, conjuncts);
+      case Filter filter -> pushThroughFilter(filter, conjuncts);
       case Project project -> pushThroughProject(project, conjuncts);
       case Expand expand -> pushThroughExpand(expand, conjuncts);
       case Sort sort -> pushOnColumns(sort, conjuncts, sort.getOutputs());
@@ -92,27 +77,12 @@ final class PredicatePushdown {
       case Aggregate aggregate when !aggregate.groupColumns().isEmpty() ->
           pushOnColumns(aggregate, conjuncts, aggregate.groupColumns());
       case With with -> pushIntoWith(with, conjuncts);
-      case CteScan scan when context.isJoinedOuterScan(scan) -> {
-        outerInputFilters.merge(
-            scan.cteId(),
-            new Filter(scan, Expressions.combineOperands(true, conjuncts)),
-            (first, second) ->
-                new Filter(scan, new And(List.of(first.condition(), second.condition()))));
-        yield scan;
-      }
-      case UnionAll union ->
-          PlanTrees.mapInputs(
-              union,
-              input ->
-                  pushConjuncts(
-                      input,
-                      Plans.substituteAll(
-                          conjuncts, Plans.createRenaming(union.columns(), input.getOutputs()))));
+      case CteScan scan when context.isJoinedOuterScan(scan) -> recordOuterFilter(scan, conjuncts);
+      case UnionAll union -> pushIntoUnion(union, conjuncts);
       case Join join -> pushIntoJoin(narrowJoinType(join, conjuncts), conjuncts);
       default ->
           Plans.addFilter(
-              PlanTrees.mapInputs(node, this::pushPredicates),
-              conjuncts.stream().distinct().toList());
+              PlanTrees.mapInputs(node, this::pushPredicates), new LinkedHashSet<>(conjuncts));
     };
   }
 
@@ -131,18 +101,61 @@ final class PredicatePushdown {
     return new With(with.cteId(), pushConjuncts(with.definition(), forDefinition), body);
   }
 
+  private static PlanNode pushIntoScan(Scan scan, List<Expression> conjuncts) {
+    List<Expression> all =
+        Plans.selectMatching(
+            Plans.concatenate(Expressions.splitConjuncts(scan.filter()), conjuncts),
+            conjunct -> !isImpliedByTable(conjunct, scan));
+    return new Scan(
+        scan.table(),
+        scan.tableColumns(),
+        scan.columns(),
+        Expressions.combineConjuncts(orderByCost(all)));
+  }
+
+  private PlanNode pushThroughFilter(Filter filter, List<Expression> conjuncts) {
+    List<Expression> own = Expressions.splitConjuncts(filter.condition());
+    List<Expression> movable =
+        Plans.selectMatching(own, conjunct -> !Expressions.isVolatile(conjunct));
+    return Plans.addFilter(
+        pushConjuncts(filter.input(), Plans.concatenate(movable, conjuncts)),
+        Plans.selectMatching(own, Expressions::isVolatile));
+  }
+
+  private PlanNode pushIntoUnion(UnionAll union, List<Expression> conjuncts) {
+    return PlanTrees.mapInputs(
+        union,
+        input ->
+            pushConjuncts(
+                input,
+                Plans.substituteAll(
+                    conjuncts, Plans.createRenaming(union.columns(), input.getOutputs()))));
+  }
+
+  private PlanNode recordOuterFilter(CteScan scan, List<Expression> conjuncts) {
+    outerInputFilters.merge(
+        scan.cteId(),
+        new Filter(scan, Expressions.combineOperands(true, conjuncts)),
+        (first, second) ->
+            new Filter(scan, new And(List.of(first.condition(), second.condition()))));
+    return scan;
+  }
+
   private static boolean isImpliedByTable(Expression conjunct, Scan scan) {
     return conjunct instanceof Not(IsNull(ColumnReference(Column column)))
         && scan.tableColumns().contains(column)
         && !scan.table().columns().get(scan.tableColumns().indexOf(column)).isNullable();
   }
 
-  /** Puts first the equalities and then the other restrictions, which are cheap and cannot fail. */
+  /**
+   * Puts first the conjuncts without columns, then the equalities, and then the other restrictions,
+   * which are cheap and cannot fail.
+   */
   private static List<Expression> orderByCost(List<Expression> conjuncts) {
     ToIntFunction<Expression> getRank =
         conjunct -> {
           if (PredicateInference.findRestrictedColumn(conjunct) == null) {
-            return 2;
+            return Expressions.isInvariant(conjunct) ? -1 : 2;
           }
           return conjunct instanceof Comparison comparison
                   && comparison.operator() == ComparisonOperator.EQUAL
@@ -213,8 +226,11 @@ final class PredicatePushdown {
     return new Join(narrowed, join.left(), join.right(), join.keys(), join.condition(), null);
   }
 
-  private PlanNode pushIntoJoin(Join join, List<Expression> conjuncts) {
+  private PlanNode pushIntoJoin(Join join, List<Expression> pending) {
     JoinType type = join.type();
+    List<Expression> guarded = listGuardedConjuncts(type, pending);
+    List<Expression> conjuncts =
+        Plans.selectMatching(pending, conjunct -> !guarded.contains(conjunct));
     boolean isInner = type == JoinType.INNER;
     List<Expression> above = isInner ? List.of() : conjuncts;
     List<Expression> condition =
@@ -260,7 +276,15 @@ final class PredicatePushdown {
                 !(dropsRight && Expressions.usesOnly(conjunct, leftColumns))
                     && !(type == JoinType.RIGHT && Expressions.usesOnly(conjunct, rightColumns)));
     return Plans.addFilter(
-        Plans.rebuildJoin(join, left, right, remainingCondition), remainingAbove);
+        Plans.rebuildJoin(join, left, right, remainingCondition),
+        Plans.concatenate(remainingAbove, guarded));
+  }
+
+  /** Returns the conjuncts that might fail for the rows that a semi-join or anti-join removes. */
+  private static List<Expression> listGuardedConjuncts(JoinType type, List<Expression> conjuncts) {
+    return type == JoinType.SEMI || type == JoinType.ANTI
+        ? Plans.selectMatching(conjuncts, RowErrors::canFail)
+        : List.of();
   }
 
   /** Skips the restrictions that already hold, so that a second descent is the exception. */

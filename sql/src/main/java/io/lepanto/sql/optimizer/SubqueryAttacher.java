@@ -98,8 +98,24 @@ final class SubqueryAttacher {
         yield new ColumnReference(mark);
       }
       case AnySubquery any -> isTwoValued(any) ? markMatches(any) : markThreeValued(any);
+      case Expression.Let let when Expressions.hasSubquery(let.body()) -> {
+        Expression value = computeOnce(guard.protectValue(replaceSubqueries(let.value())));
+        yield replaceSubqueries(substituteVariable(let.body(), let.variable(), value));
+      }
       default -> replaceInOperands(expression, this::replaceSubqueries);
     };
+  }
+
+  private static Expression substituteVariable(
+      Expression expression, Expression variable, Expression value) {
+    if (expression instanceof Expression.Let let && let.variable().equals(variable)) {
+      return new Expression.Let(
+          let.variable(), substituteVariable(let.value(), variable, value), let.body());
+    }
+    return expression.equals(variable)
+        ? value
+        : ExpressionTrees.mapOperands(
+            expression, operand -> substituteVariable(operand, variable, value));
   }
 
   /** Applies {@code replacer} to each operand, under the guard of the rows that reach it. */
@@ -141,6 +157,9 @@ final class SubqueryAttacher {
   private Expression computeOnce(Expression value) {
     if (value instanceof Constant || value instanceof ColumnReference) {
       return value;
+    }
+    if (Expressions.isVolatile(value)) {
+      context.countSubqueryJoin(); // It deepens the plan as much as one.
     }
     Column column = context.createColumn("operand", value.type());
     plan = Plans.appendColumns(plan, Map.of(column, value));

@@ -42,8 +42,10 @@ final class SubqueryRemoval {
 
   /** Returns an equivalent plan with the same outputs. */
   PlanNode removeSubqueries(PlanNode plan) {
+    PlanNode normalized =
+        Plans.rewriteBottomUp(plan, node -> RowOrders.rewriteNode(filterBeforeLateralJoin(node)));
     return Plans.rewriteBottomUp(
-        Plans.rewriteBottomUp(plan, node -> RowOrders.rewriteNode(filterBeforeLateralJoin(node))),
+        Plans.rewriteBottomUp(normalized, node -> ProjectionPullUp.rewriteNode(context, node)),
         node ->
             Plans.selectColumns(
                 rewriteNode(PlanTrees.mapExpressions(node, this::extractInitPlans)),
@@ -190,6 +192,10 @@ final class SubqueryRemoval {
     PlanNode subquery = ExpressionTrees.getSubquery(expression);
     if (subquery == null) {
       return expression;
+    }
+    if (Expressions.isVolatile(expression)) {
+      throw DatabaseException.createUnsupported(
+          "comparing a volatile value with a subquery in the condition of an outer join");
     }
     List<Column> used =
         Plans.concatenate(

@@ -50,6 +50,19 @@ public sealed interface Expression {
   /** The first operand that is not NULL. */
   record Coalesce(List<Expression> operands, DataType type) implements Expression {}
 
+  /**
+   * Evaluates the volatile {@code value} once, for all uses of {@code variable} in {@code body}.
+   */
+  record Let(Variable variable, Expression value, Expression body) implements Expression {
+    @Override
+    public DataType type() {
+      return body.type();
+    }
+  }
+
+  /** The value of the innermost enclosing {@link Let} that has an equal variable. */
+  record Variable(int index, DataType type) implements Expression {}
+
   /** The operators of a {@link Comparison}. The last two never yield NULL. */
   enum ComparisonOperator {
     EQUAL,

@@ -49,7 +49,12 @@ public final class ExpressionTrees {
   public static Expression mapOperands(Expression expression, UnaryOperator<Expression> mapper) {
     WorkMeter.addWork(VISIT_WORK_UNITS);
     return switch (expression) {
-      case ColumnReference _, Constant _, Parameter _, ScalarSubquery _, ExistsSubquery _ ->
+      case ColumnReference _,
+          Constant _,
+          Parameter _,
+          Expression.Variable _,
+          ScalarSubquery _,
+          ExistsSubquery _ ->
           expression;
       case Call call -> new Call(call.function(), mapList(call.arguments(), mapper), call.type());
       case Cast cast -> new Cast(mapper.apply(cast.operand()), cast.type(), cast.isExplicit());
@@ -61,6 +66,8 @@ public final class ExpressionTrees {
                       new When(mapper.apply(branch.condition()), mapper.apply(branch.result()))),
               mapper.apply(choice.otherwise()),
               choice.type());
+      case Expression.Let let ->
+          new Expression.Let(let.variable(), mapper.apply(let.value()), mapper.apply(let.body()));
       case Coalesce coalesce -> new Coalesce(mapList(coalesce.operands(), mapper), coalesce.type());
       case Comparison comparison ->
           new Comparison(

@@ -1,6 +1,9 @@
 package io.lepanto.sql.plan;
 
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
+import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.function.FunctionSignature.Volatility;
 import io.lepanto.sql.plan.Expression.And;
 import io.lepanto.sql.plan.Expression.Call;
@@ -16,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds and inspects expressions. The methods do not look into the plans of subqueries. */
@@ -55,6 +59,16 @@ public final class Expressions {
   /** Returns {@code CASE WHEN condition THEN value END}. */
   public static Expression createOptional(Expression condition, Expression value) {
     return createChoice(condition, value, new Constant(value.type(), null));
+  }
+
+  /** Returns a call of {@code raiseError}, the boolean function that fails with the given error. */
+  public static Expression createFailure(
+      FunctionSignature raiseError, SqlState sqlState, String message) {
+    List<Expression> arguments =
+        Stream.of(sqlState.getCode(), message)
+            .<Expression>map(text -> new Constant(DataType.TEXT, ByteString.encodeUtf8(text)))
+            .toList();
+    return new Call(raiseError, arguments, DataType.BOOLEAN);
   }
 
   public static Expression createBigintEquality(Column column, long value) {
@@ -101,6 +115,7 @@ public final class Expressions {
   /** Returns whether two evaluations on the same row can differ. */
   public static boolean isVolatile(Expression expression) {
     return (expression instanceof Call call && call.function().volatility() == Volatility.VOLATILE)
+        || expression instanceof Expression.Variable
         || ExpressionTrees.getOperands(expression).stream().anyMatch(Expressions::isVolatile);
   }
 

@@ -1,6 +1,5 @@
 package io.lepanto.sql.plan;
 
-import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.PlanNode.Filter;
 import io.lepanto.sql.plan.PlanNode.Join;
 import io.lepanto.sql.plan.PlanNode.Limit;
@@ -8,7 +7,6 @@ import io.lepanto.sql.plan.PlanNode.Project;
 import io.lepanto.sql.plan.PlanNode.Sort;
 import io.lepanto.sql.plan.PlanNode.Unary;
 import io.lepanto.sql.plan.PlanNode.With;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -33,25 +31,15 @@ public record OrderedPlan(PlanNode plan, List<SortKey> keys) {
     }
     PlanNode plan =
         switch (node) {
-          case Project project -> input.extendProject(project);
+          case Project project ->
+              new Project(input.plan, project.columns(), project.expressions())
+                  .passThroughColumns(input.keys.stream().map(SortKey::column).toList());
           case With with -> new With(with.cteId(), with.definition(), input.plan);
           case Join join ->
               new Join(join.type(), input.plan, join.right(), join.keys(), join.condition(), null);
           default -> PlanTrees.replaceInput((Unary) node, input.plan);
         };
     return new OrderedPlan(plan, input.keys);
-  }
-
-  private PlanNode extendProject(Project project) {
-    List<Column> columns = new ArrayList<>(project.columns());
-    List<Expression> expressions = new ArrayList<>(project.expressions());
-    for (SortKey key : keys) {
-      if (!columns.contains(key.column())) {
-        columns.add(key.column());
-        expressions.add(new ColumnReference(key.column()));
-      }
-    }
-    return new Project(plan, List.copyOf(columns), List.copyOf(expressions));
   }
 
   /** Sorts {@code derived}, which was built on {@link #plan} and still has the keys. */

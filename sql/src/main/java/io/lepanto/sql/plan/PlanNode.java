@@ -101,6 +101,17 @@ public sealed interface PlanNode {
    */
   record Project(PlanNode input, List<Column> columns, List<Expression> expressions)
       implements Unary {
+    /** Returns this projection with those of {@code inputColumns} appended that it lacks. */
+    public Project passThroughColumns(List<Column> inputColumns) {
+      List<Column> missing =
+          inputColumns.stream().distinct().filter(column -> !columns.contains(column)).toList();
+      return new Project(
+          input,
+          Stream.concat(columns.stream(), missing.stream()).toList(),
+          Stream.concat(expressions.stream(), Expressions.createReferences(missing).stream())
+              .toList());
+    }
+
     @Override
     public List<Column> getOutputs() {
       return columns;

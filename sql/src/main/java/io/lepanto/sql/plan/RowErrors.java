@@ -4,6 +4,7 @@ import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeKind;
 import io.lepanto.sql.plan.Expression.Call;
 import io.lepanto.sql.plan.Expression.Cast;
+import io.lepanto.sql.plan.Expression.Constant;
 import io.lepanto.sql.plan.PlanNode.Join;
 import java.util.List;
 import java.util.Set;
@@ -32,11 +33,24 @@ public final class RowErrors {
           "right",
           "starts_with",
           "cardinality",
+          "concat",
+          "md5",
+          "replace",
+          "strpos",
+          "floor",
+          "ceil",
           "array_constructor",
           "array_subscript",
           "random",
           "gen_random_uuid",
           "clock_timestamp");
+
+  /** No value of the first argument makes these fail, unlike an invalid pattern or length. */
+  private static final Set<String> TOTAL_IN_FIRST_ARGUMENT =
+      Set.of("~~", "!~~", "~~*", "!~~*", "~", "!~", "~*", "!~*", "substr", "substring", "round");
+
+  /** No value of the last argument makes these fail, unlike an invalid field name. */
+  private static final Set<String> TOTAL_IN_LAST_ARGUMENT = Set.of("extract", "date_part");
 
   private static final Set<String> TOTAL_NUMERIC_OPERATORS = Set.of("+", "-", "*");
 
@@ -50,11 +64,8 @@ public final class RowErrors {
   public static boolean canFail(Expression expression) {
     boolean isTotal =
         switch (expression) {
-          case Call call ->
-              TOTAL_FUNCTIONS.contains(call.function().name())
-                  || (call.type().equals(DataType.NUMERIC)
-                      && TOTAL_NUMERIC_OPERATORS.contains(call.function().name()));
-          case Cast cast -> isWidening(cast.operand().type(), cast.type());
+          case Call call -> isTotal(call);
+          case Cast cast -> isTotal(cast.operand().type(), cast.type());
           default -> true;
         };
     return ExpressionTrees.getSubquery(expression) != null
@@ -68,9 +79,27 @@ public final class RowErrors {
         || PlanTrees.getExpressions(node).stream().anyMatch(RowErrors::canFail);
   }
 
-  private static boolean isWidening(DataType source, DataType target) {
+  private static boolean isTotal(Call call) {
+    String name = call.function().name();
+    List<Expression> arguments = call.arguments();
+    if (TOTAL_IN_FIRST_ARGUMENT.contains(name)) {
+      return arguments.stream().skip(1).allMatch(Expressions::isInvariant);
+    } else if (TOTAL_IN_LAST_ARGUMENT.contains(name)) {
+      return Expressions.isInvariant(arguments.getFirst());
+    } else if (name.equals("/") || name.equals("%")) {
+      return WIDENING_ORDER.contains(call.type().kind())
+          && arguments.getLast() instanceof Constant(_, Number divisor)
+          && divisor.longValue() > 0;
+    }
+    return TOTAL_FUNCTIONS.contains(name)
+        || (call.type().equals(DataType.NUMERIC) && TOTAL_NUMERIC_OPERATORS.contains(name));
+  }
+
+  private static boolean isTotal(DataType source, DataType target) {
     int sourceIndex = WIDENING_ORDER.indexOf(source.kind());
     return target.equals(DataType.TEXT)
+        || (target.kind() == TypeKind.DATE
+            && List.of(TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ).contains(source.kind()))
         || (sourceIndex >= 0
             && sourceIndex <= WIDENING_ORDER.indexOf(target.kind())
             && target.precision() == DataType.UNSPECIFIED);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lepanto.sql.ErrorAssertions;
 import io.lepanto.sql.explain.PlanPrinter;
 import io.lepanto.sql.plan.Plan;
+import io.lepanto.sql.plan.PlanNode;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -159,6 +160,28 @@ class OptimizerTest {
             "Scan orders (id)",
             "Aggregate count := count() GROUP BY correlation_key",
             "Scan lines (id)");
+  }
+
+  @Test
+  void materializesTheOuterRowsOnlyIfTheSubqueryCanFail() {
+    String query = "SELECT (SELECT sum(%s) FROM lines WHERE id = o.id) FROM orders o";
+    assertThat(explainStatement(query.formatted("price / 2")))
+        .filteredOn(line -> line.contains("Join"))
+        .hasSize(1);
+    assertThat(explainStatement(query.formatted("2 / price")))
+        .filteredOn(line -> line.contains("Join"))
+        .hasSize(2);
+  }
+
+  @Test
+  void callsAVolatileOutputOnlyForTheRowsWithinTheLimit() {
+    Plan plan =
+        optimizer.optimizeStatement(
+            optimizer
+                .getDatabase()
+                .analyzeStatement("SELECT random() FROM orders ORDER BY id LIMIT 1"));
+    assertThat(Plans.isVolatile(plan.root())).isTrue();
+    assertThat(plan.root().getInputs()).singleElement().isInstanceOf(PlanNode.Limit.class);
   }
 
   @Test

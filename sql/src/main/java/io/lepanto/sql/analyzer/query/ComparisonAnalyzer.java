@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /** Analyzes operators, and the comparisons of values with rows, lists, arrays and subqueries. */
 final class ComparisonAnalyzer {
@@ -66,11 +67,22 @@ final class ComparisonAnalyzer {
             "comparing a row with a scalar subquery", call.position());
       }
       List<ValueExpression> rightFields = operands.getLast().getFields();
-      return compareRows(
-          call.symbol(),
-          getMatchingFields(operands.getFirst(), rightFields.size(), call.position()),
-          index -> expressions.analyzeOperand(rightFields.get(index)),
-          call.position());
+      List<ValueExpression> leftFields =
+          getMatchingFields(operands.getFirst(), rightFields.size(), call.position());
+      List<ValueExpression> repeatedFields =
+          leftFields.size() == 1
+              ? List.of()
+              : Stream.concat(leftFields.stream(), rightFields.stream()).toList();
+      return expressions
+          .getSharedOperands()
+          .shareOperands(
+              repeatedFields,
+              () ->
+                  compareRows(
+                      call.symbol(),
+                      leftFields,
+                      index -> expressions.analyzeOperand(rightFields.get(index)),
+                      call.position()));
     }
     return applyOperator(call.symbol(), expressions.analyzeOperands(operands), call.position());
   }
@@ -202,6 +214,12 @@ final class ComparisonAnalyzer {
   }
 
   Expression analyzeQuantifiedSubquery(QuantifiedSubquery comparison) {
+    return expressions
+        .getSharedOperands()
+        .shareOperands(comparison.operand().getFields(), () -> compareWithSubquery(comparison));
+  }
+
+  private Expression compareWithSubquery(QuantifiedSubquery comparison) {
     int position = comparison.position();
     PlanNode plan =
         expressions.analyzeSubquery(comparison.query(), position).createPlan(scope.getContext());
@@ -216,7 +234,7 @@ final class ComparisonAnalyzer {
         index -> new Operand(new ColumnReference(columns.get(index)), position);
     Expression condition =
         requireBoolean(compareRows(comparison.symbol(), fields, right, position), position);
-    ExpressionAnalyzer.requireRepeatable(condition, "a comparison with a subquery", position);
+
     return comparison.isAll()
         ? new Expression.Not(new AnySubquery(plan, negateCondition(condition)))
         : new AnySubquery(plan, condition);
@@ -238,8 +256,17 @@ final class ComparisonAnalyzer {
         throw AnalysisErrors.createUnsupported(
             "operator " + symbol + " with ANY or ALL of anything but ARRAY[...]", position);
       }
-      return compareWithEach(
-          symbol, comparison.isAll(), comparison.operand(), array.elements(), position);
+      return expressions
+          .getSharedOperands()
+          .shareOperands(
+              List.of(comparison.operand()),
+              () ->
+                  compareWithEach(
+                      symbol,
+                      comparison.isAll(),
+                      comparison.operand(),
+                      array.elements(),
+                      position));
     }
     Operand operand = expressions.analyzeOperand(comparison.operand());
     Operand array = expressions.analyzeOperand(comparison.array());

@@ -14,7 +14,6 @@ import io.lepanto.sql.analyzer.scope.Output;
 import io.lepanto.sql.analyzer.scope.ProjectionBuilder;
 import io.lepanto.sql.analyzer.scope.QueryResult;
 import io.lepanto.sql.analyzer.scope.Scope;
-import io.lepanto.sql.analyzer.scope.Trees;
 import io.lepanto.sql.analyzer.typing.Coercer;
 import io.lepanto.sql.analyzer.typing.Literals;
 import io.lepanto.sql.analyzer.typing.Operand;
@@ -88,6 +87,7 @@ public final class ExpressionAnalyzer {
   private final Coercer coercer;
   private final ComparisonAnalyzer comparisons;
   private final FunctionAnalyzer functions;
+  private final SharedOperands sharedOperands = new SharedOperands();
 
   public ExpressionAnalyzer(Scope scope) {
     this.scope = scope;
@@ -99,8 +99,13 @@ public final class ExpressionAnalyzer {
   /** Analyzes an expression. A literal or parameter may still have the type unknown. */
   public Operand analyzeOperand(ValueExpression expression) {
     return new Operand(
-        scope.getContext().analyzeNested(() -> analyzeNode(expression)),
+        sharedOperands.resolveOperand(
+            expression, () -> scope.getContext().analyzeNested(() -> analyzeNode(expression))),
         AnalysisErrors.getStartPosition(expression));
+  }
+
+  SharedOperands getSharedOperands() {
+    return sharedOperands;
   }
 
   List<Operand> analyzeOperands(List<ValueExpression> expressions) {
@@ -173,7 +178,10 @@ public final class ExpressionAnalyzer {
       case ArraySubquery subquery -> analyzeArraySubquery(subquery);
       case ArrayConstructor array -> analyzeArray(array);
       case Subscript subscript -> analyzeSubscript(subscript);
-      case CaseExpression caseExpression -> analyzeCase(caseExpression);
+      case CaseExpression caseExpression ->
+          sharedOperands.shareOperands(
+              caseExpression.operand() == null ? List.of() : caseExpression.operand().getFields(),
+              () -> analyzeCase(caseExpression));
       case TypeCast cast -> analyzeCast(cast);
       case Collate collate -> analyzeCollate(collate);
       case FunctionCall call -> functions.analyzeCall(call);
@@ -327,52 +335,8 @@ public final class ExpressionAnalyzer {
         IntStream.range(0, conditions.size())
             .mapToObj(index -> new When(conditions.get(index), values.get(index + 1)))
             .toList();
-    Case choice = new Case(branches, values.getFirst(), type);
-    boolean repeatsVolatileOperand =
-        operand != null && branches.size() > 1 && Trees.isVolatile(conditions.getFirst());
-    return repeatsVolatileOperand ? createArrayLookup(choice, expression.position()) : choice;
-  }
-
-  /**
-   * Rewrites a simple CASE as a search in arrays, which evaluates the operand only once, but
-   * evaluates every result.
-   */
-  private Expression createArrayLookup(Case choice, int position) {
-    List<Expression> operands = new ArrayList<>();
-    List<Expression> candidates = new ArrayList<>();
-    List<Expression> results = new ArrayList<>();
-    for (When branch : choice.branches()) {
-      if (!(branch.condition() instanceof Comparison equality)
-          || !Trees.isSelfContained(equality.right())
-          || (equality.right() instanceof Constant constant && constant.value() == null)
-          || choice.type().kind() == TypeKind.ARRAY) {
-        throw AnalysisErrors.createUnsupported(
-            "a volatile CASE operand with anything but constants to match", position);
-      }
-      operands.add(equality.left());
-      candidates.add(equality.right());
-      results.add(branch.result());
-    }
-    results.add(choice.otherwise());
-    Expression candidateArray = functions.createCall("array_constructor", candidates, position);
-    Expression match =
-        functions.createCall(
-            "array_position", List.of(candidateArray, operands.getFirst()), position);
-    Expression index =
-        new Coalesce(
-            List.of(match, new Constant(DataType.INTEGER, (long) results.size())),
-            DataType.INTEGER);
-    return new ArrayExpansion(
-            functions, functions.createCall("array_constructor", results, position), position)
-        .createElement(index);
-  }
-
-  /** Refuses an operand that the plan would evaluate twice, with different results. */
-  static void requireRepeatable(Expression operand, String construct, int position) {
-    if (Trees.isVolatile(operand)) {
-      throw AnalysisErrors.createUnsupported(
-          "a volatile function as the operand of " + construct, position);
-    }
+    return functions.rejectSetReturningOperands(
+        new Case(branches, values.getFirst(), type), "CASE");
   }
 
   /** Returns the type of {@code expression} if it is a cast to a type such as regclass. */
@@ -436,7 +400,7 @@ public final class ExpressionAnalyzer {
           "collation \"" + collate.collation() + "\"", collate.position());
     }
     Expression operand = analyzeValue(collate.operand());
-    if (TypeRules.getCategory(operand.type()) != TypeRules.Category.STRING) {
+    if (TypeRules.getCategory(operand.type().getScalarType()) != TypeRules.Category.STRING) {
       throw createError(
           SqlState.DATATYPE_MISMATCH,
           "collations are not supported by type " + TypeRules.getBaseType(operand.type()),

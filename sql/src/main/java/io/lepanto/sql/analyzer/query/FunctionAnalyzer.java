@@ -4,7 +4,6 @@ import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeKind;
 import io.lepanto.sql.analyzer.result.AnalysisErrors;
@@ -40,7 +39,6 @@ import io.lepanto.sql.plan.Expressions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Analyzes function calls, and registers those that are not scalar with their query level. */
@@ -87,11 +85,12 @@ public final class FunctionAnalyzer {
 
   /** Returns a boolean expression whose evaluation fails with the given error. */
   public Expression createFailure(SqlState sqlState, String message) {
-    List<Expression> arguments =
-        Stream.of(sqlState.getCode(), message)
-            .<Expression>map(text -> new Constant(DataType.TEXT, ByteString.encodeUtf8(text)))
-            .toList();
-    return createCall("raise_error", arguments, AnalysisErrors.NO_POSITION);
+    Overload raiseError =
+        context
+            .getOverloads()
+            .resolveOverload(
+                "raise_error", List.of(DataType.TEXT, DataType.TEXT), AnalysisErrors.NO_POSITION);
+    return Expressions.createFailure(raiseError.signature(), sqlState, message);
   }
 
   Expression analyzeCall(FunctionCall call) {
@@ -170,9 +169,11 @@ public final class FunctionAnalyzer {
         requireArguments(call, !arguments.isEmpty());
         List<Operand> operands = expressions.analyzeOperands(arguments);
         DataType type = Coercer.chooseCommonType(operands, "COALESCE");
-        yield new Coalesce(coercer.coerceAll(operands, type), type);
+        yield rejectSetReturningOperands(
+            new Coalesce(coercer.coerceAll(operands, type), type), "COALESCE");
       }
-      case "nullif" -> analyzeNullIf(call);
+      case "nullif" ->
+          expressions.getSharedOperands().shareOperands(arguments, () -> analyzeNullIf(call));
       case "bit_count" ->
           arguments.size() == 1 && BitStringAnalyzer.isBitString(arguments.getFirst())
               ? new BitStringAnalyzer(expressions, this).countBits(arguments.getFirst())
@@ -215,11 +216,12 @@ public final class FunctionAnalyzer {
     Comparison equality =
         new ComparisonAnalyzer(scope, expressions)
             .compareOperands("=", operands.getFirst(), operands.getLast(), call.position());
-    ExpressionAnalyzer.requireRepeatable(equality.left(), "NULLIF", call.position());
+
     // The result has the type of the operator's left argument, and these have cross-type operators.
     DataType firstType = operands.getFirst().getType();
     boolean keepsType =
         firstType.kind() == TypeKind.REAL
+            || firstType.containsPadding()
             || TypeRules.getCategory(firstType) == TypeRules.Category.DATETIME;
     DataType type = keepsType ? firstType : equality.left().type();
     Expression value =
@@ -351,6 +353,22 @@ public final class FunctionAnalyzer {
         SqlState.FEATURE_NOT_SUPPORTED,
         "aggregate function calls cannot contain set-returning function calls");
     return level;
+  }
+
+  /**
+   * Returns {@code conditional}, which could not keep a set-returning operand from expanding rows.
+   */
+  Expression rejectSetReturningOperands(Expression conditional, String construct) {
+    if (scope.level().hasColumns(Origin.SET_RETURNING)) {
+      scope
+          .level()
+          .rejectOrigin(
+              List.of(conditional),
+              Origin.SET_RETURNING,
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "set-returning functions are not allowed in " + construct);
+    }
+    return conditional;
   }
 
   private Expression addSetReturningCall(FunctionCall call, Call resolved) {

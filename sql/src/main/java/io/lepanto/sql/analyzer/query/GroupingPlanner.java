@@ -3,6 +3,7 @@ package io.lepanto.sql.analyzer.query;
 import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.analyzer.scope.AnalysisContext;
@@ -26,6 +27,7 @@ import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -105,6 +107,7 @@ final class GroupingPlanner {
       return rewriteExpression(merged);
     }
     if (!isDeterminedByPrimaryKey(column)) {
+      rejectRepeatedSubqueryKey(expression);
       throw createError(
           SqlState.GROUPING_ERROR,
           "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function"
@@ -113,6 +116,18 @@ final class GroupingPlanner {
     }
     dependentKeys.add(expression);
     return new ColumnReference(addKey(expression));
+  }
+
+  /** Two copies of a subquery never compare as equal, so a use of its columns may yet be valid. */
+  private void rejectRepeatedSubqueryKey(Expression ungrouped) {
+    List<Expression> subqueryKeys =
+        keyOutputs.keySet().stream().filter(Expressions::hasSubquery).toList();
+    if (!Collections.disjoint(
+        Trees.listReferences(subqueryKeys), Trees.listReferences(List.of(ungrouped)))) {
+      throw DatabaseException.createUnsupported(
+              "repeating a subquery of GROUP BY, or using its ungrouped columns,")
+          .withField(ErrorField.HINT, "Group by the name or the ordinal of the output instead.");
+    }
   }
 
   private boolean isDeterminedByPrimaryKey(Column column) {
@@ -130,6 +145,7 @@ final class GroupingPlanner {
   private Expression createGroupingMask(GroupingUse call) {
     for (Expression argument : call.arguments()) {
       if (!keyOutputs.containsKey(argument) || dependentKeys.contains(argument)) {
+        rejectRepeatedSubqueryKey(argument);
         throw createError(
             SqlState.GROUPING_ERROR,
             "arguments to GROUPING must be grouping expressions of the associated query level",

@@ -67,7 +67,10 @@ final class PercentileAnalyzer {
     if (filter != null) {
       value = Expressions.createOptional(filter, value);
     }
-    ExpressionAnalyzer.requireRepeatable(value, call.name(), position);
+    if (Trees.isVolatile(value)) {
+      throw AnalysisErrors.createUnsupported(
+          "a volatile function as the operand of " + call.name(), position);
+    }
     Group group =
         new Group(
             functions.findOwningLevel(List.of(value), "aggregate functions", position),

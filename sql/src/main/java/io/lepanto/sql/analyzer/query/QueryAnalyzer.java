@@ -2,6 +2,7 @@ package io.lepanto.sql.analyzer.query;
 
 import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
 
+import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
@@ -215,7 +216,10 @@ public final class QueryAnalyzer {
     QueryResult right = analyzeQuery(operation.right());
     List<Output> leftOutputs = left.outputs();
     List<Output> rightOutputs = right.outputs();
-    if (leftOutputs.size() != rightOutputs.size() || leftOutputs.isEmpty()) {
+    if (leftOutputs.isEmpty() && rightOutputs.isEmpty()) {
+      throw DatabaseException.createUnsupported(operator + " of queries without columns");
+    }
+    if (leftOutputs.size() != rightOutputs.size()) {
       throw createError(
           SqlState.SYNTAX_ERROR,
           "each " + operator + " query must have the same number of columns",

@@ -13,6 +13,7 @@ import io.lepanto.sql.plan.Expression.ColumnReference;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,9 @@ public record Scope(
     List<RangeVariable> variables,
     Map<String, CommonTable> commonTables,
     @Nullable ViewDescriptor view) {
+
+  private static final Set<String> SYSTEM_COLUMNS =
+      Set.of("ctid", "xmin", "xmax", "cmin", "cmax", "tableoid");
 
   /** Returns a scope that sees no names. */
   public static Scope createRoot(AnalysisContext context, @Nullable ViewDescriptor view) {
@@ -71,6 +75,7 @@ public record Scope(
       Scope owner = resolveQualifier(name.qualifier(), name.position());
       Field field = findField(owner.listFields(name.qualifier().getLast()), name);
       if (field == null) {
+        rejectSystemColumn(name);
         throw createError(
             SqlState.UNDEFINED_COLUMN,
             "column %s.%s does not exist".formatted(name.qualifier().getLast(), name.name()),
@@ -84,6 +89,9 @@ public record Scope(
         return scope.createReference(field, name.position());
       }
     }
+    if (!variables.isEmpty()) {
+      rejectSystemColumn(name);
+    }
     if (findVariableOwner(name.name()) != null) {
       throw AnalysisErrors.createUnsupported("a whole-row reference", name.position());
     }
@@ -91,6 +99,12 @@ public record Scope(
         SqlState.UNDEFINED_COLUMN,
         "column \"" + name.name() + "\" does not exist",
         name.position());
+  }
+
+  private static void rejectSystemColumn(ColumnName name) {
+    if (SYSTEM_COLUMNS.contains(name.name())) {
+      throw AnalysisErrors.createUnsupported("the system column " + name.name(), name.position());
+    }
   }
 
   public List<Output> expandWildcard(Wildcard wildcard) {
@@ -116,6 +130,11 @@ public record Scope(
         qualifier.size() == 1
             || getContext().getCatalog().findRelation(qualifier.getFirst(), qualifier.getLast())
                 != null;
+    if (owner == null
+        && clause == Clause.RETURNING
+        && List.of("old", "new").contains(qualifier.getLast())) {
+      throw AnalysisErrors.createUnsupported("OLD or NEW in RETURNING", position);
+    }
     if (owner == null || !hasValidSchema) {
       throw createError(
           SqlState.UNDEFINED_TABLE,
