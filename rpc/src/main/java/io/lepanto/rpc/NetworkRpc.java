@@ -38,7 +38,9 @@ public final class NetworkRpc implements Rpc {
     MESSAGE,
     REQUEST,
     RESPONSE,
-    FAILURE
+    FAILURE,
+    /** The responses to the requests up to this one may have been lost. It has no value. */
+    RESPONSES_LOST
   }
 
   @FunctionalInterface
@@ -71,11 +73,15 @@ public final class NetworkRpc implements Rpc {
   /** By source and traffic class, each of which has one delivering thread. */
   private final long[][] lastRequestIds;
 
+  /** The values of {@link #lastRequestIds} that were last sent as {@code RESPONSES_LOST}. */
+  private final long[][] reportedRequestIds;
+
   private volatile @Nullable AttachmentSource<?> attachmentSource;
 
   public NetworkRpc(NodeEnvironment environment) {
     this.environment = environment;
     pendingRequests = new PendingRequests(environment);
+    reportedRequestIds = new long[environment.nodeCount()][TrafficClass.values().length];
     lastRequestIds = new long[environment.nodeCount()][TrafficClass.values().length];
   }
 
@@ -211,10 +217,14 @@ public final class NetworkRpc implements Rpc {
 
   private static <T> void writeEnvelope(
       BinaryWriter writer, Kind kind, String name, long requestId, Class<T> valueClass, T value) {
+    writeHeader(writer, kind, name, requestId);
+    RecordCodec.of(valueClass).write(writer, value);
+  }
+
+  private static void writeHeader(BinaryWriter writer, Kind kind, String name, long requestId) {
     writer.writeByte(kind.ordinal());
     writer.writeInt(name.hashCode());
     writer.writeLong(requestId);
-    RecordCodec.of(valueClass).write(writer, value);
   }
 
   private final class NetworkListener implements Network.Listener {
@@ -255,6 +265,21 @@ public final class NetworkRpc implements Rpc {
     public void onConnectionLost(int peerNodeId, TrafficClass trafficClass) {
       connectionListeners.forEach(listener -> listener.onConnectionLost(peerNodeId, trafficClass));
       pendingRequests.failRequests(peerNodeId, trafficClass);
+      reportLostResponses(peerNodeId, trafficClass);
+    }
+
+    /**
+     * Only the sender is sure to learn of a failed connection. A peer that has restarted never had
+     * it, and would wait for its responses, with locks held, until they time out.
+     */
+    private void reportLostResponses(int peerNodeId, TrafficClass trafficClass) {
+      long requestId = lastRequestIds[peerNodeId][trafficClass.ordinal()];
+      if (reportedRequestIds[peerNodeId][trafficClass.ordinal()] != requestId) {
+        reportedRequestIds[peerNodeId][trafficClass.ordinal()] = requestId;
+        BinaryWriter envelope = new BinaryWriter();
+        writeHeader(envelope, Kind.RESPONSES_LOST, "", requestId);
+        sendEnvelope(peerNodeId, trafficClass, envelope);
+      }
     }
 
     private void dispatchEnvelope(int sourceNodeId, TrafficClass trafficClass, BinaryReader body) {
@@ -263,6 +288,10 @@ public final class NetworkRpc implements Rpc {
       long requestId = body.readLong();
       if (kind == Kind.RESPONSE || kind == Kind.FAILURE) {
         pendingRequests.completeRequest(requestId, kind == Kind.FAILURE, body);
+        return;
+      }
+      if (kind == Kind.RESPONSES_LOST) {
+        pendingRequests.failRequestsUpTo(sourceNodeId, trafficClass, requestId);
         return;
       }
       if (kind == Kind.REQUEST) {

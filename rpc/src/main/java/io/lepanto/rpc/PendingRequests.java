@@ -29,6 +29,7 @@ final class PendingRequests {
   private record Sweep(long dueNanos) {}
 
   private record Request<R>(
+      long id,
       int destinationNodeId,
       RequestType<?, R> type,
       long deadlineNanos,
@@ -58,7 +59,8 @@ final class PendingRequests {
       long requestId, int destinationNodeId, RequestType<?, R> type, Duration timeout) {
     CompletableFuture<R> response = new CompletableFuture<>();
     long deadlineNanos = environment.clock().getNanos() + timeout.toNanos();
-    requests.put(requestId, new Request<>(destinationNodeId, type, deadlineNanos, response));
+    requests.put(
+        requestId, new Request<>(requestId, destinationNodeId, type, deadlineNanos, response));
     scheduleSweep(deadlineNanos);
     return response;
   }
@@ -81,10 +83,19 @@ final class PendingRequests {
   }
 
   void failRequests(int peerNodeId, TrafficClass trafficClass) {
+    failRequestsUpTo(peerNodeId, trafficClass, nextRequestId.get() - 1);
+  }
+
+  /** Does nothing if {@code lastRequestId} is from an earlier run of this node. */
+  void failRequestsUpTo(int peerNodeId, TrafficClass trafficClass, long lastRequestId) {
+    if (lastRequestId - nextRequestId.get() >= 0) {
+      return;
+    }
     failMatchingRequests(
         "connection to node %d failed: request=%s",
         request ->
             request.destinationNodeId() == peerNodeId
+                && request.id() - lastRequestId <= 0
                 && request.type().trafficClass() == trafficClass);
   }
 

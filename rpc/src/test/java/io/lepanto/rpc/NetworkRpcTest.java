@@ -65,6 +65,17 @@ class NetworkRpcTest {
   }
 
   @Test
+  void failsRequestWhoseResponseUsedConnectionToEarlierProcess() {
+    registerHandler((_, value) -> CompletableFuture.completedFuture(value));
+    simulation.runUntilComplete(sendRequest(), TIMEOUT);
+    simulation.getNode(0).losePower();
+    endpoints.set(0, new NetworkRpc(simulation.getNode(0).start(_ -> {})));
+    endpoints.get(0).start();
+
+    assertThat(getFailure(sendRequest())).hasMessageStartingWith("connection to node 1 failed");
+  }
+
+  @Test
   void handlesDuplicatedRequestOnce() {
     List<Value> requests = new ArrayList<>();
     registerHandler(
