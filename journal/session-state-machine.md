@@ -48,4 +48,4 @@ Only the third was built, so there is no measured comparison.
 ## Later
 
 [gateway-cost.md](gateway-cost.md) continues this entry, with a fast path after all and with sockets on
-their own threads.
+their own threads. [true-answers.md](true-answers.md) removes that path again.

@@ -24,7 +24,8 @@ doubling one would sleep through the end of a failover of about 100 ms.
 
 The first version reported a rejection whenever the outcome read found no row. That is wrong when the error
 belongs to one node, such as 53200: the attempt in the paused node can still commit. Only errors of classes 22 and
-23 now bind the other attempt, and anything else gives `UNKNOWN`.
+23 now bind the other attempt, and anything else gives `UNKNOWN`. That was wrong too, since the data can change:
+[true-answers.md](true-answers.md) replaces it with a fence.
 
 ## The report
 
