@@ -36,6 +36,9 @@ final class TaskManager {
   /** A decoded plan with its statistics is about this many times as large as its message. */
   private static final long DECODED_PLAN_FACTOR = 8;
 
+  /** A still larger message consists mostly of long values, which decoding does not enlarge. */
+  private static final long MAX_PLAN_OBJECT_BYTES = 32 << 20;
+
   /** An exchange may hold this fraction of the node's query memory for sending, within limits. */
   private static final int SEND_BUFFER_DIVISOR = 16;
 
@@ -150,8 +153,10 @@ final class TaskManager {
       return;
     }
     try {
+      int messageBytes = start.descriptor().length;
       HeapAccount account = task.getState().getContext().getMemoryAccount().getHeapAccount();
-      account.reserveWithoutWait(DECODED_PLAN_FACTOR * start.descriptor().length);
+      account.reserveWithoutWait(
+          messageBytes + Math.min(DECODED_PLAN_FACTOR * messageBytes, MAX_PLAN_OBJECT_BYTES));
     } catch (DatabaseException refusal) {
       task.fail(refusal);
     }

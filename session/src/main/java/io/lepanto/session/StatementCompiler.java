@@ -59,6 +59,9 @@ final class StatementCompiler {
 
   private static final int BYTES_PER_CHARACTER = 64;
 
+  /** Views can make the plan of a short text far larger than its weight. It is then not cached. */
+  private static final int MAX_PLANNING_OVERSHOOT_BYTES = 1 << 20;
+
   /** A join order is chosen again after this time, since the tables may have grown. */
   private static final long JOIN_PLAN_LIFETIME_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -212,6 +215,11 @@ final class StatementCompiler {
               : describeShape(analyzed);
       query = createQuery(analyzed, analyzed.relations(), shape, true);
       statement.setLastQuery(query);
+      if (AllocationMeter.getStatementBytes()
+          > MAX_PLANNING_OVERSHOOT_BYTES
+              + 16L * BYTES_PER_CHARACTER * statement.getText().length()) {
+        cache.asMap().keySet().removeIf(key -> key.text().equals(statement.getText()));
+      }
       return query;
     }
   }

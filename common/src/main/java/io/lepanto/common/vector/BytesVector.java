@@ -38,7 +38,8 @@ public final class BytesVector extends ColumnVector {
   private static final int MAX_DATA_BYTES =
       (int) Math.min(Integer.MAX_VALUE - 16, Runtime.getRuntime().maxMemory() / 3);
 
-  private static final int MAX_SMALL_DATA_BYTES = 4096;
+  /** The most that {@link #releaseLargeData} keeps. */
+  public static final int MAX_SMALL_DATA_BYTES = 4096;
 
   /** A value of up to this many bytes is copied or compared as two longs, if the arrays allow. */
   private static final int SHORT_BYTES = 2 * Long.BYTES;

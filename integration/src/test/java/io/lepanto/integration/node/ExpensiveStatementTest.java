@@ -30,14 +30,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Runs {@link ExpensiveStatements} from several clients beside purchases and monitoring. The
- * properties {@code lepanto.firstSeed} and {@code lepanto.seedCount} select other seeds.
+ * Runs {@link ExpensiveStatements} from several clients beside purchases and monitoring. The system
+ * properties for longer runs are in docs/memory.md.
  */
 class ExpensiveStatementTest {
   private static final int NODE_COUNT = 3;
   private static final int ANALYST_COUNT = 6;
   private static final long FIRST_SEED = Long.getLong("lepanto.firstSeed", 0);
   private static final long SEED_COUNT = Long.getLong("lepanto.seedCount", 60);
+  private static final long TIMEOUT_MILLIS = Long.getLong("lepanto.timeoutMillis", 3000);
   private static final int FETCHED_ROW_COUNT = 2;
   private static final String SUCCESS = "00000";
 
@@ -134,7 +135,7 @@ class ExpensiveStatementTest {
   private int runStatements(LocalCluster cluster, int nodeId) throws IOException, SQLException {
     int statementCount = 0;
     try (Connection connection = cluster.openConnection(nodeId)) {
-      executeSql(connection, "SET statement_timeout = '3s'");
+      executeSql(connection, "SET statement_timeout = " + TIMEOUT_MILLIS);
       connection.setAutoCommit(false);
       for (long seed; (seed = nextSeed.getAndIncrement()) < FIRST_SEED + SEED_COUNT; ) {
         outcomeCounts.merge(runStatement(connection, seed), 1, Integer::sum);

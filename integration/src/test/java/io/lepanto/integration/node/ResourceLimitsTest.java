@@ -92,8 +92,10 @@ class ResourceLimitsTest {
       // Each text has a cached plan of its own, which must not keep the value that it has read.
       executeSql(connection, "INSERT INTO texts VALUES (2, repeat('x', 900000))");
       for (int position = 1; position <= 400; position++) {
-        String query = "SELECT substr(body, %d, 1) FROM texts WHERE id = 2".formatted(position);
-        assertThat(queryValue(connection, query)).isEqualTo("x");
+        String query = "SELECT substr(body, %d, 1) FROM texts WHERE id = 2";
+        assertThat(queryValue(connection, query.formatted(position))).isEqualTo("x");
+        query = "SELECT body = repeat('x', 300000 + %d) FROM texts WHERE id = 1";
+        assertThat(queryValue(connection, query.formatted(position))).isEqualTo("f");
       }
     }
   }

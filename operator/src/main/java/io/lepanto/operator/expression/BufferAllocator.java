@@ -27,6 +27,7 @@ final class BufferAllocator {
       Stream.<List<Object>>generate(ArrayList::new).limit(SUBSET_KIND + 1L).toList();
   private int[] usedCounts = new int[SUBSET_KIND + 1];
   private int sharingDepth;
+  private final List<Runnable> releaseActions = new ArrayList<>();
 
   /** Returns whether other nodes may overwrite the buffers that are allocated now. */
   boolean isSharing() {
@@ -50,6 +51,18 @@ final class BufferAllocator {
     return buffersByKind.get(Representation.BYTES.ordinal()).stream()
         .map(BytesVector.class::cast)
         .toArray(BytesVector[]::new);
+  }
+
+  void addReleaseAction(Runnable action) {
+    releaseActions.add(action);
+  }
+
+  /** Returns the actions that drop the large buffers and values of all nodes. */
+  Runnable[] listReleaseActions() {
+    return Stream.concat(
+            releaseActions.stream(),
+            Stream.of(listBytesVectors()).<Runnable>map(vector -> vector::releaseLargeData))
+        .toArray(Runnable[]::new);
   }
 
   /** Compiles {@code operands}, of whose results at most one is in use at any time. */

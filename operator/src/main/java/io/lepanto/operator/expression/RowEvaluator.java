@@ -2,7 +2,6 @@ package io.lepanto.operator.expression;
 
 import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.type.ByteString;
-import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.operator.function.Casts;
@@ -66,16 +65,16 @@ public interface RowEvaluator {
 
   /** Thousands of evaluators stay in the caches of plans, so none may keep a large buffer. */
   private static RowEvaluator releaseLargeBuffers(BufferAllocator buffers, RowEvaluator evaluator) {
-    BytesVector[] vectors = buffers.listBytesVectors();
-    if (vectors.length == 0) {
+    Runnable[] releaseActions = buffers.listReleaseActions();
+    if (releaseActions.length == 0) {
       return evaluator;
     }
     return (row, context) -> {
       try {
         return evaluator.evaluate(row, context);
       } finally {
-        for (BytesVector vector : vectors) {
-          vector.releaseLargeData();
+        for (Runnable action : releaseActions) {
+          action.run();
         }
       }
     };

@@ -3,6 +3,7 @@ package io.lepanto.operator.expression;
 import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
 import io.lepanto.operator.function.StatementContext;
@@ -31,6 +32,9 @@ final class ScalarNode extends Node {
     this.source = source;
     repeatedValue = buffers.allocateVector(representation);
     sharesVector = buffers.isSharing();
+    if (representation == Representation.BYTES) {
+      buffers.addReleaseAction(this::releaseLargeValue);
+    }
   }
 
   /** Returns the scalar of {@code node}, which reads no column and is not volatile. */
@@ -79,5 +83,13 @@ final class ScalarNode extends Node {
       }
     }
     return repeatedValue;
+  }
+
+  private void releaseLargeValue() {
+    if (value instanceof ByteString bytes && bytes.getLength() > BytesVector.MAX_SMALL_DATA_BYTES) {
+      value = null;
+      cachedContext = null;
+      repeatedValue.clear();
+    }
   }
 }

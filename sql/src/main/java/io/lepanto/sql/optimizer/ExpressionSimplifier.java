@@ -1,6 +1,7 @@
 package io.lepanto.sql.optimizer;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeKind;
 import io.lepanto.sql.function.FunctionSignature.Volatility;
@@ -35,6 +36,9 @@ import java.util.Set;
  * are flat, NOT is as low as possible, and a comparison has its invariant operand on the right.
  */
 final class ExpressionSimplifier {
+  /** A plan is cached and sent to every node, so a call that builds a long value stays a call. */
+  private static final int MAX_FOLDING_GROWTH_BYTES = 1024;
+
   private final ConstantEvaluator evaluator;
 
   ExpressionSimplifier(ConstantEvaluator evaluator) {
@@ -99,10 +103,23 @@ final class ExpressionSimplifier {
       return expression;
     }
     try {
-      return new Constant(expression.type(), evaluator.evaluateConstant(expression));
+      Constant folded = new Constant(expression.type(), evaluator.evaluateConstant(expression));
+      long operandBytes =
+          ExpressionTrees.getOperands(expression).stream()
+              .mapToLong(ExpressionSimplifier::countBytes)
+              .sum();
+      return expression instanceof Call
+              && countBytes(folded) > operandBytes + MAX_FOLDING_GROWTH_BYTES
+          ? expression
+          : folded;
     } catch (DatabaseException e) {
       return expression; // It fails again at run time, but only if a row reaches it.
     }
+  }
+
+  private static long countBytes(Expression constant) {
+    return 2 * Long.BYTES
+        + (((Constant) constant).value() instanceof ByteString bytes ? bytes.getLength() : 0L);
   }
 
   private static boolean isNull(Expression expression) {
