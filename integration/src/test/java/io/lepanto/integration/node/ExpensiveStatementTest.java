@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -95,9 +96,10 @@ class ExpensiveStatementTest {
       while (!analysts.stream().allMatch(Future::isDone)) {
         executeWithRetries(
             connection, "INSERT INTO purchases VALUES (%d)".formatted(++purchaseCount));
-        assertThat(queryValue(connection, "SELECT count(*) > 0 FROM pg_stat_activity"))
-            .isEqualTo("t");
-        assertThat(cluster.fetchStatus(purchaseCount % NODE_COUNT)).isPresent();
+        runWithRetries(() -> queryValue(connection, "SELECT count(*) FROM pg_stat_activity"));
+        int nodeId = purchaseCount % NODE_COUNT;
+        assertThat(cluster.findProcess(nodeId)).isPresent();
+        Conditions.waitUntil(() -> assertThat(cluster.fetchStatus(nodeId)).isPresent());
         Thread.sleep(20);
       }
       for (Future<?> analyst : analysts) {
@@ -106,6 +108,7 @@ class ExpensiveStatementTest {
       System.out.printf("purchaseCount=%d, outcomeCounts=%s%n", purchaseCount, outcomeCounts);
       assertThat(unexpectedErrors).isEmpty();
       assertThat(outcomeCounts).containsKeys(SUCCESS, "53200");
+      cluster.awaitInSync(Duration.ofMinutes(2));
       assertThat(queryValue(connection, "SELECT count(*) FROM purchases"))
           .isEqualTo(Integer.toString(purchaseCount));
       String otherQueries = "SELECT count(*) FROM lepanto_queries WHERE pid <> pg_backend_pid()";
@@ -117,16 +120,29 @@ class ExpensiveStatementTest {
 
   /** A duplicate means that an attempt with an unknown outcome has committed. */
   private void executeWithRetries(Connection connection, String sql) throws Exception {
-    Conditions.waitUntil(
+    runWithRetries(
         () -> {
           try {
             executeSql(connection, sql);
           } catch (SQLException error) {
-            if (retriedErrors.contains(error.getSQLState())) {
-              throw new AssertionError(sql, error);
-            } else if (!Set.of("23505", "42P07").contains(error.getSQLState())) {
+            if (retriedErrors.isEmpty()
+                || !Set.of("23505", "42P07").contains(error.getSQLState())) {
               throw error;
             }
+          }
+        });
+  }
+
+  private void runWithRetries(Conditions.Assertion action) throws Exception {
+    Conditions.waitUntil(
+        () -> {
+          try {
+            action.check();
+          } catch (SQLException error) {
+            if (retriedErrors.contains(error.getSQLState())) {
+              throw new AssertionError(error);
+            }
+            throw error;
           }
         });
   }

@@ -41,7 +41,7 @@ final class ExpensiveStatements {
           "regexp_split_to_array(#, '')::text",
           "string_to_array(#, NULL)::text",
           "array_to_string(string_to_array(#, ' '), body)",
-          "('{' || replace(#, ' ', ',') || '0}')::text[]::text",
+          "('{' || translate(#, ' {}', ',') || '0}')::text[]::text",
           "encode(convert_to(#, 'UTF8'), 'hex')",
           "format('%1$s%1$L%1$I', #)",
           "concat(#, body, body, body, body, body, body, body)",
