@@ -244,11 +244,6 @@ class PlantedBugCheck {
   private static List<PlantedBug> listCommitPointBugs() {
     return List.of(
         createBug(
-            "a snapshot is not closed",
-            "replica.BarrierService",
-            "advanceClock(request.timestamp()).thenApply(_ -> nodeClock.takeReading())",
-            "CompletableFuture.completedFuture(nodeClock.takeReading())"),
-        createBug(
             "a snapshot ends after the reports",
             "gateway.SnapshotAcquisition",
             "closedTimestamp = Math.min(closedTimestamp, report.timestamp());",

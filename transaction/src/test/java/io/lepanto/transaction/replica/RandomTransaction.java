@@ -86,6 +86,30 @@ final class RandomTransaction {
           case QUERY -> runQuery();
           case INTERACTIVE -> runInteractive();
         };
+    return recordOutcome(result);
+  }
+
+  /** Like {@link #run}, for a transaction that only writes {@code id}. */
+  CompletableFuture<?> runAppend(RowId id) {
+    entry.writtenRows.add(id);
+    entry.setStatus(Status.UNKNOWN);
+    ProcedureCall call = ScenarioCluster.createAppend(id, entry.number);
+    return recordOutcome(gateway.executeAndCommit(List.of(call)).thenAccept(this::recordResults));
+  }
+
+  /** Like {@link #run}, for a transaction that reads {@code ids} some time after its snapshot. */
+  CompletableFuture<?> runSnapshotRead(List<RowId> ids) {
+    Transaction transaction = gateway.beginTransaction();
+    List<ProcedureCall> calls = ids.stream().map(ScenarioCluster::createRead).toList();
+    return recordOutcome(
+        transaction
+            .getSnapshot()
+            .thenCompose(_ -> sleepBriefly())
+            .thenCompose(_ -> readSnapshot(transaction, calls))
+            .whenComplete((_, _) -> transaction.rollback()));
+  }
+
+  private CompletableFuture<?> recordOutcome(CompletableFuture<?> result) {
     return result.whenComplete(
         (_, failure) -> {
           if (failure == null) {
@@ -186,12 +210,16 @@ final class RandomTransaction {
   private CompletableFuture<?> runRead(Transaction transaction) {
     return switch (random.nextInt(3)) {
       case 0 -> runLockingRead(transaction);
-      case 1 ->
-          transaction
-              .readSnapshot(List.of(drawReadCall()))
-              .thenAccept(results -> recordSnapshotReads(Ledger.decodeRows(results.getFirst())));
+      case 1 -> readSnapshot(transaction, List.of(drawReadCall()));
       default -> scanFragment(transaction, drawFragmentId());
     };
+  }
+
+  private CompletableFuture<?> readSnapshot(Transaction transaction, List<ProcedureCall> calls) {
+    return transaction
+        .readSnapshot(calls)
+        .thenAccept(
+            results -> results.forEach(result -> recordSnapshotReads(Ledger.decodeRows(result))));
   }
 
   /** Reads up to three fragments in one statement. */

@@ -18,8 +18,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** Clients on every node that run {@link RandomTransaction}s, and the checks at the end. */
@@ -97,9 +100,11 @@ final class RandomWorkload {
   /** Jumps are of 1 ms to an hour, so each restarted node also begins with a wrong clock. */
   private void jumpClocksRepeatedly() {
     long maxMillis = 2L << random.nextInt(22);
-    simulation
-        .getNode(random.nextInt(cluster.getNodeCount()))
-        .jumpClock(Duration.ofMillis(random.nextLong(-maxMillis, maxMillis)));
+    int nodeId = random.nextInt(cluster.getNodeCount());
+    simulation.getNode(nodeId).jumpClock(Duration.ofMillis(random.nextLong(-maxMillis, maxMillis)));
+    if (random.nextInt(8) == 0) {
+      probeCommitOrder(nodeId);
+    }
     simulation.schedule(CLOCK_JUMP_INTERVAL, this::jumpClocksRepeatedly);
   }
 
@@ -107,6 +112,30 @@ final class RandomWorkload {
     Set<Integer> running = new HashSet<>();
     runningNumbers.put(process.environment().nodeId(), running);
     scheduleBurst(process, running);
+    simulation.schedule(Duration.ZERO, () -> probeCommitOrder(process.environment().nodeId()));
+  }
+
+  /**
+   * Passes the timestamp of {@code nodeId}, which may be ahead, to one fragment. Then takes a
+   * snapshot while that fragment and another commit in sequence, with no message between their
+   * nodes.
+   */
+  private void probeCommitOrder(int nodeId) {
+    int nodeCount = cluster.getNodeCount();
+    int generation = history.getEntryCount() / TRANSACTIONS_PER_GENERATION;
+    RowId earlier = new RowId(random.nextInt(nodeCount), generation, 0);
+    RowId later =
+        new RowId((earlier.fragmentId() + random.nextInt(1, nodeCount)) % nodeCount, generation, 0);
+    runTransaction(nodeId, transaction -> transaction.runAppend(earlier))
+        .thenCompose(
+            _ -> {
+              runTransaction(
+                  random.nextInt(nodeCount),
+                  transaction -> transaction.runSnapshotRead(List.of(earlier, later)));
+              return runTransaction(nodeId, transaction -> transaction.runAppend(earlier));
+            })
+        .thenCompose(
+            _ -> runTransaction(later.fragmentId(), transaction -> transaction.runAppend(later)));
   }
 
   private void scheduleBurst(Process process, Set<Integer> running) {
@@ -124,18 +153,23 @@ final class RandomWorkload {
     }
     for (int count = random.nextInt(MAX_BURST_SIZE); count >= 0; count--) {
       if (running.size() < MAX_RUNNING_COUNT) {
-        runTransaction(process, running);
+        runTransaction(process.environment().nodeId(), RandomTransaction::run);
       }
     }
     scheduleBurst(process, running);
   }
 
-  private void runTransaction(Process process, Set<Integer> running) {
+  private CompletableFuture<?> runTransaction(
+      int nodeId, Function<RandomTransaction, CompletableFuture<?>> runner) {
+    if (isStopped) {
+      return CompletableFuture.allOf();
+    }
+    Set<Integer> running = Objects.requireNonNull(runningNumbers.get(nodeId));
     History.Entry entry = history.beginEntry();
     int generation = Math.max(0, entry.number - random.nextInt(10)) / TRANSACTIONS_PER_GENERATION;
     running.add(entry.number);
-    new RandomTransaction(cluster, mix, process, entry, generation)
-        .run()
+    return runner
+        .apply(new RandomTransaction(cluster, mix, cluster.getProcess(nodeId), entry, generation))
         .whenComplete(
             (_, failure) -> {
               running.remove(entry.number);
