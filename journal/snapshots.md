@@ -55,6 +55,10 @@ moves above it, so all that the clock stamped while it was behind is in the snap
 made it may have been delayed: `models/commit-point.pml` fails with `WITHOUT_REPEATED_CLOSE`. It also fails with
 `WITHOUT_TIMELY_MESSAGE`, which is the remaining assumption.
 
+The first version repeated the close after any correction, and at 256 simulated nodes one snapshot ran all eight: 2,383 messages. Each
+request took a unique timestamp, so a burst ran ahead of the time and corrected every receiver. Idle machines drift apart too, and among hundreds
+some clock would improve in every round. Now a round only reads the clock, and ignores a node that has proposed no timestamp since the snapshot began.
+
 The close doubles a snapshot's messages under load. It sends one value and combines the answers by a maximum, so it suits a tree.
 [opacity.md](opacity.md#cost) has the measured cost.
 

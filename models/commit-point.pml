@@ -16,6 +16,7 @@
 
 byte now, offsets[3], stepAt[3];
 byte fragmentClocks[2], committedAt[2];
+bit hasProposed[2]; /* Since the reader began. */
 
 #define NODE_CLOCK(id) (now + offsets[id])
 
@@ -29,6 +30,7 @@ inline observeTimestamp(id, timestamp) {
 inline commitOn(id) {
   atomic {
     now++;
+    hasProposed[id] = 1;
     committedAt[id] = MAX(fragmentClocks[id] + 1, NODE_CLOCK(id));
     fragmentClocks[id] = committedAt[id]
   }
@@ -45,7 +47,7 @@ inline compareClock(id) {
   observeTimestamp(id, sentAt);
   observeTimestamp(GATEWAY, NODE_CLOCK(id));
 #ifndef WITHOUT_STEP_CHECK
-  snapshot = MAX(snapshot, MAX(stepAt[id], stepAt[GATEWAY]))
+  snapshot = MAX(snapshot, MAX(hasProposed[id] * stepAt[id], stepAt[GATEWAY]))
 #endif
 }
 
@@ -67,7 +69,7 @@ proctype reader(bit first) {
   bit second = 1 - first;
   byte snapshot, closedAt, sentAt;
 
-  sentAt = NODE_CLOCK(GATEWAY);
+  atomic { hasProposed[0] = 0; hasProposed[1] = 0; sentAt = NODE_CLOCK(GATEWAY) }
   collectReport(first);
   collectReport(second);
   do

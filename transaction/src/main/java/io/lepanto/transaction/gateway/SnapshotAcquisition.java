@@ -45,6 +45,7 @@ final class SnapshotAcquisition {
   private final Set<Integer> availableFragmentIds = new TreeSet<>();
   private final Set<Integer> skippedFragmentIds = new TreeSet<>();
   private final List<PreparedWrite> preparedWrites = new ArrayList<>();
+  private final long startNanos;
   private long timestamp;
 
   /** No available fragment has a lower clock. */
@@ -53,6 +54,7 @@ final class SnapshotAcquisition {
   SnapshotAcquisition(NodeContext node) {
     this.node = node;
     clock = node.clock();
+    startNanos = node.scheduler().getNanos();
   }
 
   /**
@@ -99,7 +101,7 @@ final class SnapshotAcquisition {
         answers.add(
             sendRequest(
                 Messages.GET_TIMESTAMP,
-                new GetTimestamp(fragmentId, clock.generateTimestamp()),
+                new GetTimestamp(fragmentId, clock.getTimestamp()),
                 report -> {
                   timestamp = Math.max(timestamp, report.timestamp());
                   closedTimestamp = Math.min(closedTimestamp, report.timestamp());
@@ -125,7 +127,7 @@ final class SnapshotAcquisition {
       answers.add(
           sendRequest(
               Messages.CLOSE_TIMESTAMP,
-              new CloseTimestamp(fragmentId, closingTimestamp, clock.generateTimestamp()),
+              new CloseTimestamp(fragmentId, closingTimestamp, clock.getTimestamp()),
               this::compareClock));
     }
     return Futures.collectAll(answers)
@@ -138,7 +140,11 @@ final class SnapshotAcquisition {
 
   private void compareClock(Reading remote) {
     clock.observeTimestamp(remote.timestamp());
-    long stepTimestamp = Math.max(remote.stepTimestamp(), clock.takeReading().stepTimestamp());
+    long stepTimestamp = clock.takeReading().stepTimestamp();
+    // The reports cover whatever preceded a commit that began before them.
+    if (1_000 * remote.idleMicros() <= node.scheduler().getNanos() - startNanos) {
+      stepTimestamp = Math.max(stepTimestamp, remote.stepTimestamp());
+    }
     timestamp = Math.max(timestamp, stepTimestamp);
   }
 

@@ -22,8 +22,9 @@ public final class HybridLogicalClock {
    *
    * @param stepTimestamp its value after it was last found to be behind. The lower timestamps that
    *     it generated may be out of real-time order with those of other nodes.
+   * @param idleMicros the time since its last {@link #proposeTimestamp}
    */
-  public record Reading(long timestamp, long stepTimestamp) {}
+  public record Reading(long timestamp, long stepTimestamp, long idleMicros) {}
 
   private final Clock clock;
   private final AtomicLong latestTimestamp = new AtomicLong();
@@ -32,31 +33,48 @@ public final class HybridLogicalClock {
   /** The distance of this clock from the monotonic one. It never decreases. */
   private final AtomicLong offsetMicros;
 
+  private volatile long lastProposalMicros;
+
   public HybridLogicalClock(Clock clock) {
     this.clock = clock;
+    lastProposalMicros = getMonotonicMicros();
     offsetMicros = new AtomicLong(clock.getEpochMicros() - getMonotonicMicros());
   }
 
+  /** Returns the current time. Unlike a generated timestamp, it never runs ahead in a burst. */
+  public long getTimestamp() {
+    return getMonotonicMicros() + offsetMicros.get();
+  }
+
   public long generateTimestamp() {
-    long now = getMonotonicMicros() + offsetMicros.get();
-    return latestTimestamp.accumulateAndGet(now, (latest, next) -> Math.max(latest + 1, next));
+    return latestTimestamp.accumulateAndGet(
+        getTimestamp(), (latest, next) -> Math.max(latest + 1, next));
+  }
+
+  /** Generates the minimum timestamp of a log record. */
+  public long proposeTimestamp() {
+    lastProposalMicros = getMonotonicMicros();
+    return generateTimestamp();
   }
 
   public void observeTimestamp(long timestamp) {
     long observedOffset = timestamp + 1 - getMonotonicMicros();
     long lagMicros = observedOffset - offsetMicros.getAndAccumulate(observedOffset, Math::max);
     if (lagMicros >= MIN_STEP_MICROS) {
-      recordStep();
+      stepTimestamp.accumulateAndGet(generateTimestamp(), Math::max);
     }
   }
 
-  /** Marks the timestamps below the current one as possibly out of real-time order. */
-  public void recordStep() {
-    stepTimestamp.accumulateAndGet(generateTimestamp(), Math::max);
+  /**
+   * Assumes that the previous primary, whose clock cannot be checked, has just proposed too low.
+   */
+  public void recordTakeover() {
+    stepTimestamp.accumulateAndGet(proposeTimestamp(), Math::max);
   }
 
   public Reading takeReading() {
-    return new Reading(generateTimestamp(), stepTimestamp.get());
+    return new Reading(
+        getTimestamp(), stepTimestamp.get(), getMonotonicMicros() - lastProposalMicros);
   }
 
   private long getMonotonicMicros() {

@@ -37,7 +37,7 @@ final class BarrierService {
     this.commits = commits;
     state = term.state();
     nodeClock = term.node().clock();
-    nodeClock.recordStep(); // The previous primary's clock can no longer be checked.
+    nodeClock.recordTakeover();
   }
 
   /** Reports a timestamp that covers every commit that this fragment has decided or applied. */

@@ -244,7 +244,7 @@ final class CommitService {
               locks,
               request.reads().scanReads(),
               usesRegister);
-      return new LogRecord.Prepare(transaction, term.node().clock().generateTimestamp());
+      return new LogRecord.Prepare(transaction, term.node().clock().proposeTimestamp());
     }
 
     private void commit(ProtocolStep.Commit step) {
@@ -266,7 +266,7 @@ final class CommitService {
           new LogRecord.Commit(
               commitId,
               step.watermark(),
-              term.node().clock().generateTimestamp(),
+              term.node().clock().proposeTimestamp(),
               participant.writes,
               result == null ? null : result.response(),
               step.preparedFragmentIds(),

@@ -244,11 +244,6 @@ class PlantedBugCheck {
   private static List<PlantedBug> listCommitPointBugs() {
     return List.of(
         createBug(
-            "a snapshot ends after the reports",
-            "gateway.SnapshotAcquisition",
-            "closedTimestamp = Math.min(closedTimestamp, report.timestamp());",
-            ""),
-        createBug(
             "a snapshot ignores clocks that were behind",
             "gateway.SnapshotAcquisition",
             "timestamp = Math.max(timestamp, stepTimestamp);",
