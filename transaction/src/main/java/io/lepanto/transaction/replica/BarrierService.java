@@ -14,6 +14,7 @@ import io.lepanto.transaction.protocol.Messages.GetTimestamp;
 import io.lepanto.transaction.protocol.Messages.Push;
 import io.lepanto.transaction.protocol.Messages.PushResult;
 import io.lepanto.transaction.protocol.Messages.TimestampReport;
+import io.lepanto.transaction.protocol.TransactionErrors;
 import io.lepanto.transaction.replica.FragmentState.Prepared;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,16 +117,30 @@ final class BarrierService {
         .thenApply(_ -> new BarrierPosition(state.getLastIndex(), inDoubtIds));
   }
 
-  private CompletableFuture<Boolean> pushTransaction(
-      PreparedTransaction transaction, long timestamp, List<TransactionId> inDoubtIds) {
-    TransactionId id = transaction.getId();
+  /** Fails with 57P03 if the transaction is in doubt. */
+  private CompletableFuture<PushResult> sendPush(PreparedTransaction transaction, long timestamp) {
+    int deciderId = transaction.deciderFragmentId();
+    if (deciderId == term.getFragmentId()) {
+      // Only this term's ProposalService may end a proposal, because it also delivers the decision.
+      return pushDecision(transaction.getId(), timestamp)
+          .exceptionally(
+              failure -> {
+                throw TransactionErrors.translateRefusal(DatabaseException.fromThrowable(failure));
+              });
+    }
     return term.node()
         .router()
-        .sendIdempotent(Messages.PUSH, new Push(transaction.deciderFragmentId(), id, timestamp))
+        .sendIdempotent(Messages.PUSH, new Push(deciderId, transaction.getId(), timestamp))
         .exceptionallyCompose(
             failure ->
                 DecisionRegister.requestRecovery(term, transaction, failure)
-                    .thenApply(outcome -> new PushResult(outcome.commitTimestamp())))
+                    .thenApply(outcome -> new PushResult(outcome.commitTimestamp())));
+  }
+
+  private CompletableFuture<Boolean> pushTransaction(
+      PreparedTransaction transaction, long timestamp, List<TransactionId> inDoubtIds) {
+    TransactionId id = transaction.getId();
+    return sendPush(transaction, timestamp)
         .exceptionally(
             failure -> {
               DatabaseException error = DatabaseException.fromThrowable(failure);
