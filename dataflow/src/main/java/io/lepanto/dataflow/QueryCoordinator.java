@@ -105,6 +105,7 @@ public final class QueryCoordinator {
       Map<String, RowSource> inputs,
       Consumer<RowBatch> results) {
     TableUsage usage = TableUsage.analyzePlan(request.plan());
+    ScanAvailability.checkScans(request, placementMap.getPlacement());
     TransactionHandle handle =
         request.target() == null
             ? acquireHandle(usage, transaction)

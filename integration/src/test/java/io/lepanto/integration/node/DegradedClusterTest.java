@@ -61,6 +61,10 @@ class DegradedClusterTest {
           .isEqualTo("one");
       assertThat(
               queryWhenAvailable(
+                  cluster, 0, "SELECT rank() OVER (ORDER BY id) FROM items WHERE id = " + id))
+          .isEqualTo("1");
+      assertThat(
+              queryWhenAvailable(
                   cluster, 0, "DELETE FROM items WHERE id = " + id + " RETURNING id"))
           .isEqualTo(id);
       assertUnavailable(cluster, 0, "SELECT count(*) FROM items");
