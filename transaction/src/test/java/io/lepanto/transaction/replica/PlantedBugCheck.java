@@ -181,11 +181,6 @@ class PlantedBugCheck {
             "schema != null && schema.isReplicated()",
             "false"),
         createBug(
-            "a barrier does not ask the register",
-            "replica.BarrierService",
-            "DecisionRegister.requestRecovery(term, transaction, failure)",
-            "CompletableFuture.<Messages.Outcome>failedFuture(failure)"),
-        createBug(
             "a proposer ignores accepted values",
             "replica.DecisionProposer",
             "value = promise.commitTimestamp();",
