@@ -131,8 +131,7 @@ final class SubqueryAttacher {
           boolean isVolatile = Expressions.isVolatile(operand);
           guard =
               isVolatile || hasFailingSubquery(operand)
-                  ? new Guard(
-                      computeOnce(parentGuard.narrowToOperand(parent, operands).condition()))
+                  ? parentGuard.narrowToOperand(parent, operands)
                   : Guard.ALL_ROWS;
           Expression replaced = replacer.apply(operand);
           // The guards of later operands repeat this one.
@@ -158,9 +157,8 @@ final class SubqueryAttacher {
     if (value instanceof Constant || value instanceof ColumnReference) {
       return value;
     }
-    if (Expressions.isVolatile(value)) {
-      context.countSubqueryJoin(); // It deepens the plan as much as one.
-    }
+    context.countSubqueryJoin(); // It deepens the plan as much as one.
+
     Column column = context.createColumn("operand", value.type());
     plan = Plans.appendColumns(plan, Map.of(column, value));
     return new ColumnReference(column);
