@@ -255,14 +255,14 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
   private void closeSession(@Nullable DatabaseException error) {
     Session endedSession = session;
     session = null;
-    if (endedSession != null && error != null) {
+    if (error == null) {
+      Optional.ofNullable(endedSession).ifPresent(Session::close);
+      events.scheduleClose(channel);
+    } else if (endedSession == null) {
+      MessageWriter.sendFatalError(channel, error);
+    } else {
       endedSession.terminateSession(error);
-      return;
     }
-    if (endedSession != null) {
-      endedSession.close();
-    }
-    events.scheduleClose(channel);
   }
 
   private void passRequests(List<Request> requests, boolean isLate) {
