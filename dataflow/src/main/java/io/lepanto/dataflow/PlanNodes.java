@@ -8,24 +8,24 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Questions about whole plans. */
-final class PlanNodes {
+public final class PlanNodes {
   private PlanNodes() {}
 
   /** Returns the nodes of the init plans and the root, in pre-order. */
-  static List<PlanNode> listNodes(Plan plan) {
+  public static List<PlanNode> listNodes(Plan plan) {
     List<PlanNode> nodes = new ArrayList<>();
     plan.initPlans().forEach(initPlan -> addNodes(initPlan, nodes));
     addNodes(plan.root(), nodes);
     return nodes;
   }
 
-  static List<PlanNode> listNodes(PlanNode root) {
+  public static List<PlanNode> listNodes(PlanNode root) {
     List<PlanNode> nodes = new ArrayList<>();
     addNodes(root, nodes);
     return nodes;
   }
 
-  static boolean isVolatile(Plan plan) {
+  public static boolean isVolatile(Plan plan) {
     return listNodes(plan).stream()
         .flatMap(node -> PlanTrees.getExpressions(node).stream())
         .anyMatch(Expressions::isVolatile);

@@ -1,17 +1,6 @@
 /**
- * Runs a plan on all nodes in lockstep, with one task on each.
- *
- * <ul>
- *   <li>On the gateway: {@link QueryCoordinator} starts and repeats attempts, {@link
- *       WorkAssignment} gives out the slices, and {@link StragglerDetector} finds slow nodes.
- *   <li>On each node: {@link TaskManager} creates the {@link Task}, {@link QueryQueue} admits it,
- *       and {@link PlanExecutor} walks the plan.
- *   <li>Plan nodes that need other nodes or storage: {@link ScanExecutor}, {@link JoinExecutor},
- *       {@link WindowExecutor}, {@link TopGroupPruner} and {@link WriteExecutor}.
- *   <li>The location of rows: {@link Distribution} describes it, and {@link Redistributor} changes
- *       it.
- *   <li>EXPLAIN ANALYZE: {@link OperatorProfiler} measures, and {@link QueryProfile} holds the
- *       result.
- * </ul>
+ * Runs a plan on all nodes, with one task on each. This package describes a query to run. Each
+ * subpackage uses only those before it: {@code exchange}, {@code distribution}, {@code profile},
+ * {@code task}, {@code scan}, {@code join}, {@code window}, {@code executor} and {@code scheduler}.
  */
 package io.lepanto.dataflow;

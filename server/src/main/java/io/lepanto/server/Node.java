@@ -8,7 +8,7 @@ import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.io.LocalDisk;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.dataflow.LocalStatisticsProvider;
-import io.lepanto.dataflow.QueryCoordinator;
+import io.lepanto.dataflow.scheduler.QueryCoordinator;
 import io.lepanto.keyed.KeyedProcedures;
 import io.lepanto.replication.ReplicationService;
 import io.lepanto.rpc.NetworkRpc;

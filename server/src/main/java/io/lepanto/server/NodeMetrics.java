@@ -5,7 +5,7 @@ import io.lepanto.common.io.AdmissionController;
 import io.lepanto.common.io.LocalDisk;
 import io.lepanto.common.io.RateLimiter;
 import io.lepanto.common.memory.HeapBudget;
-import io.lepanto.dataflow.QueryCoordinator;
+import io.lepanto.dataflow.scheduler.QueryCoordinator;
 import io.lepanto.replication.Placement;
 import io.lepanto.replication.PlacementMap;
 import io.lepanto.replication.ReplicaStatus;

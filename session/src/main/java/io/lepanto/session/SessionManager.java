@@ -10,7 +10,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.io.TrafficClass;
-import io.lepanto.dataflow.QueryCoordinator;
+import io.lepanto.dataflow.scheduler.QueryCoordinator;
 import io.lepanto.keyed.KeyedExecutor;
 import io.lepanto.rpc.RequestType;
 import io.lepanto.rpc.Rpc;

@@ -4,7 +4,7 @@ import io.lepanto.catalog.CatalogCache;
 import io.lepanto.catalog.CatalogWriter;
 import io.lepanto.catalog.monitor.ClusterMonitor;
 import io.lepanto.common.io.NodeEnvironment;
-import io.lepanto.dataflow.QueryCoordinator;
+import io.lepanto.dataflow.scheduler.QueryCoordinator;
 import io.lepanto.keyed.KeyedExecutor;
 import io.lepanto.session.backup.BackupService;
 import io.lepanto.transaction.TransactionManager;

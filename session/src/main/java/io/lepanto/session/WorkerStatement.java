@@ -17,7 +17,7 @@ import io.lepanto.common.vector.RowBatch;
 import io.lepanto.dataflow.QueryOrigin;
 import io.lepanto.dataflow.QueryRequest;
 import io.lepanto.dataflow.QueryRequest.TargetFragment;
-import io.lepanto.dataflow.QueryResult;
+import io.lepanto.dataflow.scheduler.QueryResult;
 import io.lepanto.operator.RowSource;
 import io.lepanto.operator.function.SignalFunctions;
 import io.lepanto.operator.function.StatementContext;

@@ -1,0 +1,92 @@
+package io.lepanto.dataflow.distribution;
+
+import static io.lepanto.common.table.Partitioning.SLICE_COUNT;
+
+import io.lepanto.replication.SliceAssignment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+
+/**
+ * Which node works on each slice in one query. The owner of a slice scans it in every table and
+ * receives the rows that hash to it in every repartition, so equal keys always meet.
+ *
+ * @param nodeIds the sorted nodes that take part, including the gateway
+ * @param sliceOwners the node of each slice, indexed by {@code fragmentId * SLICE_COUNT + slice}
+ * @param unavailableFragmentIds fragments without a readable copy. The gateway owns their slices
+ *     for repartitioning only.
+ */
+public record WorkAssignment(
+    int gatewayNodeId,
+    List<Integer> nodeIds,
+    int[] sliceOwners,
+    List<Integer> unavailableFragmentIds) {
+
+  /** Spreads the slices over nodes that are equally fast. */
+  public static WorkAssignment assignSlices(int gatewayNodeId, List<List<Integer>> readers) {
+    return assignSlices(gatewayNodeId, readers, Map.of());
+  }
+
+  /**
+   * Spreads the slices over the nodes that can read each fragment, the preferred one first.
+   *
+   * @param sliceCosts see {@code StragglerDetector.getSliceCosts}
+   */
+  public static WorkAssignment assignSlices(
+      int gatewayNodeId, List<List<Integer>> readers, Map<Integer, Double> sliceCosts) {
+    List<Integer> availableIds = new ArrayList<>();
+    List<Integer> unavailableIds = new ArrayList<>();
+    for (int fragmentId = 0; fragmentId < readers.size(); fragmentId++) {
+      (readers.get(fragmentId).isEmpty() ? unavailableIds : availableIds).add(fragmentId);
+    }
+    int[] sliceOwners = new int[readers.size() * SLICE_COUNT];
+    Arrays.fill(sliceOwners, gatewayNodeId);
+    TreeSet<Integer> nodeIds = new TreeSet<>(List.of(gatewayNodeId));
+    for (SliceAssignment.Share share :
+        SliceAssignment.assignSlices(
+            availableIds, readers::get, nodeId -> sliceCosts.getOrDefault(nodeId, 1.0))) {
+      nodeIds.add(share.nodeId());
+      for (int slice = 0; slice < SLICE_COUNT; slice++) {
+        if ((share.sliceMask() & (1 << slice)) != 0) {
+          sliceOwners[share.fragmentId() * SLICE_COUNT + slice] = share.nodeId();
+        }
+      }
+    }
+    return new WorkAssignment(gatewayNodeId, List.copyOf(nodeIds), sliceOwners, unavailableIds);
+  }
+
+  public int getFragmentCount() {
+    return sliceOwners.length / SLICE_COUNT;
+  }
+
+  /** Returns the number of slices that each node owns, indexed by node id. */
+  public int[] countSlicesByNode() {
+    int[] sliceCounts = new int[getFragmentCount()];
+    for (int nodeId : sliceOwners) {
+      sliceCounts[nodeId]++;
+    }
+    return sliceCounts;
+  }
+
+  /** Returns the bit mask of the slices of a fragment that {@code nodeId} scans. */
+  public int getSliceMask(int fragmentId, int nodeId) {
+    int mask = 0;
+    for (int slice = 0; slice < SLICE_COUNT; slice++) {
+      mask |= sliceOwners[fragmentId * SLICE_COUNT + slice] == nodeId ? 1 << slice : 0;
+    }
+    return mask != 0 && unavailableFragmentIds.contains(fragmentId) ? 0 : mask;
+  }
+
+  /** Returns the fragments of which {@code nodeId} scans at least one slice. */
+  public List<Integer> getFragmentIds(int nodeId) {
+    List<Integer> fragmentIds = new ArrayList<>();
+    for (int fragmentId = 0; fragmentId < getFragmentCount(); fragmentId++) {
+      if (getSliceMask(fragmentId, nodeId) != 0) {
+        fragmentIds.add(fragmentId);
+      }
+    }
+    return fragmentIds;
+  }
+}

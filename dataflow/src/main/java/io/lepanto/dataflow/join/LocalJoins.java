@@ -1,0 +1,112 @@
+package io.lepanto.dataflow.join;
+
+import io.lepanto.dataflow.task.TaskState;
+import io.lepanto.operator.Columns;
+import io.lepanto.operator.RowBuffer;
+import io.lepanto.operator.RowSource;
+import io.lepanto.operator.expression.RowFilter;
+import io.lepanto.operator.function.StatementContext;
+import io.lepanto.operator.join.HashJoin;
+import io.lepanto.operator.join.JoinSpecification;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expressions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** Runs the joins within one node of which a distributed join consists, and owns their buffers. */
+final class LocalJoins {
+  /** The sides change roles if the probe side is lighter by this factor. */
+  static final int SWAP_RATIO = 2;
+
+  private final TaskState task;
+  private final Queue<RowBuffer> buffers = new ConcurrentLinkedQueue<>();
+
+  LocalJoins(TaskState task) {
+    this.task = task;
+  }
+
+  /** Returns the rows of all {@code sources}, one after the other. */
+  static RowSource concatenate(List<RowSource> sources) {
+    return consumers -> sources.forEach(source -> source.produce(consumers));
+  }
+
+  /** Returns an empty buffer that lasts until {@link #closeBuffersAfter} closes it. */
+  RowBuffer createBuffer(List<Column> columns) {
+    RowBuffer buffer = new RowBuffer(task.getContext(), Columns.getRepresentations(columns));
+    buffers.add(buffer);
+    return buffer;
+  }
+
+  /** Consumes {@code rows} into a new buffer. */
+  RowBuffer bufferRows(List<Column> columns, RowSource rows) {
+    RowBuffer buffer = createBuffer(columns);
+    rows.produce(buffer::createWriter);
+    return buffer;
+  }
+
+  /** Returns the rows of {@code input} as a buffer, which they may be already. */
+  RowBuffer ensureBuffered(JoinInput input) {
+    return input.rows() instanceof RowBuffer buffer
+        ? buffer
+        : bufferRows(input.columns(), input.rows());
+  }
+
+  /** Returns {@code result}, after whose production all buffers are closed. */
+  RowSource closeBuffersAfter(RowSource result) {
+    return consumers -> {
+      result.produce(consumers);
+      buffers.forEach(RowBuffer::close);
+    };
+  }
+
+  /** Returns the lazily evaluated join, whose hash table holds the lighter input if it can. */
+  RowSource joinRows(JoinCriteria criteria, JoinInput left, JoinInput right, List<Column> outputs) {
+    if (criteria.canSwapSides() && left.weight() * SWAP_RATIO < right.weight()) {
+      return joinRows(criteria.swapSides(), right, left, outputs);
+    }
+    JoinSpecification specification = specify(criteria, left.columns(), right.columns(), outputs);
+    return consumers ->
+        HashJoin.join(task.getContext(), specification, ensureBuffered(right), left.rows())
+            .produce(consumers);
+  }
+
+  private JoinSpecification specify(
+      JoinCriteria criteria, List<Column> left, List<Column> right, List<Column> outputs) {
+    List<Column> combinedColumns = new ArrayList<>(left);
+    combinedColumns.addAll(right);
+    if (criteria.mark() != null) {
+      combinedColumns.add(criteria.mark());
+    }
+    List<JoinSpecification.Key> keys =
+        criteria.keys().stream()
+            .map(
+                key ->
+                    new JoinSpecification.Key(
+                        Columns.findIndex(left, key.left()),
+                        Columns.findIndex(right, key.right()),
+                        key.nullsAreEqual()))
+            .toList();
+    Expression condition = criteria.condition();
+    return new JoinSpecification(
+        criteria.type(),
+        Columns.getRepresentations(left),
+        keys,
+        condition == null ? null : specifyCondition(condition, combinedColumns),
+        Columns.findIndexes(combinedColumns, outputs));
+  }
+
+  private JoinSpecification.Condition specifyCondition(
+      Expression condition, List<Column> combinedColumns) {
+    List<Column> usedColumns = Expressions.listColumns(List.of(condition));
+    StatementContext statement = task.getStatementContext();
+    return new JoinSpecification.Condition(
+        Columns.findIndexes(combinedColumns, usedColumns),
+        () -> {
+          RowFilter filter = RowFilter.compile(condition, usedColumns);
+          return (batch, selection) -> filter.selectRows(batch, statement, selection);
+        });
+  }
+}

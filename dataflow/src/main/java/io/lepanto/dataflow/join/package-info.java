@@ -1,0 +1,2 @@
+/** Distributed joins: the choice of a strategy, runtime filters and hot keys. */
+package io.lepanto.dataflow.join;

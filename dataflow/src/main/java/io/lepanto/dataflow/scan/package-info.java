@@ -1,0 +1,2 @@
+/** Table scans, with slice pruning and runtime filters. */
+package io.lepanto.dataflow.scan;

@@ -1,0 +1,345 @@
+package io.lepanto.dataflow.scheduler;
+
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.memory.HeapBudget;
+import io.lepanto.common.vector.RowBatch;
+import io.lepanto.dataflow.QueryOrigin;
+import io.lepanto.dataflow.QueryRequest;
+import io.lepanto.dataflow.distribution.WorkAssignment;
+import io.lepanto.dataflow.profile.NodeLoad;
+import io.lepanto.dataflow.profile.QueryProfile;
+import io.lepanto.dataflow.profile.TaskSummary;
+import io.lepanto.dataflow.scan.ScanAvailability;
+import io.lepanto.dataflow.task.GatewayLink;
+import io.lepanto.dataflow.task.TaskMessages.ProgressRequest;
+import io.lepanto.dataflow.task.TaskMessages.TaskDescriptor;
+import io.lepanto.operator.RowSource;
+import io.lepanto.operator.memory.MemoryPool;
+import io.lepanto.replication.Placement;
+import io.lepanto.replication.PlacementMap;
+import io.lepanto.rpc.Rpc;
+import io.lepanto.sql.explain.PlanPrinter;
+import io.lepanto.sql.plan.Plan;
+import io.lepanto.transaction.FragmentAccess;
+import io.lepanto.transaction.Transaction;
+import io.lepanto.transaction.TransactionHandle;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's entry to parallel execution. It starts one task of a query on each node that has work,
+ * and hands the result to the session. If a node fails before any row has been handed over, a query
+ * that only reads runs again, on the same snapshot and the surviving copies.
+ */
+public final class QueryCoordinator {
+  private static final long PROGRESS_TIMEOUT_MILLIS = 1000;
+  private static final long RERUN_DELAY_MILLIS = 10;
+
+  /** How long reruns may keep failing, which covers a failover on a loaded machine. */
+  private static final Duration RERUN_TIMEOUT = Duration.ofSeconds(3);
+
+  /** The time of an attempt that ran for so long does not count towards {@link #RERUN_TIMEOUT}. */
+  private static final Duration LONG_ATTEMPT = Duration.ofMillis(100);
+
+  private static final int MAX_LONG_ATTEMPT_COUNT = 10;
+
+  /** How often a query without a result yet is checked for nodes that lag. */
+  private static final Duration LAG_CHECK_INTERVAL = Duration.ofMillis(500);
+
+  private static final Duration LAG_REPORT_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final int MAX_LAG_RERUN_COUNT = 2;
+
+  private final NodeEnvironment environment;
+  private final PlacementMap placementMap;
+  private final TaskManager taskManager;
+  private final DeposedNodeWatch deposedNodes;
+  private final StragglerDetector stragglers;
+
+  private QueryCoordinator(
+      NodeEnvironment environment, Rpc rpc, PlacementMap placementMap, TaskManager taskManager) {
+    this.environment = environment;
+    this.placementMap = placementMap;
+    this.taskManager = taskManager;
+    stragglers =
+        new StragglerDetector(environment.clock(), environment.nodeId(), environment.nodeCount());
+    deposedNodes = new DeposedNodeWatch(environment.clock(), rpc, placementMap);
+  }
+
+  /**
+   * Starts this node's part in parallel execution, as a gateway and as a worker.
+   *
+   * @param driverCount the threads of one pipeline, normally the number of cores
+   */
+  public static QueryCoordinator start(
+      NodeEnvironment environment,
+      Rpc rpc,
+      PlacementMap placementMap,
+      FragmentAccess fragments,
+      MemoryPool memoryPool,
+      int driverCount) {
+    TaskManager taskManager =
+        new TaskManager(environment, rpc, placementMap, fragments, memoryPool, driverCount);
+    taskManager.start();
+    return new QueryCoordinator(environment, rpc, placementMap, taskManager);
+  }
+
+  /**
+   * Runs one statement of {@code transaction} to its end. An interrupt cancels it with 57014. After
+   * any failure the caller must roll the transaction back.
+   *
+   * @param inputs the source of each {@code GatewayInput}. It is produced on another thread, which
+   *     may still be blocked in it after a failure, until the caller closes the input.
+   * @param results receives the rows on the calling thread, and owns each batch; it may block
+   */
+  public QueryResult executeQuery(
+      QueryRequest request,
+      QueryOrigin origin,
+      Transaction transaction,
+      Map<String, RowSource> inputs,
+      Consumer<RowBatch> results) {
+    TableUsage usage = TableUsage.analyzePlan(request.plan());
+    ScanAvailability.checkScans(request, placementMap.getPlacement());
+    TransactionHandle handle =
+        request.target() == null
+            ? acquireHandle(usage, transaction)
+            : enlistTarget(request.target(), transaction);
+    long startMicros = environment.clock().getEpochMicros();
+    AtomicBoolean hasDeliveredRows = new AtomicBoolean();
+    BooleanSupplier isRepeatable =
+        () -> !usage.writesRows() && inputs.isEmpty() && !hasDeliveredRows.get();
+    int longAttemptCount = 0;
+    int lagRerunCount = 0;
+    boolean avoidsStragglers =
+        usage == TableUsage.READS_DISTRIBUTED && request.options().avoidsStragglers();
+    // Without skew handling, a hot key would make its owner look slow.
+    boolean measuresNodes =
+        request.options().avoidsStragglers() && request.options().handlesSkew() && inputs.isEmpty();
+    @Nullable Long deadlineNanos = null;
+    while (true) {
+      Placement placement = placementMap.getPlacement();
+      SortedMap<Integer, Double> sliceCosts =
+          avoidsStragglers ? stragglers.getSliceCosts() : Collections.emptySortedMap();
+      WorkAssignment assignment =
+          usage.assignWork(environment.nodeId(), placement, handle, request.options(), sliceCosts);
+      long queryId = environment.random().nextLong();
+      long attemptStartNanos = environment.clock().getNanos();
+      GatewayLink link = new GatewayLink(origin, transaction, inputs, assignment.nodeIds());
+      deposedNodes.addAttempt(link, isRepeatable);
+      try {
+        TaskDescriptor descriptor =
+            new TaskDescriptor(queryId, startMicros, request, handle, assignment);
+        TaskSummary summary =
+            runAttempt(
+                descriptor,
+                link,
+                avoidsStragglers && measuresNodes && lagRerunCount < MAX_LAG_RERUN_COUNT,
+                batch -> {
+                  hasDeliveredRows.set(true);
+                  results.accept(batch);
+                });
+        if (summary == null) {
+          lagRerunCount++;
+          continue;
+        }
+        if (measuresNodes) {
+          // The gateway of a write may have computed all its rows.
+          stragglers.recordQuery(
+              assignment,
+              summary.loads().stream()
+                  .filter(load -> !usage.writesRows() || load.nodeId() != environment.nodeId())
+                  .toList());
+        }
+        QueryProfile profile = new QueryProfile(request.plan(), summary);
+        profile.addSlowNodes(sliceCosts.keySet(), assignment, lagRerunCount);
+        return new QueryResult(summary.writtenRowCount(), profile);
+      } catch (DatabaseException failure) {
+        // A damaged copy gives up its role. Damage in an input, such as a backup file, is
+        // permanent.
+        boolean isCopyDamaged =
+            failure.getSqlState() == SqlState.DATA_CORRUPTED && inputs.isEmpty();
+        if (!isCopyDamaged && !isNodeFailure(failure, usage, placement)) {
+          throw failure;
+        }
+        long nowNanos = environment.clock().getNanos();
+        long attemptNanos = nowNanos - attemptStartNanos;
+        if (deadlineNanos == null) {
+          deadlineNanos = nowNanos + RERUN_TIMEOUT.toNanos();
+        } else if (attemptNanos > LONG_ATTEMPT.toNanos()
+            && ++longAttemptCount <= MAX_LONG_ATTEMPT_COUNT) {
+          deadlineNanos += attemptNanos;
+        }
+        boolean canRerun = isRepeatable.getAsBoolean();
+        if (!canRerun || nowNanos - deadlineNanos > 0) {
+          // The caller rolls back, so nothing is applied, and a new transaction can succeed.
+          throw new DatabaseException(
+              canRerun ? SqlState.CANNOT_CONNECT_NOW : SqlState.SERIALIZATION_FAILURE,
+              failure.getMessage());
+        }
+        await(
+            new CompletableFuture<>()
+                .completeOnTimeout(true, RERUN_DELAY_MILLIS, TimeUnit.MILLISECONDS));
+      } finally {
+        deposedNodes.removeAttempt(link);
+      }
+    }
+  }
+
+  /**
+   * Returns the running queries of which this node is the gateway, the oldest first. It asks their
+   * nodes along each query's tree, never blocks, and completes within about a second.
+   */
+  public CompletableFuture<List<RunningQuery>> collectRunningQueries() {
+    List<CompletableFuture<RunningQuery>> queries =
+        taskManager.listGatewayTasks().stream()
+            .sorted(Comparator.comparingLong(task -> task.getDescriptor().startMicros()))
+            .map(
+                task ->
+                    task.collectProgress(PROGRESS_TIMEOUT_MILLIS)
+                        .thenApplyAsync(
+                            summary -> describeQuery(task, summary), Thread::startVirtualThread))
+            .toList();
+    return CompletableFuture.allOf(queries.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> queries.stream().map(CompletableFuture::join).toList());
+  }
+
+  public HeapBudget getHeapBudget() {
+    return taskManager.getHeapBudget();
+  }
+
+  /** Returns the bytes that this node's ended tasks have written to temporary files. */
+  public long getSpilledBytes() {
+    return taskManager.getSpilledBytes();
+  }
+
+  private static TransactionHandle enlistTarget(
+      QueryRequest.TargetFragment target, Transaction transaction) {
+    return await(
+        target.endsTransaction()
+            ? transaction.enlistLastFragment(target.fragmentId())
+            : transaction.enlistFragments(List.of(target.fragmentId())));
+  }
+
+  private @Nullable TransactionHandle acquireHandle(TableUsage usage, Transaction transaction) {
+    if (!usage.writesRows()) {
+      return usage == TableUsage.NONE ? null : await(transaction.getHandle());
+    }
+    Placement placement = placementMap.getPlacement();
+    List<Integer> fragmentIds =
+        IntStream.range(0, placement.getNodeCount())
+            .filter(fragmentId -> !placement.getReaderNodeIds(fragmentId).isEmpty())
+            .boxed()
+            .toList();
+    return await(transaction.enlistFragments(fragmentIds));
+  }
+
+  /** A refusal is final if the placement already showed a fragment without any copy. */
+  private static boolean isNodeFailure(
+      DatabaseException failure, TableUsage usage, Placement placement) {
+    return failure.getSqlState() == SqlState.CONNECTION_FAILURE
+        || (failure.getSqlState() == SqlState.CANNOT_CONNECT_NOW
+            && !usage.writesRows()
+            && IntStream.range(0, placement.getNodeCount())
+                .noneMatch(fragmentId -> placement.getReaderNodeIds(fragmentId).isEmpty()));
+  }
+
+  /** Returns null if it has given up before the first row, to run again without slow nodes. */
+  private @Nullable TaskSummary runAttempt(
+      TaskDescriptor descriptor, GatewayLink link, boolean mayGiveUp, Consumer<RowBatch> results) {
+    try {
+      taskManager.startQuery(descriptor, link);
+      if (mayGiveUp && !awaitResultUnlessLagging(descriptor, link)) {
+        taskManager.cancelTask(descriptor.queryId());
+        return null;
+      }
+      for (RowBatch batch = link.takeResult(); batch != null; batch = link.takeResult()) {
+        results.accept(batch);
+      }
+    } catch (RuntimeException | Error failure) {
+      taskManager.cancelTask(descriptor.queryId());
+      throw failure;
+    }
+    return link.getSummary();
+  }
+
+  /** Returns true once {@code link} has a result, or false if a rerun should be faster. */
+  private boolean awaitResultUnlessLagging(TaskDescriptor descriptor, GatewayLink link) {
+    if (descriptor.assignment().nodeIds().size() < StragglerDetector.MIN_NODE_COUNT) {
+      return true;
+    }
+    LagDetector lags = new LagDetector(descriptor.assignment(), environment.clock().getNanos());
+    while (!link.awaitResult(LAG_CHECK_INTERVAL)) {
+      long requestNanos = environment.clock().getNanos();
+      CompletableFuture<TaskSummary> report =
+          taskManager.collectProgress(
+              new ProgressRequest(descriptor.queryId(), PROGRESS_TIMEOUT_MILLIS));
+      while (!report.isDone()) {
+        if (link.awaitResult(LAG_REPORT_POLL_INTERVAL)) {
+          return true;
+        }
+      }
+      if (!report.isCompletedExceptionally()
+          && excludeNodes(lags.findLaggingNodes(report.join().loads(), requestNanos), descriptor)) {
+        return link.awaitResult(Duration.ofMillis(1));
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether a rerun would take at least half the slices off each of {@code nodeIds}. */
+  private boolean excludeNodes(List<Integer> nodeIds, TaskDescriptor descriptor) {
+    if (nodeIds.isEmpty()) {
+      return false;
+    }
+    nodeIds.forEach(stragglers::excludeNode);
+    int[] currentCounts = descriptor.assignment().countSlicesByNode();
+    int[] nextCounts =
+        TableUsage.READS_DISTRIBUTED
+            .assignWork(
+                environment.nodeId(),
+                placementMap.getPlacement(),
+                descriptor.transaction(),
+                descriptor.request().options(),
+                stragglers.getSliceCosts())
+            .countSlicesByNode();
+    return nodeIds.stream().allMatch(nodeId -> 2 * nextCounts[nodeId] <= currentCounts[nodeId]);
+  }
+
+  private RunningQuery describeQuery(Task task, TaskSummary summary) {
+    TaskDescriptor descriptor = task.getDescriptor();
+    QueryOrigin origin = Objects.requireNonNull(task.getState().getGateway()).getOrigin();
+    Plan plan = descriptor.request().plan();
+    return new RunningQuery(
+        descriptor.queryId(),
+        environment.nodeId(),
+        origin.processId(),
+        origin.statementText(),
+        descriptor.startMicros(),
+        PlanPrinter.formatPlan(plan, false, new QueryProfile(plan, summary)::describeNode),
+        summary.loads().stream().sorted(Comparator.comparingInt(NodeLoad::nodeId)).toList());
+  }
+
+  private static <T> T await(CompletableFuture<T> future) {
+    try {
+      return future.get();
+    } catch (InterruptedException _) {
+      throw GatewayLink.createCancellation();
+    } catch (ExecutionException failure) {
+      throw DatabaseException.fromThrowable(failure);
+    }
+  }
+}

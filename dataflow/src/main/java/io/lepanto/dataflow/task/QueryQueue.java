@@ -1,0 +1,100 @@
+package io.lepanto.dataflow.task;
+
+import io.lepanto.common.io.Clock;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Lets a node run only its oldest few large queries, first come first served, so that each gets
+ * enough memory. All nodes order queries alike, by their start on the gateway. The oldest therefore
+ * runs everywhere, and the queue needs no message and cannot deadlock.
+ *
+ * <p>A query waits only after it has processed {@link #UNQUEUED_BATCH_COUNT} batches here, so small
+ * ones never do. One that is blocked, as on a client that reads slowly, keeps nobody waiting after
+ * {@link #IDLE_TIMEOUT}. Thread-safe. See journal/query-queue.md.
+ */
+public final class QueryQueue {
+  static final int RUNNING_QUERY_LIMIT = 4;
+  static final int UNQUEUED_BATCH_COUNT = 256;
+  static final Duration IDLE_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+
+  private final Clock clock;
+  private final NavigableSet<Entry> entries =
+      new ConcurrentSkipListSet<>(
+          Comparator.<Entry>comparingLong(entry -> entry.startMicros)
+              .thenComparingLong(entry -> entry.queryId));
+
+  public QueryQueue(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** Adds a query that reached its gateway at {@code startMicros}. */
+  public Entry addQuery(long startMicros, long queryId) {
+    Entry entry = new Entry(startMicros, queryId, false);
+    entries.add(entry);
+    return entry;
+  }
+
+  /** Returns an entry that never waits and keeps nobody waiting. */
+  public Entry createExemptEntry(long queryId) {
+    return new Entry(0, queryId, true);
+  }
+
+  /** One query's position, shared by its drivers. */
+  public final class Entry implements AutoCloseable {
+    private final long startMicros;
+    private final long queryId;
+    private final AtomicInteger batchCount = new AtomicInteger();
+    private volatile boolean isAdmitted;
+    private volatile long lastActiveNanos = clock.getNanos();
+
+    private Entry(long startMicros, long queryId, boolean isAdmitted) {
+      this.startMicros = startMicros;
+      this.queryId = queryId;
+      this.isAdmitted = isAdmitted;
+    }
+
+    /** Blocks until the next batch may run, or until {@code abortCheck} throws. */
+    void awaitTurn(Runnable abortCheck) {
+      while (!tryStartBatch()) {
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        abortCheck.run();
+      }
+    }
+
+    /** Returns whether the next batch may run now. Once admitted, a query never waits again. */
+    boolean tryStartBatch() {
+      long nowNanos = clock.getNanos();
+      if (nowNanos - lastActiveNanos > POLL_INTERVAL.toNanos()) {
+        lastActiveNanos = nowNanos;
+      }
+      if (isAdmitted || batchCount.incrementAndGet() <= UNQUEUED_BATCH_COUNT) {
+        return true;
+      }
+      long olderCount =
+          entries.headSet(this).stream()
+              .filter(older -> nowNanos - older.lastActiveNanos <= IDLE_TIMEOUT.toNanos())
+              .limit(RUNNING_QUERY_LIMIT)
+              .count();
+      if (olderCount < RUNNING_QUERY_LIMIT) {
+        isAdmitted = true;
+      }
+      return isAdmitted;
+    }
+
+    boolean isWaiting() {
+      return !isAdmitted && batchCount.get() > UNQUEUED_BATCH_COUNT;
+    }
+
+    @Override
+    public void close() {
+      entries.remove(this);
+    }
+  }
+}

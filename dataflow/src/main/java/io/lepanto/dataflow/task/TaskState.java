@@ -1,0 +1,160 @@
+package io.lepanto.dataflow.task;
+
+import io.lepanto.common.io.Activity;
+import io.lepanto.common.memory.PeakReservation;
+import io.lepanto.dataflow.QueryOptions;
+import io.lepanto.dataflow.QueryRequest;
+import io.lepanto.dataflow.distribution.Redistributor;
+import io.lepanto.dataflow.distribution.WorkAssignment;
+import io.lepanto.dataflow.exchange.Exchange;
+import io.lepanto.dataflow.exchange.QueryChannels;
+import io.lepanto.dataflow.profile.NodeStatistics;
+import io.lepanto.dataflow.profile.PlanStatistics;
+import io.lepanto.dataflow.profile.TaskSummary;
+import io.lepanto.dataflow.task.TaskMessages.TaskDescriptor;
+import io.lepanto.operator.BatchConsumer;
+import io.lepanto.operator.BatchSink;
+import io.lepanto.operator.Batches;
+import io.lepanto.operator.RowSource;
+import io.lepanto.operator.function.StatementContext;
+import io.lepanto.replication.PlacementMap;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.transaction.FragmentAccess;
+import io.lepanto.transaction.TransactionHandle;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What the executors of one task share. Only the thread that walks the plan modifies it. */
+public final class TaskState {
+  private final int nodeId;
+  private final TaskDescriptor descriptor;
+  private final TaskContext context;
+  private final FragmentAccess fragments;
+  private final PlacementMap placementMap;
+  private final @Nullable GatewayLink gateway;
+  private final Exchange exchange;
+  private final PeakReservation resultMemory;
+  private final Redistributor redistributor;
+  private final PlanStatistics statistics;
+  private StatementContext statementContext;
+
+  /**
+   * Creates the state of a task.
+   *
+   * @param gateway the connection to the session, or null on every other node
+   */
+  public TaskState(
+      int nodeId,
+      TaskDescriptor descriptor,
+      TaskContext context,
+      PlanStatistics statistics,
+      QueryChannels channels,
+      FragmentAccess fragments,
+      PlacementMap placementMap,
+      @Nullable GatewayLink gateway) {
+    this.nodeId = nodeId;
+    this.descriptor = descriptor;
+    this.context = context;
+    this.statistics = statistics;
+    this.fragments = fragments;
+    this.placementMap = placementMap;
+    this.gateway = gateway;
+    resultMemory = new PeakReservation(context.getMemoryAccount().getHeapAccount());
+    WorkAssignment assignment = descriptor.assignment();
+    exchange = new Exchange(channels, context, assignment.sliceOwners());
+    redistributor = new Redistributor(context, exchange, nodeId, assignment.gatewayNodeId());
+    statementContext = descriptor.request().context();
+  }
+
+  public int getNodeId() {
+    return nodeId;
+  }
+
+  public QueryRequest getRequest() {
+    return descriptor.request();
+  }
+
+  public QueryOptions getOptions() {
+    return descriptor.request().options();
+  }
+
+  public WorkAssignment getAssignment() {
+    return descriptor.assignment();
+  }
+
+  /** Returns the transaction of a query that touches tables. */
+  public TransactionHandle getTransaction() {
+    return Objects.requireNonNull(descriptor.transaction());
+  }
+
+  /** Fails with 57P03 if the query has no copy of a fragment. */
+  public void checkAvailable(int fragmentId) {
+    if (getAssignment().unavailableFragmentIds().contains(fragmentId)) {
+      throw placementMap.getPlacement().createUnavailableError(fragmentId);
+    }
+  }
+
+  public TaskContext getContext() {
+    return context;
+  }
+
+  public FragmentAccess getFragmentAccess() {
+    return fragments;
+  }
+
+  public @Nullable GatewayLink getGateway() {
+    return gateway;
+  }
+
+  public Exchange getExchange() {
+    return exchange;
+  }
+
+  public Redistributor getRedistributor() {
+    return redistributor;
+  }
+
+  public StatementContext getStatementContext() {
+    return statementContext;
+  }
+
+  /** Appends the value of an init plan to the parameters. */
+  public void setLastParameter(int index, @Nullable Object value) {
+    List<@Nullable Object> parameters =
+        new ArrayList<>(statementContext.parameters().subList(0, index));
+    parameters.add(value);
+    statementContext = statementContext.withParameters(parameters);
+  }
+
+  public RowSource getGatewayInput(String name) {
+    return gateway == null ? RowSource.EMPTY : gateway.getInput(name);
+  }
+
+  /** Returns a consumer of the query's result, which has rows only on the gateway. */
+  public BatchConsumer createResultConsumer() {
+    return gateway == null
+        ? new BatchSink(_ -> {})
+        : Batches.limitBatchSize(
+            new BatchSink(
+                batch ->
+                    context.getProfiler().runWait(() -> gateway.putResult(batch, resultMemory))));
+  }
+
+  public NodeStatistics getStatistics(PlanNode node) {
+    return statistics.getStatistics(node);
+  }
+
+  /** Returns what this task has done so far. Any thread may call it. */
+  public TaskSummary summarize(long writtenRowCount, boolean hasEnded) {
+    return statistics.summarize(
+        nodeId,
+        writtenRowCount,
+        context.getMemoryAccount().getPeakBytes(),
+        context.getProfiler().getBusyNanos(),
+        Arrays.stream(Activity.values()).mapToLong(context.getThreads()::getNanos).toArray(),
+        hasEnded);
+  }
+}

@@ -1,0 +1,2 @@
+/** Distributed window functions. */
+package io.lepanto.dataflow.window;
