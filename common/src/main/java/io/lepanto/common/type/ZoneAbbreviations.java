@@ -97,13 +97,16 @@ final class ZoneAbbreviations {
     DateTimeZone history = findHistory(region);
     long unixMillis = HISTORY_START_MILLIS;
     while (history != null && unixMillis < HISTORY_END_MILLIS) {
-      meanings
-          .computeIfAbsent(
-              history.getNameKey(unixMillis), _ -> new ZoneReference(region, new TreeMap<>()))
-          .offsets()
-          .put(
-              DateTimes.convertUnixMicros(unixMillis * 1000),
-              ZoneOffset.ofTotalSeconds(history.getOffset(unixMillis) / 1000));
+      long instant = DateTimes.convertUnixMicros(unixMillis * 1000);
+      int offsetSeconds = DateTimes.getOffsetSeconds(instant, region);
+      // The copies differ in local mean time and other periods before 1970. The JDK's is decisive.
+      if (meanings.isEmpty() || offsetSeconds == history.getOffset(unixMillis) / 1000) {
+        meanings
+            .computeIfAbsent(
+                history.getNameKey(unixMillis), _ -> new ZoneReference(region, new TreeMap<>()))
+            .offsets()
+            .put(instant, ZoneOffset.ofTotalSeconds(offsetSeconds));
+      }
       long transitionMillis = history.nextTransition(unixMillis);
       unixMillis = transitionMillis == unixMillis ? HISTORY_END_MILLIS : transitionMillis;
     }

@@ -3,7 +3,10 @@ package io.lepanto.operator.function;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.TypeKind;
 import io.lepanto.common.type.TypeOids;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -81,18 +84,26 @@ public final class CatalogFunctions {
     }
     DataType type = TypeOids.findType((int) call.getLong(0));
     int modifier = call.isNull(1) ? -1 : call.getInt(1);
+    if (type != null
+        && type.getScalarType().kind() == TypeKind.CHAR
+        && !call.isNull(1)
+        && modifier < 0) {
+      return type.toString().replace("character", "bpchar"); // "character" would mean char(1).
+    }
     return type == null ? "???" : applyModifier(type, modifier).toString();
   }
 
   /** Uses the largest unit in which the size is at least ten. */
   private static String formatSize(long byteCount) {
     int unitIndex = 0;
-    double size = (double) byteCount;
-    while (Math.round(Math.abs(size)) >= 10 * 1024 && unitIndex < SIZE_UNITS.size() - 1) {
-      size /= 1024;
+    BigDecimal size = BigDecimal.valueOf(byteCount);
+    while (size.abs().doubleValue() >= 10 * 1024 && unitIndex < SIZE_UNITS.size() - 1) {
       unitIndex++;
+      size =
+          BigDecimal.valueOf(byteCount)
+              .divide(BigDecimal.valueOf(1024).pow(unitIndex), 0, RoundingMode.HALF_UP);
     }
-    return Long.signum(byteCount) * Math.round(Math.abs(size)) + " " + SIZE_UNITS.get(unitIndex);
+    return size + " " + SIZE_UNITS.get(unitIndex);
   }
 
   /** Inverts {@link TypeOids#getModifier}. */

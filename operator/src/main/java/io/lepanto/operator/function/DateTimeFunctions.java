@@ -49,13 +49,7 @@ final class DateTimeFunctions {
     defineZoneConversions(functions);
     functions.define("justify_hours(interval) interval", call -> justifyHours(call.getInterval(0)));
     functions.define("justify_days(interval) interval", call -> justifyDays(call.getInterval(0)));
-    functions.define(
-        "justify_interval(interval) interval",
-        call -> {
-          Interval value = call.getInterval(0);
-          long days = (long) value.months() * Interval.DAYS_PER_MONTH + value.days();
-          return justifyDays(justifyHours(Interval.create(0, days, value.microseconds())));
-        });
+    functions.define("justify_interval(interval) interval", DateTimeFunctions::justifyInterval);
   }
 
   private static void defineZoneConversions(Definitions functions) {
@@ -248,6 +242,19 @@ final class DateTimeFunctions {
     long originPhase = Math.floorMod(DateTimes.checkTimestamp(call.getLong(2)), length);
     return DateTimes.checkTimestamp(
         timestamp - Math.floorMod(Math.floorMod(timestamp, length) - originPhase, length));
+  }
+
+  private static Interval justifyInterval(Arguments call) {
+    Interval value = call.getInterval(0);
+    long[] daysAndTime =
+        carry(
+            (long) value.months() * Interval.DAYS_PER_MONTH + value.days(),
+            value.microseconds(),
+            DateTimes.MICROS_PER_DAY);
+    return Interval.create(
+        daysAndTime[0] / Interval.DAYS_PER_MONTH,
+        daysAndTime[0] % Interval.DAYS_PER_MONTH,
+        daysAndTime[1]);
   }
 
   private static Interval justifyHours(Interval value) {

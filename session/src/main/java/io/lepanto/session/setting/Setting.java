@@ -14,6 +14,7 @@ import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,22 @@ public enum Setting {
   private static final Map<String, Setting> SETTINGS_BY_KEY =
       Arrays.stream(values()).collect(Collectors.toMap(Setting::getKey, setting -> setting));
 
+  /** PostgreSQL's other session parameters, and custom ones. They fail with 0A000, not 42704. */
+  private static final Pattern UNSUPPORTED_NAMES =
+      Pattern.compile(
+          """
+          (enable|debug|geqo|jit|lc|log|parallel|m(ax|in)_parallel|tcp|track|vacuum)(_\\w+)?
+          | \\w+_(cost|collapse_limit|io_concurrency) | (maintenance_)?work_mem | xml(binary|option)
+          | default_(statistics_target|table_access_method|tablespace|text_search_config)
+          | default_(toast_compression|with_oids) | (default_)?transaction_deferrable
+          | array_nulls | backslash_quote | check_function_bodies | constraint_exclusion
+          | deadlock_timeout | effective_cache_size | escape_string_warning | hash_mem_multiplier
+          | max_(connections|prepared_transactions|stack_depth) | plan_cache_mode | role | row_security
+          | session_replication_role | temp_(buffers|file_limit|tablespaces) | timezone_abbreviations
+          | transaction_timeout | transform_null_equals | (?!lepanto\\.)\\w+\\.[\\w.]+
+          """,
+          Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
+
   private final String defaultValue;
   private final @Nullable Normalizer normalizer;
 
@@ -104,7 +121,9 @@ public enum Setting {
 
   public static Setting getByName(String name) {
     Setting setting = SETTINGS_BY_KEY.get(name.toLowerCase(Locale.ROOT));
-    if (setting == null) {
+    if (setting == null && UNSUPPORTED_NAMES.matcher(name).matches()) {
+      throw DatabaseException.createUnsupported("configuration parameter \"" + name + "\"");
+    } else if (setting == null) {
       throw new DatabaseException(
           SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"%s\"".formatted(name));
     }

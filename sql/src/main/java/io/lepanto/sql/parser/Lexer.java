@@ -2,10 +2,12 @@ package io.lepanto.sql.parser;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.format.NumberSyntax;
 import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.sql.parser.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
 
 /** Splits SQL text into tokens by PostgreSQL's rules, with standard_conforming_strings on. */
 final class Lexer {
@@ -222,8 +224,15 @@ final class Lexer {
         skipDigits();
       }
     }
+    boolean isPlain = !isWordStart(peekCharacter(0));
+    if (!isPlain) {
+      Matcher number =
+          NumberSyntax.UNSIGNED_NUMBER.matcher(text).region(tokenStartIndex, text.length());
+      index = number.lookingAt() ? number.end() : index;
+    }
     rejectTrailingWord("numeric literal");
-    addToken(Kind.NUMBER, text.substring(tokenStartIndex, index));
+    String literal = text.substring(tokenStartIndex, index);
+    addToken(Kind.NUMBER, isPlain ? literal : NumberSyntax.convertToDecimal(literal));
   }
 
   private void skipDigits() {

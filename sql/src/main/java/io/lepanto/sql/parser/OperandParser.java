@@ -139,6 +139,7 @@ final class OperandParser {
     } else if (functions.isAtFunctionCall()) {
       return functions.parseFunctionCall();
     }
+    tokens.refuseKeywords("collation", "for");
     return parseColumnName(position);
   }
 

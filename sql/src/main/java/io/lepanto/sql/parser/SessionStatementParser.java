@@ -36,7 +36,10 @@ final class SessionStatementParser {
       case "commit", "end" -> parseTransactionEnd(new TransactionStatement.Commit());
       case "rollback", "abort" -> parseTransactionEnd(new TransactionStatement.Rollback());
       case "set" -> parseSet();
-      case "reset" -> new SessionStatement.ResetSetting(parseSettingNameOrAll());
+      case "reset" -> {
+        tokens.refuseKeywords("session", "authorization");
+        yield new SessionStatement.ResetSetting(parseSettingNameOrAll());
+      }
       case "show" -> new SessionStatement.ShowSetting(parseSettingNameOrAll());
       case "deallocate" -> {
         tokens.acceptTokens("prepare");

@@ -33,8 +33,11 @@ final class TypeNameParser {
     return switch (tokens.peekToken().getBareText()) {
       case "double" -> second.matchesText("precision");
       case "character", "char" -> second.matchesText("varying") || second.matchesText("(");
-      case "varchar", "numeric", "decimal", "float", "interval", "timestamptz" ->
-          second.matchesText("(");
+      case "varchar", "numeric", "decimal", "float", "interval" -> second.matchesText("(");
+      case "timestamptz" ->
+          second.matchesText("(")
+              && tokens.peekToken(3).matchesText(")")
+              && tokens.peekToken(4).kind() == Kind.STRING;
       case "timestamp", "time" ->
           second.matchesText("(")
               || ((second.matchesText("with") || second.matchesText("without"))
@@ -67,6 +70,7 @@ final class TypeNameParser {
     boolean isQualified = tokens.acceptTokens("pg_catalog", ".");
     boolean isKeyword = !isQualified && tokens.isAtKind(Kind.WORD);
     String name = isKeyword ? readKeywordName() : tokens.readLabel();
+    tokens.refuseFeature(tokens.isAt("."), "a type outside pg_catalog");
     List<Integer> modifiers =
         tokens.isAt("(") ? tokens.parseParenthesizedList(tokens::readInteger) : List.of();
     if (isKeyword && name.equals("float")) {

@@ -31,6 +31,7 @@ final class UnsupportedFunctions {
           (!?~~|like_escape|[blr]trim|overlay|reverse)\\(bytea.* | ~[<>]=?~\\(.* | has_\\w+_privilege\\(.*
           | (random|width_bucket)\\(\\w+,\\w+\\) | unnest\\(_\\w+,.* | overlaps\\(.*interval.*
           | generate_series\\(.*,.*,.*,.* | make_interval\\(\\) | timezone\\(\\w+\\)
+          | pg_\\w+\\(.*
           """,
           Pattern.COMMENTS);
 
