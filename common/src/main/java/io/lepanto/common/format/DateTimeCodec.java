@@ -17,7 +17,7 @@ final class DateTimeCodec extends LongCodec {
   private static final long NOT_ISO = Long.MIN_VALUE;
   private static final int DATE_LENGTH = "2000-01-01".length();
   private static final int SECONDS_LENGTH = "2000-01-01 00:00:00".length();
-  private static final int HOUR_OFFSET_LENGTH = "+00".length();
+
   private static final int FRACTION_DIGITS = 6;
 
   private final ZoneId timeZone;
@@ -33,12 +33,14 @@ final class DateTimeCodec extends LongCodec {
 
   @Override
   long parseLong(byte[] source, int offset, int length) {
-    ZoneId zone = parseHourOffset(source, offset, length);
-    long local = parseIso(source, offset, zone == null ? length : length - HOUR_OFFSET_LENGTH);
-    if (local != NOT_ISO) {
-      return isDate
-          ? DateTimes.convertTimestampToDate(local)
-          : finishTimestamp(local, zone == null ? timeZone : zone);
+    int localLength = length - measureOffset(source, offset, length);
+    ZoneId zone =
+        localLength == length
+            ? timeZone
+            : parseOffset(source, offset + localLength, length - localLength);
+    long local = parseIso(source, offset, localLength);
+    if (local != NOT_ISO && zone != null) {
+      return isDate ? DateTimes.convertTimestampToDate(local) : finishTimestamp(local, zone);
     }
     String text = Formats.decodeText(source, offset, length);
     try {
@@ -77,16 +79,29 @@ final class DateTimeCodec extends LongCodec {
         type);
   }
 
-  /** Returns the offset of a timestamp that ends with +hh or -hh, as drivers send it, or null. */
-  private static @Nullable ZoneId parseHourOffset(byte[] source, int offset, int length) {
-    if (length < SECONDS_LENGTH + HOUR_OFFSET_LENGTH) {
-      return null;
+  /** Returns the length of a timestamp's final Z, +hh or +hh:mm, as drivers send it, or 0. */
+  private static int measureOffset(byte[] source, int offset, int length) {
+    for (int index = length - 1; index >= SECONDS_LENGTH; index--) {
+      byte next = source[offset + index];
+      if (next == '+' || next == '-' || next == 'Z') {
+        return length - index;
+      }
     }
-    byte sign = source[offset + length - HOUR_OFFSET_LENGTH];
-    int hours = Formats.readDigits(source, offset + length - 2, 2);
-    return (sign == '+' || sign == '-') && hours >= 0 && hours <= TimeZones.MAX_OFFSET_HOURS
-        ? ZoneOffset.ofHours(sign == '+' ? hours : -hours)
-        : null;
+    return 0;
+  }
+
+  /** Returns null unless the range is a valid offset in one of those forms. */
+  private static @Nullable ZoneId parseOffset(byte[] source, int offset, int length) {
+    if (source[offset] == 'Z') {
+      return length == 1 ? ZoneOffset.UTC : null;
+    }
+    boolean hasMinutes = length == "+00:00".length() && source[offset + 3] == ':';
+    int hours =
+        hasMinutes || length == "+00".length() ? Formats.readDigits(source, offset + 1, 2) : -1;
+    int minutes = hasMinutes ? Formats.readDigits(source, offset + 4, 2) : 0;
+    return hours < 0 || hours > TimeZones.MAX_OFFSET_HOURS || minutes < 0 || minutes > 59
+        ? null
+        : ZoneOffset.ofTotalSeconds((hours * 60 + minutes) * (source[offset] == '-' ? -60 : 60));
   }
 
   /** Returns the timestamp of a valid {@code yyyy-mm-dd[ hh:mm:ss[.ffffff]]}, or NOT_ISO. */

@@ -85,6 +85,9 @@ public record Interval(int months, int days, long microseconds) {
   }
 
   public Interval multiply(double factor) {
+    if (Double.isInfinite(factor)) {
+      throw DatabaseException.createUnsupported("an infinite interval");
+    }
     return createFromFractions(months * factor, days * factor, (double) microseconds * factor);
   }
 

@@ -1,6 +1,7 @@
 package io.lepanto.operator.regex;
 
 import io.lepanto.common.io.WorkMeter;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.operator.regex.Automaton.Entries;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -164,6 +165,7 @@ final class GroupResolver {
         choices.set(0, createChoice(body, bodyEnd, end));
       } else if (canContinue && resolveTerm(body, choice.start, bodyEnd)) {
         choices.add(createChoice(body, bodyEnd, end));
+        AllocationMeter.reserveTemporaryObjects(2L * choices.size());
       }
     }
     return mayOmitBody;

@@ -14,7 +14,7 @@ import java.util.function.IntPredicate;
 /** Builds the syntax tree of a pattern by recursive descent. */
 final class PatternParser {
   private static final int MAX_BOUND = 255;
-  static final int MAX_DEPTH = 100;
+  private static final int MAX_DEPTH = 100;
 
   private final PatternScanner scanner;
   private final Map<Integer, Term> closedGroups = new HashMap<>();

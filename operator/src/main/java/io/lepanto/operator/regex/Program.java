@@ -16,6 +16,9 @@ final class Program {
 
   static final int MAX_TERM_COUNT = 100_000;
 
+  /** Bounds the recursion through back references to groups with further ones. */
+  private static final int MAX_DEPTH = 600;
+
   sealed interface Instruction {}
 
   record Consume(IntPredicate members, int next) implements Instruction {}
@@ -31,6 +34,7 @@ final class Program {
   private final boolean isBackward;
   private int backReferenceDepth;
   private int termCount;
+  private int depth;
 
   Program(Term term, boolean isBackward) {
     this.isBackward = isBackward;
@@ -40,9 +44,15 @@ final class Program {
 
   /** Returns the entry of instructions that match {@code term} and continue at {@code next}. */
   private int compileTerm(Term term, int next) {
-    if (++termCount > MAX_TERM_COUNT || backReferenceDepth > PatternParser.MAX_DEPTH) {
+    if (++termCount > MAX_TERM_COUNT || ++depth > MAX_DEPTH) {
       throw PatternScanner.createError("regular expression is too complex");
     }
+    int start = addInstructions(term, next);
+    depth--;
+    return start;
+  }
+
+  private int addInstructions(Term term, int next) {
     return switch (term) {
       case Term.CharacterSet set -> addInstruction(new Consume(set.members(), next));
       case Term.Constraint constraint ->

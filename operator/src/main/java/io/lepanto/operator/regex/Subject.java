@@ -1,5 +1,6 @@
 package io.lepanto.operator.regex;
 
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.operator.regex.Automaton.Direction;
 import io.lepanto.operator.regex.Automaton.Entries;
 import java.util.BitSet;
@@ -8,6 +9,8 @@ import java.util.List;
 
 /** A text that is being searched. Positions are indexes of its UTF-16 code units. */
 final class Subject {
+  private static final int MAX_UNMETERED_BITS = 4096;
+
   final String text;
 
   private final AutomatonCache automata;
@@ -23,7 +26,19 @@ final class Subject {
   boolean containsMatch(Term term) {
     return automata
         .getAutomaton(term, Direction.FORWARD)
-        .scanText(this, 0, text.length(), Automaton.ANYWHERE, _ -> true);
+        .scanText(
+            this,
+            0,
+            text.length(),
+            isAnchored(term) ? Automaton.AT_ORIGIN : Automaton.ANYWHERE,
+            _ -> true);
+  }
+
+  private static boolean isAnchored(Term term) {
+    return term == Term.Anchor.TEXT_START
+        || (term instanceof Term.Sequence(List<Term> parts, _)
+            && !parts.isEmpty()
+            && isAnchored(parts.getFirst()));
   }
 
   /** Returns the lengths of the matches that begin at {@code start} and end by {@code limit}. */
@@ -53,6 +68,9 @@ final class Subject {
               distances.set(Math.abs(position - origin));
               return false;
             });
+    if (distances.size() > MAX_UNMETERED_BITS) {
+      AllocationMeter.reserveBytes(distances, distances.size() / Byte.SIZE);
+    }
     return distances;
   }
 
