@@ -103,8 +103,11 @@ final class NumberTemplate {
             "cannot use \"%s\" after \"%s\" in a number template".formatted(keyword, conflict));
       }
     }
-    if (hasKeyword("PR") && List.of("MI", "PL", "SG").contains(keyword)) { throw DatabaseException.createUnsupported("the template pattern \"" + keyword + "\" after PR"); }
-keywords.add(keyword);
+    if (hasKeyword("PR") && List.of("MI", "PL", "SG").contains(keyword)) {
+      throw DatabaseException.createUnsupported(
+          "the template pattern \"" + keyword + "\" after PR");
+    }
+    keywords.add(keyword);
     if (keyword.equals("S")) {
       signPosition = integerCount;
     } else if (Character.isDigit(keyword.charAt(0))) {

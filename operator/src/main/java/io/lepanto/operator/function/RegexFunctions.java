@@ -3,7 +3,6 @@ package io.lepanto.operator.function;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.WorkMeter;
-import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.TypeKind;
 import io.lepanto.operator.regex.RegexSearch;
 import io.lepanto.operator.regex.RegularExpression;

@@ -213,7 +213,7 @@ class ExpressionEvaluatorTest {
       strings = {
         "repeat('ab', 2000000000)",
         "lpad('', 2000000000)",
-        "repeat('a', 60) ~ '(.*){20}b'"
+        "regexp_replace(repeat('a', 9000), '.+', repeat('\\&', 9000))"
       })
   void refusesUnboundedWork(String sql) {
     Expression expression = analyzeExpression(sql).expressions().getLast();
