@@ -8,6 +8,7 @@ import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
+import io.lepanto.sql.catalog.ViewDescriptor;
 import io.lepanto.sql.parser.Parser;
 import java.util.Collection;
 import java.util.HashMap;
@@ -61,8 +62,11 @@ final class DefinitionVerifier implements Catalog {
     }
   }
 
-  private static List<ColumnDescriptor> listVisibleColumns(Relation relation) {
-    return relation.columns().stream().filter(column -> !column.isHidden()).toList();
+  /** Omits the types of a view, which come from its query and can differ between versions. */
+  private static List<?> listVisibleColumns(Relation relation) {
+    return relation instanceof ViewDescriptor
+        ? relation.columns().stream().map(ColumnDescriptor::name).toList()
+        : relation.columns().stream().filter(column -> !column.isHidden()).toList();
   }
 
   private static DatabaseException createError(String reason) {

@@ -15,6 +15,7 @@ import io.lepanto.sql.analyzer.result.AnalyzedStatement;
 import io.lepanto.sql.analyzer.scope.AnalysisContext;
 import io.lepanto.sql.analyzer.scope.QueryResult;
 import io.lepanto.sql.analyzer.scope.Scope;
+import io.lepanto.sql.analyzer.typing.TypeRules;
 import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.ast.DefinitionStatement.AddColumn;
 import io.lepanto.sql.ast.DefinitionStatement.AddConstraint;
@@ -190,7 +191,9 @@ final class DefinitionAnalyzer {
     List<Column> outputs = plan.getOutputs();
     Map<String, ColumnDescriptor> columns = new LinkedHashMap<>();
     for (String name : FromClauseAnalyzer.renameColumns(result.getNames(), aliases, "query")) {
-      DataType type = outputs.get(columns.size()).type();
+      DataType outputType = outputs.get(columns.size()).type();
+      // No column definition can declare the padded type.
+      DataType type = outputType.containsPadding() ? TypeRules.getBaseType(outputType) : outputType;
       if (columns.put(name, new ColumnDescriptor(name, type, true, null, false)) != null) {
         throw AnalysisErrors.createDuplicateColumn(name, AnalysisErrors.NO_POSITION);
       }
@@ -208,7 +211,12 @@ final class DefinitionAnalyzer {
     Map<Integer, Expression> values = new HashMap<>(initialValues);
     for (int index = 0; index < sourceColumns.size(); index++) {
       if (!table.columns().get(index).isHidden()) {
-        values.put(index, new ColumnReference(sourceColumns.get(index)));
+        Expression value = new ColumnReference(sourceColumns.get(index));
+        values.put(
+            index,
+            value.type().containsPadding()
+                ? new Expression.Cast(value, table.columns().get(index).type(), false)
+                : value);
       }
     }
     load = new WritePlanner(context, table).createBulkInsert(source, values);
