@@ -30,8 +30,8 @@ valid prefix or is cut off by a gap, so recycling costs no I/O.
 
 ## Damage
 
-Damage in the last segment looks like a torn write. Telling them apart needs a second durable record of the log's end, and
-so a second write for each commit. Replication must handle an old disk anyway, so a shortened log is treated as one.
+The first design treated a shortened log as an old disk, on the guess that telling damage from a torn write needs a second
+sync for each commit. That lost data, and the guess was wrong: see [Log damage](log-damage.md).
 
 ## One log for each replica
 

@@ -1,6 +1,7 @@
 /*
  * Failover of one fragment (docs/replication.md): fencing, verification, log recovery and reads,
- * on three nodes, with restarts, lost unsynced writes and one old or empty disk.
+ * on three nodes, with restarts, lost unsynced writes, and either one old disk or two logs that
+ * are damaged or empty at once.
  *
  * Abstractions. The register is one atomic choice per epoch (register.pml). A log is the epochs of
  * its entries. A temporary backup holds a whole log, since a missing prefix can only prevent a
@@ -18,6 +19,7 @@
 
 /* A member is cleared to NOBODY in liveX when it restarts, which stands for its incarnation. */
 #define NOBODY NODES
+#define UNKNOWN 255
 
 typedef Configuration {
   byte primary, backup, livePrimary, liveBackup, start
@@ -25,6 +27,8 @@ typedef Configuration {
 
 typedef Node {
   byte log[MAX_LENGTH], length, durable, epoch, fenced, verified, marker;
+  /* The position up to which the log was synced before it was damaged, or 0. */
+  byte lost;
   bit isPrimary
 }
 
@@ -98,20 +102,40 @@ inline checkCommittedEntries() {
   i = 0
 }
 
-inline restartNode() {
-  restartCount++;
-  truncateLog(n, SELF.durable);
-  stepDown(n);
+inline restartNode(x) {
+  truncateLog(x, node[x].durable);
+  stepDown(x);
   for (i : 1 .. MAX_EPOCH) {
     if
-    :: chosen[i].start > 0 && chosen[i].livePrimary == n -> chosen[i].livePrimary = NOBODY
-    :: chosen[i].start > 0 && chosen[i].liveBackup == n -> chosen[i].liveBackup = NOBODY
+    :: chosen[i].start > 0 && chosen[i].livePrimary == x -> chosen[i].livePrimary = NOBODY
+    :: chosen[i].start > 0 && chosen[i].liveBackup == x -> chosen[i].liveBackup = NOBODY
     :: else
     fi
   }
-  SELF.fenced = 0;
+  node[x].fenced = 0;
+#ifdef WITHOUT_DURABLE_LOSS
+  node[x].lost = 0;
+#endif
 #ifndef WITHOUT_LOG_COMPARISON
-  SELF.verified = 0
+  node[x].verified = 0
+#endif
+}
+
+/* Restarts x with its last entry damaged. */
+inline damageLog(x) {
+  restartNode(x);
+#ifndef WITHOUT_SYNCED_POSITION
+  node[x].lost = LAST(x);
+#endif
+  node[x].durable--;
+  truncateLog(x, node[x].durable)
+}
+
+inline eraseLog(x) {
+  node[x].durable = 0;
+  restartNode(x);
+#ifndef WITHOUT_UNKNOWN_POSITION
+  node[x].lost = UNKNOWN
 #endif
 }
 
@@ -143,8 +167,9 @@ inline learnNextEpoch() {
 #else
 #define REACHES_START (BEST >= CURRENT.start)
 #endif
+#define BOUNDS_COMMITS (REPORTED(CURRENT.primary) && (SELF.lost <= BEST || PEER.lost <= BEST))
 #define PROVES_COMPLETENESS (PEER.verified == SELF.epoch || (REPORTED(CURRENT.backup) \
-  && (IS_BACKUP_OF(CURRENT.backup, SELF.epoch) || REPORTED(CURRENT.primary)) && REACHES_START))
+  && (IS_BACKUP_OF(CURRENT.backup, SELF.epoch) || BOUNDS_COMMITS) && REACHES_START))
 
 active proctype Fragment() {
   d_step {
@@ -178,13 +203,13 @@ end:
     /* A backup whose marker is durable is verified before it acknowledges anything. */
     :: d_step {
       SELF.isPrimary && HAS_BACKUP && IS_ALIGNED && PEER.durable >= SELF.marker ->
-      PEER.verified = SELF.epoch
+      PEER.verified = SELF.epoch; PEER.lost = 0
     }
     /* Commits, and asserts that no committed entry is ever replaced. */
     :: d_step {
       IS_ACTIVE && HAS_BACKUP && IS_ALIGNED && COMMITTABLE > committedLength &&
         COMMITTABLE >= SELF.marker ->
-      PEER.verified = SELF.epoch;
+      PEER.verified = SELF.epoch; PEER.lost = 0;
       checkCommittedEntries();
       committedLength = COMMITTABLE;
       for (i : 0 .. committedLength - 1) { committed[i] = SELF.log[i] }
@@ -219,15 +244,24 @@ end:
          od
       :: else
       fi;
-      SELF.durable = SELF.length; SELF.verified = SELF.epoch
+      SELF.durable = SELF.length; SELF.verified = SELF.epoch; SELF.lost = 0
     }
-    :: d_step { restartCount < MAX_RESTARTS -> restartNode() }
+    :: d_step { restartCount < MAX_RESTARTS -> restartCount++; restartNode(n) }
     /* Restarts on an old disk: m is reused to choose between an empty log and one entry less. */
     :: d_step {
       restartCount < MAX_RESTARTS && !hasLostDisk && SELF.durable > 0 ->
       hasLostDisk = 1;
       SELF.durable = (m == (n + 1) % NODES -> 0 : SELF.durable - 1);
-      restartNode()
+      restartCount++; restartNode(n)
+    }
+    /* Two nodes lose data together, which counts as one restart. */
+    :: d_step {
+      restartCount < MAX_RESTARTS && !hasLostDisk && SELF.durable > 0 && PEER.durable > 0 ->
+      hasLostDisk = 1; restartCount++; damageLog(n); damageLog(m)
+    }
+    :: d_step {
+      restartCount < MAX_RESTARTS && !hasLostDisk && SELF.durable > 0 ->
+      hasLostDisk = 1; restartCount++; damageLog(n); eraseLog(m)
     }
     :: true
     fi;

@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "cluster",
     description = "Control a local cluster, or configure and watch a cluster of machines.",
-    subcommands = InitCommand.class)
+    subcommands = {InitCommand.class, AcceptLossCommand.class})
 final class ClusterCommand {
   private static final ClusterSettings DEFAULT_SETTINGS =
       new ClusterSettings(5, 5440, ResourceLimits.DEFAULT);
@@ -112,6 +112,15 @@ final class ClusterCommand {
     System.out.printf(
         "%d of %d nodes are in sync.%n",
         probes.stream().filter(ClusterAccess.Probe::isInSync).count(), probes.size());
+    probes.stream()
+        .flatMap(probe -> probe.status().stream())
+        .flatMap(status -> status.replicas().stream())
+        .filter(replica -> !replica.refusal().isEmpty())
+        .map(
+            replica ->
+                "Fragment %d is refused: %s.".formatted(replica.fragment(), replica.refusal()))
+        .distinct()
+        .forEach(System.out::println);
   }
 
   @Command(name = "start-node", description = "Launch a dead node on whatever data it has.")

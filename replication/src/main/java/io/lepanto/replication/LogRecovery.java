@@ -139,7 +139,7 @@ final class LogRecovery implements ReplicaRole {
       if (checkpointCopy.get().identity().equals(context.self())
           && context.store().getDetachedCheckpointIndex() > 0) {
         listener.onEpochFenced();
-        context.store().revertToDetachedCheckpoint(configuration.epoch());
+        context.store().revertToDetachedCheckpoint();
       }
       listener.onRecoveryFailed("it is reverting to a checkpoint", Level.WARN);
     } else if (hasLoss && (!mayLoseCommits || target.equals(LogPosition.ORIGIN))) {

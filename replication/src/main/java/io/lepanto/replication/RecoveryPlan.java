@@ -49,12 +49,20 @@ final class RecoveryPlan {
 
   /** Returns the copy with state that gets furthest, and has the least to fetch for that. */
   Optional<ReplicaReport> findBestCopy() {
+    Optional<ReplicaReport> latestCopy =
+        reports.values().stream()
+            .filter(ReplicaReport::hasState)
+            .max(
+                Comparator.comparing(this::findReachablePosition)
+                    .thenComparing(report -> report.log().getLastPosition())
+                    .thenComparingInt(report -> -group.getSlot(report.identity().nodeId())));
+    LogPosition latest = latestCopy.map(this::findReachablePosition).orElse(LogPosition.ORIGIN);
+    // A copy that has reverted to its checkpoint has no epoch, so only its index compares.
     return reports.values().stream()
-        .filter(ReplicaReport::hasState)
-        .max(
-            Comparator.comparing(this::findReachablePosition)
-                .thenComparing(report -> report.log().getLastPosition())
-                .thenComparingInt(report -> -group.getSlot(report.identity().nodeId())));
+        .filter(report -> report.hasState() && report.log().getLastPosition().epoch() == 0)
+        .filter(report -> report.commitIndex() > latest.index() && !provesCompleteness(latest))
+        .max(Comparator.comparingLong(ReplicaReport::commitIndex))
+        .or(() -> latestCopy);
   }
 
   /** Returns the latest position to which the log of {@code copy} can be extended without a gap. */
@@ -94,6 +102,7 @@ final class RecoveryPlan {
   /** Returns whether the epoch is fenced, and a log that ends at {@code last} has every commit. */
   boolean provesCompleteness(LogPosition last) {
     if (last.isBefore(getCommittedPosition())
+        || last.index() < configuration.committedPosition().index()
         // A revision is proposed only after the epoch's marker is committed.
         || (configuration.revision() > 0 && last.epoch() < configuration.epoch())) {
       return false;

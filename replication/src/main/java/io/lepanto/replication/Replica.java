@@ -245,7 +245,7 @@ final class Replica {
   }
 
   /** Returns the status, or nothing if this node has no part in the fragment at present. */
-  Optional<ReplicaStatus> findStatus() {
+  Optional<ReplicaStatus> findStatus(Placement placement) {
     if (!context.isHomeNode() && !state.isHolder()) {
       return Optional.empty();
     }
@@ -273,7 +273,8 @@ final class Replica {
             store.hasState() ? store.getAppliedIndex() : 0,
             rebuild == null ? 0 : rebuild.getCopiedBytes(),
             rebuild == null ? 0 : rebuild.getTotalBytes(),
-            log.getBytesAfter(log.getBaseIndex())));
+            log.getBytesAfter(log.getBaseIndex()),
+            placement.fragments().get(group.fragmentId()).refusalReason()));
   }
 
   private Role describeRole() {

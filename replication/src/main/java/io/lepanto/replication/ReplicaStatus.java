@@ -7,6 +7,7 @@ package io.lepanto.replication;
  *     the other home copy as its partner
  * @param copiedBytes the progress of a rebuild, out of {@code totalBytes}; both are otherwise 0
  * @param logBytes the size of the log's finished files
+ * @param refusalReason why the fragment cannot be recovered, or empty
  */
 public record ReplicaStatus(
     int fragmentId,
@@ -17,7 +18,8 @@ public record ReplicaStatus(
     long appliedIndex,
     long copiedBytes,
     long totalBytes,
-    long logBytes) {
+    long logBytes,
+    String refusalReason) {
 
   /** What a replica is doing. */
   public enum Role {

@@ -204,9 +204,12 @@ final class ReplicaStore {
         _ -> hasStateFiles = false);
   }
 
-  /** Drops the log, and continues it in {@code epoch} after the detached checkpoint. */
-  void revertToDetachedCheckpoint(long epoch) {
-    resetLog(new LogPosition(epoch, detachedCheckpointIndex));
+  /**
+   * Drops the log, and continues it after the detached checkpoint. The checkpoint's epoch was only
+   * in the log, so it gets epoch 0, which overstates nothing.
+   */
+  void revertToDetachedCheckpoint() {
+    resetLog(new LogPosition(0, detachedCheckpointIndex));
     changeState(
         () -> openState(directories.recoverGeneration()),
         opened -> opened.ifPresent(this::adoptState));

@@ -77,7 +77,16 @@ public final class ReplicationService {
             .map(
                 group ->
                     new ReplicaStatus(
-                        group.fragmentId(), ReplicaStatus.Role.RECOVERING, 0, false, 0, 0, 0, 0, 0))
+                        group.fragmentId(),
+                        ReplicaStatus.Role.RECOVERING,
+                        0,
+                        false,
+                        0,
+                        0,
+                        0,
+                        0,
+                        0,
+                        ""))
             .toList();
   }
 
@@ -284,7 +293,10 @@ public final class ReplicationService {
       replicas.values().forEach(Replica::onTick);
       tracker.setLocalRefusals(listRefusals());
       tracker.onTick();
-      statuses = replicas.values().stream().flatMap(r -> r.findStatus().stream()).toList();
+      statuses =
+          replicas.values().stream()
+              .flatMap(r -> r.findStatus(tracker.getPlacement()).stream())
+              .toList();
       if (!isReady) {
         boolean isOverdue =
             environment.clock().getNanos() - startNanos

@@ -55,9 +55,13 @@ final class History {
     return List.copyOf(values.subList(0, acknowledgedCount));
   }
 
-  /** Lets the next primary continue any prefix of the sequence. */
+  /**
+   * Lets the next primary continue any prefix of the sequence, even with entries that the lost
+   * epochs had dropped.
+   */
   void acceptLoss() {
     isLossAccepted = true;
+    abandonedValues = List.copyOf(values);
   }
 
   void recordCheckpoint(List<Long> checkpointValues) {
@@ -75,6 +79,9 @@ final class History {
   }
 
   void recordValue(int position, long value) {
+    if (isLossAccepted && position < values.size() && values.get(position) != value) {
+      values.subList(position, values.size()).clear();
+    }
     if (position == values.size()) {
       values.add(value);
     }
@@ -91,7 +98,6 @@ final class History {
   void recordPrimary(long epoch, int nodeId, int valueCount) {
     if (isLossAccepted) {
       isLossAccepted = false;
-      abandonedValues = List.copyOf(values);
       values.subList(valueCount, values.size()).clear();
       acknowledgedCount = Math.min(acknowledgedCount, valueCount);
     }

@@ -55,10 +55,16 @@ public final class MultipleDiskFaultSimulation implements LongConsumer {
       SimulatedNode node = cluster.getNode(nodeId);
       while (node.isRunning()) {
         node.getDisk().failNextSync(); // That of a checkpoint is not fatal.
-        runForAtMost(10);
+        simulation.runFor(Duration.ofMillis(1));
       }
+      simulation.getNodes().forEach(SimulatedNode::kill);
       cluster.startStoppedNodes();
-      cluster.waitUntilRecovered();
+      // Stops at the first commit, before a checkpoint replaces the entries whose sync failed.
+      History history = cluster.getHistory(0);
+      int earlierCount = history.getAcknowledgedCount();
+      simulation.runUntil(
+          () -> history.getAcknowledgedCount() > earlierCount, SimulatedCluster.RECOVERY_TIMEOUT);
+
       simulation.getNodes().forEach(SimulatedNode::losePower);
       cluster.getNode(1 - nodeId).getDisk().erase();
       restartNodes();

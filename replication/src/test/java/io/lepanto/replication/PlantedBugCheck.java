@@ -33,9 +33,9 @@ class PlantedBugCheck {
             "CompletableFuture.completedFuture(null)"),
         createBug(
             "take over without fencing",
-            "Takeover",
-            "(NodeIdentity backup) { onEpochFenced();",
-            "(NodeIdentity backup) {"),
+            "ReplicaState",
+            "isFenced = true; if (role instanceof Follower) { transitionToUnattached(); }",
+            ""),
         createBug(
             "trust the disk after a restart",
             "Replica",

@@ -158,7 +158,8 @@ public final class Node implements AutoCloseable {
                 nodeId,
                 monitor::collectReport,
                 (caller, processId) -> monitor.signalSession(caller, processId, false),
-                authenticator)));
+                authenticator),
+            new AcceptLossHandler(replication, credentials.password())));
     resources.push(this::stopSessions);
     resources.push(
         new PgWireServer(

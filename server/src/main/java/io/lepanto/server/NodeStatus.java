@@ -35,8 +35,10 @@ public record NodeStatus(
    * @param role the replica's current role in lower case, such as {@code primary} or {@code backup}
    * @param inSync whether both home copies of the fragment are current, as far as this node knows
    * @param detail the progress of a recovery in one line, or empty
+   * @param refusal why the fragment cannot be recovered, or empty
    */
-  public record Replica(int fragment, String role, long epoch, boolean inSync, String detail) {}
+  public record Replica(
+      int fragment, String role, long epoch, boolean inSync, String detail, String refusal) {}
 
   /** What the free space of the node's disk allows. */
   public enum DiskSpace {
@@ -72,7 +74,8 @@ public record NodeStatus(
         status.role().name().toLowerCase(Locale.ROOT),
         status.epoch(),
         status.isInSync(),
-        detail);
+        detail,
+        status.refusalReason());
   }
 
   public String formatJson() {

@@ -19,8 +19,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the console, and {@code /health}, {@code /status} and {@code /metrics}. Those three need
- * no login and expose no user data.
+ * Serves the console, the {@link AcceptLossHandler}, and {@code /health}, {@code /status} and
+ * {@code /metrics}. Those three need no login and expose no user data.
  */
 final class StatusServer implements AutoCloseable {
 
@@ -33,13 +33,15 @@ final class StatusServer implements AutoCloseable {
       @Nullable TlsContexts tls,
       Supplier<NodeStatus> statusSupplier,
       PrometheusRegistry registry,
-      ConsoleHandler console)
+      ConsoleHandler console,
+      AcceptLossHandler acceptLoss)
       throws IOException {
     this.statusSupplier = statusSupplier;
     this.registry = registry;
     listener = new HttpListener(address, tls);
     HttpServer server = listener.getServer();
     server.createContext("/", console);
+    server.createContext(AcceptLossHandler.PATH, acceptLoss);
     addEndpoint("/health", this::sendHealth);
     addEndpoint("/status", this::sendStatus);
     addEndpoint("/metrics", this::sendMetrics);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.lepanto.client.ClusterEndpoints;
 import io.lepanto.rpc.security.Certificates;
 import io.lepanto.rpc.security.TlsContexts;
+import io.lepanto.server.AcceptLossHandler;
 import io.lepanto.server.NodeConfiguration;
 import io.lepanto.server.NodeStatus;
 import io.netty.handler.ssl.JdkSslContext;
@@ -13,10 +14,10 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.URI;
-import java.net.URLConnection;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,7 +123,7 @@ public final class ClusterAccess {
   public ClusterEndpoints getEndpoints() throws IOException {
     return getAnonymousEndpoints()
         .withProperty("user", LocalCluster.USER_NAME)
-        .withProperty("password", Files.readString(configuration.passwordFile()).strip());
+        .withProperty("password", readPassword());
   }
 
   /** Returns the sum of each metric over all nodes and labels, by name. */
@@ -140,6 +141,26 @@ public final class ClusterAccess {
                       Double::sum));
     }
     return sums;
+  }
+
+  /** Lets the node recover the fragment with a loss, if it is failing to recover it. */
+  public void acceptLoss(int nodeId, int fragmentId) throws IOException {
+    HttpURLConnection connection =
+        openConnection(
+            nodeId, AcceptLossHandler.PATH + "?fragment=" + fragmentId, STATUS_TIMEOUT_MILLIS);
+    connection.setRequestMethod("POST");
+    connection.setRequestProperty(
+        "Authorization", AcceptLossHandler.formatAuthorization(readPassword()));
+    int statusCode = connection.getResponseCode();
+    connection.disconnect();
+    if (statusCode == HttpURLConnection.HTTP_UNAUTHORIZED) {
+      throw new ClusterException(
+          "node %d rejects the password in %s".formatted(nodeId, configuration.passwordFile()));
+    }
+    if (statusCode != HttpURLConnection.HTTP_OK && statusCode != HttpURLConnection.HTTP_CONFLICT) {
+      throw new ClusterException(
+          "node %d answered with HTTP status %d".formatted(nodeId, statusCode));
+    }
   }
 
   public Probe probeNode(int nodeId) {
@@ -198,6 +219,10 @@ public final class ClusterAccess {
     }
   }
 
+  private String readPassword() throws IOException {
+    return Files.readString(configuration.passwordFile()).strip();
+  }
+
   private String formatAddress(int nodeId, int referencePort) {
     InetSocketAddress rpcAddress = configuration.rpcAddresses().get(nodeId);
     int port = referencePort + rpcAddress.getPort() - configuration.getRpcAddress().getPort();
@@ -217,15 +242,21 @@ public final class ClusterAccess {
   }
 
   private String fetchPage(int nodeId, String path, int timeoutMillis) throws IOException {
-    URLConnection connection =
-        URI.create(getHttpUrl(nodeId) + path).toURL().openConnection(Proxy.NO_PROXY);
+    try (InputStream body = openConnection(nodeId, path, timeoutMillis).getInputStream()) {
+      return new String(body.readAllBytes(), UTF_8);
+    }
+  }
+
+  private HttpURLConnection openConnection(int nodeId, String path, int timeoutMillis)
+      throws IOException {
+    HttpURLConnection connection =
+        (HttpURLConnection)
+            URI.create(getHttpUrl(nodeId) + path).toURL().openConnection(Proxy.NO_PROXY);
     if (connection instanceof HttpsURLConnection secureConnection) {
       secureConnection.setSSLSocketFactory(getSocketFactory());
     }
     connection.setConnectTimeout(timeoutMillis);
     connection.setReadTimeout(timeoutMillis);
-    try (InputStream body = connection.getInputStream()) {
-      return new String(body.readAllBytes(), UTF_8);
-    }
+    return connection;
   }
 }

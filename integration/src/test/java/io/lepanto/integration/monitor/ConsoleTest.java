@@ -273,6 +273,7 @@ class ConsoleTest {
 
   private static ReplicaStatus createReplica(int fragmentId, Role role, boolean isInSync) {
     long gigabyte = role == Role.REBUILDING ? 1_000_000_000 : 0;
-    return new ReplicaStatus(fragmentId, role, 1, isInSync, 0, 0, 60 * gigabyte, 160 * gigabyte, 0);
+    return new ReplicaStatus(
+        fragmentId, role, 1, isInSync, 0, 0, 60 * gigabyte, 160 * gigabyte, 0, "");
   }
 }

@@ -9,7 +9,8 @@ import java.util.List;
 /**
  * The granted votes of one phase. They suffice if a majority comes from acceptors that have
  * recovered since their start. Otherwise they must overlap every majority in two disks (four of
- * five), because one of the disks may be old or empty.
+ * five), because one of the disks may be old or empty. Votes that are known to be unreliable, such
+ * as those of damaged disks, together count as that one disk.
  */
 final class Quorum {
   private final FragmentGroup group;
@@ -38,17 +39,23 @@ final class Quorum {
     }
     int majority = group.getSize() / 2 + 1;
     RegisterValue latest = getLatestValue();
-    long recoveredCount = votes.stream().filter(vote -> isFromRecoveredRun(vote, latest)).count();
-    long emptyDiskCount = votes.stream().filter(vote -> !vote.state().hasRecovered()).count();
-    long diskCount = votes.size() - Math.max(0, emptyDiskCount - 1);
+    List<Vote> currentVotes =
+        votes.stream().filter(vote -> !isFromEarlierRun(vote, latest)).toList();
+    long recoveredCount =
+        currentVotes.stream()
+            .filter(vote -> vote.recoveryBallot() != RegisterProtocol.NO_BALLOT)
+            .count();
+    long intactDiskCount =
+        currentVotes.stream().filter(vote -> vote.state().hasRecovered()).count();
+    long diskCount = Math.min(votes.size(), intactDiskCount + 1);
     return recoveredCount >= majority
         || diskCount >= group.getRestartQuorumSize()
         || votes.size() == group.getSize();
   }
 
   /** A promise from before the acceptor's latest recovery may have been forgotten since. */
-  private boolean isFromRecoveredRun(Vote vote, RegisterValue latest) {
+  private boolean isFromEarlierRun(Vote vote, RegisterValue latest) {
     return vote.recoveryBallot() != RegisterProtocol.NO_BALLOT
-        && vote.recoveryBallot() >= latest.recoveryBallots().get(group.getSlot(vote.nodeId()));
+        && vote.recoveryBallot() < latest.recoveryBallots().get(group.getSlot(vote.nodeId()));
   }
 }

@@ -2,6 +2,7 @@ package io.lepanto.storage.wal;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Consecutive entries, and the segments that hold them. Each segment supersedes what the earlier
@@ -20,6 +21,16 @@ record LogRange(LogOutline outline, List<LogSegment> segments) {
     List<LogSegment> joinedSegments = new ArrayList<>(segments);
     joinedSegments.add(segment);
     return new LogRange(joined, joinedSegments);
+  }
+
+  /** Returns the ranges on either side of {@code damagedIndex}, up to {@code lastIndex}. */
+  List<LogRange> splitAround(long damagedIndex, long lastIndex) {
+    return Stream.of(
+            outline.truncateAfter(damagedIndex - 1),
+            outline.truncateAfter(lastIndex).discardThrough(damagedIndex))
+        .filter(part -> !part.epochEnds().isEmpty())
+        .map(part -> new LogRange(part, List.copyOf(segments)))
+        .toList();
   }
 
   /** Returns the segment that holds {@code index}, and its entries up to {@code maxIndex}. */

@@ -143,7 +143,10 @@ final class LogSegment {
     };
   }
 
-  /** Returns the blocking read of at least one entry, and about {@code maxBytes} at most. */
+  /**
+   * Returns the blocking read of at least one entry, and about {@code maxBytes} at most. It fails
+   * only if the first is damaged.
+   */
   Supplier<List<LogEntry>> prepareRead(long firstIndex, long lastIndex, int maxBytes) {
     int firstSlot = (int) (firstIndex - header.previous().index() - 1);
     int slotLimit = (int) (lastIndex - header.previous().index());
@@ -178,6 +181,9 @@ final class LogSegment {
     while (buffer.hasRemaining()) {
       long index = firstIndex + entries.size();
       LogEntry entry = LogFormat.readRecord(buffer, header, index);
+      if (entry == null && !entries.isEmpty()) {
+        break;
+      }
       if (entry == null) {
         throw new DatabaseException(
             SqlState.DATA_CORRUPTED,

@@ -332,7 +332,8 @@ public final class WriteAheadLog {
   /**
    * Passes entries from {@code firstIndex}, up to about {@code maxBytes}, to {@code callback} in a
    * later task. It receives none if the log does not hold that index, or was truncated meanwhile.
-   * Unreadable entries are discarded, together with all before them: the base advances.
+   * If an entry is unreadable, the base advances past its segment, and the readable entries up to
+   * there become detached ranges.
    */
   public void readEntries(long firstIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
     long expectedTruncationCount = truncationCount;
@@ -358,7 +359,9 @@ public final class WriteAheadLog {
         deliverIfCurrent,
         failure -> {
           if (truncationCount == expectedTruncationCount && firstIndex > getBaseIndex()) {
-            LOGGER.error("Discarding damaged log entries: {}", failure.getMessage());
+            LOGGER.error("Detaching damaged log entries: {}", failure.getMessage());
+            detachedRanges.addAll(
+                new LogRange(getOutline(), segments).splitAround(firstIndex, extent.lastIndex()));
             advanceBase(extent.lastIndex());
             // A new segment records where the log continues, and lets the damaged one go.
             canContinueSegment = false;
@@ -399,8 +402,11 @@ public final class WriteAheadLog {
         extent.segment().prepareRead(firstIndex, extent.lastIndex(), maxBytes),
         callback,
         failure -> {
-          LOGGER.error("Discarding a detached log range: {}", failure.getMessage());
-          detachedRanges.remove(detached);
+          LOGGER.error("A detached log entry is damaged: {}", failure.getMessage());
+          if (detachedRanges.remove(detached)) {
+            detachedRanges.addAll(
+                detached.splitAround(firstIndex, detached.outline().getLastPosition().index()));
+          }
           callback.accept(List.of());
         });
   }

@@ -7,6 +7,7 @@ import io.lepanto.common.io.IoPriority;
 import io.lepanto.simulation.SimulatedDisk;
 import io.lepanto.simulation.SimulatedNode;
 import io.lepanto.simulation.Simulation;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,9 +67,19 @@ class WriteAheadLogTest {
         int offset = new String(content, ISO_8859_1).indexOf(payload);
         if (offset >= 0) {
           content[offset] ^= 1;
-          disk.replaceFile(path, content, IoPriority.LOG);
+          disk.openFile(path).rewriteAndSync(0, ByteBuffer.wrap(content));
         }
       }
+    }
+
+    List<Long> readIndexes(long previousIndex, long lastIndex) {
+      CompletableFuture<List<LogEntry>> entries = new CompletableFuture<>();
+      log.readRange(
+          new LogPosition(1, previousIndex),
+          new LogPosition(1, lastIndex),
+          10_000,
+          entries::complete);
+      return simulation.runUntilComplete(entries, TIMEOUT).stream().map(LogEntry::index).toList();
     }
 
     void waitUntilSynced() {
@@ -154,11 +165,21 @@ class WriteAheadLogTest {
 
     assertThat(fixture.log.getLastPosition()).isEqualTo(new LogPosition(1, 28));
     assertThat(fixture.log.getLostPosition()).isEqualTo(new LogPosition(1, 31));
-    CompletableFuture<List<LogEntry>> entries = new CompletableFuture<>();
-    fixture.log.readRange(new LogPosition(1, 29), new LogPosition(1, 31), 1_000, entries::complete);
-    assertThat(fixture.simulation.runUntilComplete(entries, TIMEOUT))
-        .map(LogEntry::index)
-        .containsExactly(30L, 31L);
+    assertThat(fixture.readIndexes(29, 31)).containsExactly(30L, 31L);
+  }
+
+  @Test
+  void keepsEntriesOnBothSidesOfDamageFoundByRead() {
+    Fixture fixture = new Fixture(1);
+    fixture.appendEntries(31);
+    fixture.waitUntilSynced();
+    fixture.log.evictThrough(Long.MAX_VALUE);
+    fixture.damageEntry(29);
+
+    assertThat(fixture.readIndexes(28, 31)).isEmpty();
+    fixture.simulation.runFor(TIMEOUT);
+    assertThat(fixture.readIndexes(27, 28)).containsExactly(28L);
+    assertThat(fixture.readIndexes(29, 31)).containsExactly(30L, 31L);
   }
 
   @Test
