@@ -42,6 +42,11 @@ INSERT INTO wide SELECT name, id, label, 0, body FROM expected_wide WHERE id BET
 ALTER TABLE wide DROP COLUMN dropped;
 ALTER TABLE wide ADD COLUMN added text NOT NULL DEFAULT 'default';
 
+-- A bulk deletion leaves a bitmap, and is too small for a compaction.
+CREATE TABLE expired (id integer PRIMARY KEY) DISTRIBUTED REPLICATED;
+INSERT INTO expired SELECT generate_series(1, 50000);
+DELETE FROM expired WHERE id <= 1200 AND id % 2 = 0;
+
 CREATE ROLE readers;
 CREATE ROLE reader LOGIN PASSWORD 'fixture' IN ROLE readers;
 CREATE VIEW typed_count AS SELECT count(*) AS row_count FROM typed;

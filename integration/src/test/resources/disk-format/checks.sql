@@ -26,3 +26,4 @@ SELECT count(*) = 1510 FROM wide JOIN expected_wide USING (name, id, label, body
 SELECT body = repeat(md5('300'), 64) FROM wide WHERE name = 'key 300' AND id = 300;
 SELECT count(*) = 3000 AND max(id) = 3000 FROM logged;
 SELECT count(*) = 0 FROM information_schema.tables WHERE table_name = 'dropped';
+SELECT count(*) = 49400 AND min(id) FILTER (WHERE id % 2 = 0) = 1202 FROM expired;

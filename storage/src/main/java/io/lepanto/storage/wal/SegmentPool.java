@@ -29,6 +29,10 @@ import org.slf4j.LoggerFactory;
 final class SegmentPool {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentPool.class);
   private static final int MAX_SPARE_FILES = 8;
+
+/** On a small disk, the spare files of one log take at most this fraction, or one file. */
+private static final int SPARE_DISK_DIVISOR = 64;
+
   private static final int GROWTH_FACTOR = 4;
   private static final int INITIAL_SIZE_DIVISOR = 64;
 
@@ -53,6 +57,7 @@ final class SegmentPool {
   private final BlockingTasks backgroundTasks;
   private final String directory;
   private final int maxFileBytes;
+private final int maxSpareCount;
   private final Deque<SegmentFile> spareFiles = new ArrayDeque<>();
   private final List<SharedLogFile> discardedFiles = new ArrayList<>();
   private final Deque<SegmentFile> unusedFiles = new ArrayDeque<>();
@@ -69,6 +74,7 @@ final class SegmentPool {
     backgroundTasks = BlockingTasks.createForBackground(environment);
     this.directory = directory;
     this.maxFileBytes = maxFileBytes;
+maxSpareCount = Math.clamp(disk.getTotalBytes() / SPARE_DISK_DIVISOR / maxFileBytes, 1, MAX_SPARE_FILES);
     fileBytes = maxFileBytes / INITIAL_SIZE_DIVISOR;
   }
 
@@ -111,7 +117,7 @@ final class SegmentPool {
   private void recycleFile(SegmentFile file) {
     if (file.isReusable()
         && file.getCapacityBytes() == fileBytes
-        && spareFiles.size() < MAX_SPARE_FILES) {
+        && spareFiles.size() < maxSpareCount) {
       spareFiles.addLast(file);
     } else {
       deleteFile(file);
