@@ -34,3 +34,15 @@ snapshot reads would remove that, but would need a fresh read of the policy for 
 - A login reads the version of one catalog row. Reloading the whole catalog for each login would push the node's purchases off their
   fast path during a burst of reconnections.
 - Importing a snapshot reloads the catalog, because version checks at an old snapshot cannot see a later revocation.
+
+## A role that blocks its own revocation
+
+A write holds a shared lock on its table's catalog row, and a change of one's own password an exclusive lock on the role's row. An older
+transaction could keep either for ever. Capping `lock_preemption_timeout` would not help, because a running statement is not idle. So a change of access
+takes a priority below every timestamp. One such level was not enough: the role could take it first, by changing its own password. There are
+four, by authority, and within one the later change wins.
+
+## Imported snapshots
+
+Signing the identifier with the exporter's role would have stopped imports by other roles altogether, including useful ones. Instead the importer
+needs its privileges at the snapshot too. That also makes a forged identifier useless. As in PostgreSQL, a transaction's own snapshot is not restricted.

@@ -36,3 +36,9 @@ start a task on every node, for each of up to 4,096 files of a table.
 ## Not done
 
 Incremental backups, compression, object stores, and recovery to a point in time.
+
+## Backups that verified and did not restore
+
+Checksums show only that the files are what was written. Tables named like system tables, `bpchar` without a length, defaults that only
+`SET DEFAULT` parses, a view over a table whose first columns were dropped, `CHECK (created >= now())`, and rows over the 32 MiB limit of `COPY`
+each needed a fix. Since such a list is never complete, a backup now replays its schema through the analyzer, and fails if the columns differ.

@@ -42,3 +42,43 @@ with the bug planted.
 
 A contract test found a real leak: wide values counted as live while their dead rows still existed, so after the rows were compacted away
 nothing freed the file (420 KB kept for 40 KB of values). A sparse value file now triggers a compaction of its own.
+
+## Hundreds of millions of rows
+
+**Problem.** The design above left all of a bulk deletion's work to whoever came next. After deleting 390 million rows, the next scan did not end.
+
+| Cause | Change |
+| --- | --- |
+| Each key cost a filter probe and a binary search that encoded ten keys. | Once a few keys have passed a group's filter and more than 1/128 of its rows are expected to match, the keys are merged with the group's. |
+| The first scan, the checkpoint and compactions each repeated that search. The checkpoint could flush nothing meanwhile. | The statement searches once, before it ends. The result is kept by segment, and its commit only adds the timestamp. |
+| A deleted row took 4 bytes in each of those searches, and 16 in a compaction. | A bitmap for each transaction and row group. Full groups share one, and scans skip them. |
+| Keys arrive in scan order, so a full buffer was a single slice of 7 million keys, sorted in about 350 MB (an estimate). | The fullest slice limits the buffer. |
+| That makes many small segments of keys, and a pass for each would be quadratic if the keys arrive unordered, as those of a unique index do. | All segments of a statement are read as one merged sequence. |
+| Key filters were most of a deletion's bytes, in the log and on both disks. | Deleted keys have no filter. Point reads use the statement's bitmaps. |
+
+Four nodes of 1,500 MB share three cores of a busy machine. The table has 400 million rows of a `bigint` key and an `integer`, in the page cache.
+The scan is `sum(id)`, which takes 0.4 to 1.3 s before the deletion. One client inserts 500-byte rows into another table, 5 ms apart. The runs of
+40 million alternated; the others are single. The changes were measured only together.
+
+| Statement | Version | Statement, s | Next scan, s | Slowest insert, ms | Largest heap after a collection, MB |
+| --- | --- | --- | --- | --- | --- |
+| Delete 40 million adjacent rows | a870af9 | 3.9, 3.7, 3.3 | 31.6, 40.6, 36.9 | 107, 8,411, 80 | 422 |
+| | New | 7.6, 12.6, 6.1 | 0.58, 0.92, 0.73 | 78, 216, 77 | 502 |
+| Delete 390 million | a870af9 | 25 | Stopped after 120 | 237 | 1,205 by then |
+| | New | 35 | 0.26 | 132 | 705 |
+| Delete every tenth row | New | 13.6 | 1.6, then 1.0 | 99 | 467 |
+| Update 200 million | New | 54 | 1.2 | 151 | 714 |
+
+Within 40 s of the largest deletion, the data directories had shrunk from 3.3 to 0.8 GB.
+
+**What failed.**
+
+- At first only the primary searched before the commit. The backups then searched during the next query, on the same cores: that scan
+  took 5.1 s after deleting every tenth row, and 25 s after the update, a run that also had a false suspicion. `DeletionHint`, measured together
+  with a cheaper key comparison, gives the 1.6 and 1.2 s above.
+- Keeping a result for each staged segment, as it arrives, would need no hint. With unordered keys every segment has a bitmap for every
+  row group, about 2.5 bytes a row at 100 million rows, so it was not built.
+- A union in which the existing timestamp wins is wrong. A transaction's own deletions have the lowest timestamp, and must win.
+
+**Limits.** Memory is one bit for each row of a partly deleted group, not a constant. Until compaction, a scan of such groups decodes by position,
+at about half the speed of a plain sum. A segment that a compaction writes between the statement and the next checkpoint is searched again.

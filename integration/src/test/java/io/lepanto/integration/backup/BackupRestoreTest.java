@@ -124,12 +124,15 @@ class BackupRestoreTest {
       runCommand(cluster, "backup", intactBackup).assertSuccess();
       runCommand(cluster, "backup", intactBackup).assertFailure("is not empty");
       runCommand(cluster, "restore", intactBackup).assertFailure("needs an empty cluster");
-executeSql(connection, """
+      executeSql(
+          connection,
+          """
           CREATE VIEW cycle_a AS SELECT 1 AS n;
           CREATE VIEW cycle_b AS TABLE cycle_a;
           CREATE VIEW cycle_c AS TABLE cycle_b;
           CREATE OR REPLACE VIEW cycle_a AS TABLE cycle_b""");
-runCommand(cluster, "backup", sharedDirectory.resolve("cyclic")).assertFailure("could not be restored", "cycle_c");
+      runCommand(cluster, "backup", sharedDirectory.resolve("cyclic"))
+          .assertFailure("could not be restored", "cycle_c");
     }
   }
 

@@ -30,8 +30,8 @@ final class SegmentPool {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentPool.class);
   private static final int MAX_SPARE_FILES = 8;
 
-/** On a small disk, the spare files of one log take at most this fraction, or one file. */
-private static final int SPARE_DISK_DIVISOR = 64;
+  /** On a small disk, the spare files of one log take at most this fraction, or one file. */
+  private static final int SPARE_DISK_DIVISOR = 64;
 
   private static final int GROWTH_FACTOR = 4;
   private static final int INITIAL_SIZE_DIVISOR = 64;
@@ -57,7 +57,7 @@ private static final int SPARE_DISK_DIVISOR = 64;
   private final BlockingTasks backgroundTasks;
   private final String directory;
   private final int maxFileBytes;
-private final int maxSpareCount;
+  private final int maxSpareCount;
   private final Deque<SegmentFile> spareFiles = new ArrayDeque<>();
   private final List<SharedLogFile> discardedFiles = new ArrayList<>();
   private final Deque<SegmentFile> unusedFiles = new ArrayDeque<>();
@@ -74,7 +74,8 @@ private final int maxSpareCount;
     backgroundTasks = BlockingTasks.createForBackground(environment);
     this.directory = directory;
     this.maxFileBytes = maxFileBytes;
-maxSpareCount = Math.clamp(disk.getTotalBytes() / SPARE_DISK_DIVISOR / maxFileBytes, 1, MAX_SPARE_FILES);
+    maxSpareCount =
+        Math.clamp(disk.getTotalBytes() / SPARE_DISK_DIVISOR / maxFileBytes, 1, MAX_SPARE_FILES);
     fileBytes = maxFileBytes / INITIAL_SIZE_DIVISOR;
   }
 
