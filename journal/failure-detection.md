@@ -147,3 +147,19 @@ not measured apart.
 
 What remains is about 6.3 sent packets for each purchase, beyond the idle rate. The log's threads wake 500 to 560 times a second, before
 and after, which is now half of all wake-ups.
+
+## A fixed timeout for refusals
+
+Requests for the fragment of two silent nodes were refused only when both counted as down. That takes three adaptive timeouts, up to 9 s.
+
+| Option | Result |
+| --- | --- |
+| Cap the timeout after which a node is down | Rejected by reasoning. A stall of under a second would fail a running report. |
+| Give each request a deadline | Rejected by reasoning. A write that has been sent can then only get 40003. |
+| A third, fixed threshold that only refuses | Chosen: 540 ms, which leaves room for a heartbeat interval of 200 ms and the neighbours' reports. A false alarm needs two adjacent nodes to stall that long together. |
+
+Each of the three actions is now one threshold on a heartbeat's lateness, in `SuspicionThresholds`. The rule that a neighbour's report
+shortened the timeout for queries is gone.
+
+A scan's snapshot also waits for the two fragments next to the lost one, which a raised timeout kept from failing over for up to 3 s.
+So the fixed threshold makes those two fail over as well. A false alarm therefore aborts their open transactions, though no read-only query by itself.

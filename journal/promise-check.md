@@ -245,9 +245,8 @@ One machine, 12 to 16 shared cores, heaps of 768 MiB (512 MiB in `PromisesTest`)
 12 ms later, but the client got XX001, which it takes for permanent. Only keyed requests were repeated. A dataflow now treats damage as a node
 failure, unless it reads an input, whose own damage must be reported. The evidence is `DamagedScanTest`, which failed before.
 
-**The failure of seed 44 is not fixed.** Twelve short pauses on the busy machine preceded the pause of two adjacent nodes. Their neighbours'
-timeouts stood at 345 and 476 ms. A node is down after three timeouts, so the refusals began after 1.3 to 1.5 s. The guarantees list
-this limit. Counting two adjacent silent nodes as down after 750 ms was considered and not built. By arithmetic it would meet the second for timeouts
+**The failure of seed 44** ([fixed later](#after-the-fixed-refusal-timeout)). Twelve short pauses on the busy machine preceded the pause of two adjacent nodes. Their neighbours'
+timeouts stood at 345 and 476 ms. A node is down after three timeouts, so the refusals began after 1.3 to 1.5 s. Counting two adjacent silent nodes as down after 750 ms was considered and not built. By arithmetic it would meet the second for timeouts
 of up to about 570 ms instead of 300, and it would fail a running report after a stall that the report now survives.
 
 Sixteen one-core machines with TLS and a six-core client. Availability and refusals were not judged.
@@ -259,6 +258,22 @@ Sixteen one-core machines with TLS and a six-core client. Availability and refus
 
 The counts include failed logins. Only 63 rankings committed in the two runs. The warm-up took 40 to 73 s after the power loss of all,
 so fragments served again 55 to 79 s after the restart. Earlier commits took the 16 to 29 s below.
+
+## After the fixed refusal timeout
+
+Ten nodes with heaps of 768 MiB, no warm-up, seed 44, all processes on four cores. The failed run had 12 to 16, and its seven kinds
+were not recorded, so this is not an exact repetition. "Seven" here is `--faults kill,pause,short_pauses,stop,two_apart,two_adjacent,two_adjacent_paused`,
+and "pauses" is `--faults short_pauses,two_adjacent_paused --rounds 2`. These are all runs.
+
+| Commit | Faults | Transactions | Result |
+| --- | --- | --- | --- |
+| 07f83ff, before the fix | Pauses | 63,565 | **Failed** as before: one 40003 for a fragment with no live copy. |
+| 09f1d66 | Pauses | 47,464 | Passed, with the neighbours' timeouts at 415 and 423 ms. |
+| 09f1d66 | Seven | 129,513 | **Failed:** five scans were refused after 1.3 to 2.4 s, with two nodes killed. |
+| fecdd41 | Seven | 137,163 | Passed. The slowest of 48 refusals took 424 ms. |
+
+The slow refusals came from the scans' tasks, after a snapshot and at the priority of queries, on nodes whose code was still cold.
+The gateway now refuses a scan of a fragment that it knows to be unavailable before it takes a snapshot (bf476a2).
 
 ## What falls short
 
