@@ -74,7 +74,7 @@ public final class MultipleDiskFaultSimulation implements LongConsumer {
     void damageDistinctRecords() {
       boolean isPowerLoss = random.nextBoolean();
       List<Long> values = stopHolders(isPowerLoss);
-      for (int count = random.nextInt(2, 12); count > 0; count--) {
+      for (int count = Math.min(values.size(), random.nextInt(2, 12)); count > 0; count--) {
         long value = values.remove(drawRecentIndex(values));
         LogDamage.FLIPPED_BIT.damageRecord(holders.get(count % holders.size()).getDisk(), 0, value);
       }
