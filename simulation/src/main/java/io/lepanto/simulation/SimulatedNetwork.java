@@ -90,6 +90,22 @@ public final class SimulatedNetwork {
     blockedConnectionKeys.add(getKey(sourceNodeId, destinationNodeId, trafficClass));
   }
 
+  /** Like {@link #blockConnection}, for {@code duration}. */
+  public void stallConnection(
+      int sourceNodeId, int destinationNodeId, TrafficClass trafficClass, Duration duration) {
+    int key = getKey(sourceNodeId, destinationNodeId, trafficClass);
+    blockedConnectionKeys.add(key);
+    simulation.schedule(
+        duration,
+        () -> {
+          blockedConnectionKeys.remove(key);
+          Connection connection = connections.get(key);
+          if (connection != null) {
+            connection.scheduleDelivery(latencyNanos);
+          }
+        });
+  }
+
   /** Stops messages between {@code nodeId} and every other node. */
   public void isolateNode(int nodeId) {
     for (int peerNodeId = 0; peerNodeId < nodeCount; peerNodeId++) {

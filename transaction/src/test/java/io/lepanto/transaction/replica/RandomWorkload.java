@@ -2,6 +2,7 @@ package io.lepanto.transaction.replica;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.TrafficClass;
 import io.lepanto.common.table.ScanConstraint;
 import io.lepanto.simulation.Simulation;
 import io.lepanto.transaction.ProcedureCall;
@@ -116,7 +117,7 @@ final class RandomWorkload {
   }
 
   /**
-   * Passes the timestamp of {@code nodeId}, which may be ahead, to one fragment. Then takes a
+   * Passes the timestamp of {@code nodeId}, which may be ahead, to one fragment. Then takes a slow
    * snapshot while that fragment and another commit in sequence, with no message between their
    * nodes.
    */
@@ -129,8 +130,16 @@ final class RandomWorkload {
     runTransaction(nodeId, transaction -> transaction.runAppend(earlier))
         .thenCompose(
             _ -> {
+              int readerNodeId = random.nextInt(nodeCount);
+              simulation
+                  .getNetwork()
+                  .stallConnection(
+                      readerNodeId,
+                      later.fragmentId(),
+                      TrafficClass.COMMIT,
+                      Duration.ofMillis(random.nextInt(15)));
               runTransaction(
-                  random.nextInt(nodeCount),
+                  readerNodeId,
                   transaction -> transaction.runSnapshotRead(List.of(earlier, later)));
               return runTransaction(nodeId, transaction -> transaction.runAppend(earlier));
             })
