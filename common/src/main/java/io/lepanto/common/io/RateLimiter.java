@@ -1,5 +1,6 @@
 package io.lepanto.common.io;
 
+import java.util.function.LongSupplier;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -19,7 +20,7 @@ public final class RateLimiter {
   private final LongAdder reservedBytes = new LongAdder();
   private final LongAdder delayNanos = new LongAdder();
   private final long bytesPerSecond;
-  private final AdaptiveRate ordinaryRate;
+  private final AdaptiveRate ordinaryRate; private volatile LongSupplier ordinaryPause = () -> 0;
 
   /** The time at which all reserved bytes will have been paid for. */
   private long totalPaidAtNanos;
@@ -38,7 +39,7 @@ public final class RateLimiter {
   public long reserveBytes(long byteCount, boolean isUrgent) {
     long waitNanos =
         Math.max(takeTokens(byteCount, isUrgent), ordinaryRate.reserveBytes(byteCount, isUrgent));
-    reservedBytes.add(byteCount);
+    if (!isUrgent) { waitNanos = Math.max(waitNanos, ordinaryPause.getAsLong()); } reservedBytes.add(byteCount);
     delayNanos.add(waitNanos);
     return waitNanos;
   }
@@ -60,7 +61,10 @@ public final class RateLimiter {
     return ordinaryRate.isInUse();
   }
 
-  void scaleOrdinaryRate(double factor) {
+  /** Makes ordinary reservations wait for at least the nanoseconds that {@code pause} returns. */
+void setOrdinaryPause(LongSupplier pause) { ordinaryPause = pause; }
+
+void scaleOrdinaryRate(double factor) {
     ordinaryRate.scaleLimit(factor);
   }
 

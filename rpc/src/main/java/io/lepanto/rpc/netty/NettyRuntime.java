@@ -1,5 +1,6 @@
 package io.lepanto.rpc.netty;
 
+import io.lepanto.common.io.CpuTimes;
 import io.lepanto.common.io.AdmissionController;
 import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.io.LocalDisk;
@@ -99,7 +100,7 @@ public final class NettyRuntime implements AutoCloseable {
 
   /** Returns the environment of the node that {@code network} belongs to. */
   public NodeEnvironment createEnvironment(NettyNetwork network, LocalDisk disk) {
-    AdmissionController admission = new AdmissionController(SystemClock.INSTANCE);
+    AdmissionController admission = new AdmissionController(SystemClock.INSTANCE, CpuTimes::readTimes);
     admission.addLimiter(disk.getRateLimiter());
     admission.addLimiter(network.getSendLimiter());
     admission.addLimiter(network.getReceiveLimiter());
