@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * plan's parameter while the plan runs. Thread-safe.
  */
 public final class DeferredError {
-  private final AtomicReference<DatabaseException> firstError = new AtomicReference<>();
+  private final AtomicReference<@Nullable DatabaseException> firstError = new AtomicReference<>();
 
   /**
    * Returns whether {@code error} comes from the values of rows, and not from a limit or a fault.
