@@ -87,3 +87,28 @@ Warm reports under sales on 64 such machines, unverified, one run each unless tw
 
 The last was chosen, because a higher floor would also apply to machines on which the fixed target works. Its gain without the larger chunks was not measured. The usual time is capped
 at eight times the minimum, so that an overload does not become the norm.
+
+## An idle reserve
+
+With [direct reads](direct-reads.md), `EXPLAIN ANALYZE` showed that queries on 16 one-core machines were throttled for under a tenth of their
+time. They waited for the CPU and for the slowest peer, and purchases still had a p99 of 70 ms against 24 with sales alone.
+
+A real-time thread on eight of the machines found the cause. In 28 s of reports the busier ones were stopped 70 to 90 times, for 12 to 34 ms, and
+every stop ended at the same phase of a 100 ms period: the host's CPU quota, which also pays for its disk and network work. Collections took 0 to 155 ms in all.
+
+The variants alternated in slots of 20 s on one warm cluster with 940 purchases/s. Each row lists its reports.
+
+| Variant | Report, s | Purchase p99, ms |
+| --- | --- | --- |
+| No further limit | 12.1, 9.7, 12.7 | 69, 79, 78 |
+| Queries run for at most 70% of the time | 12.7, 16.4 | 76, 66 |
+| 50% | 13.5, 13.4 | 67, 84 |
+| The exchange is limited to 15 MB/s | 12.9, 17.9 | 75, 86 |
+| That and 70% | 14.5, 13.9 | 68, 71 |
+| Queries, reads and the exchange pause until 20% of the machine is idle | 17.7, 19.4 | 49, 47 |
+| 30% | 16.2, 20.8 | 40, 41 |
+| 40% | 24.0 | 41 |
+
+A duty cycle had worked in a probe whose background work sent nothing. Here the network tunnel and the compiler fill its pauses, so only measured
+idle time helps. It costs more report time than the stolen time that it replaces, because Linux counts idle time in steps of 10 ms and the slowest
+machine decides. The reserve therefore follows the stolen time, ends at 30%, and applies only beside short transactions.

@@ -1,10 +1,10 @@
 package io.lepanto.common.io;
 
-import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * Keeps short transactions ahead of all other work on a node, in a closed loop. Its signal is the
@@ -44,25 +44,31 @@ public final class AdmissionController {
   private final List<RateLimiter> limiters = new CopyOnWriteArrayList<>();
   private final LoadRate loadRate;
   private final CommitTimes commitTimes;
-  private final IdleReserve idleReserve; private volatile boolean hasRecentCommits; private volatile double cpuShare = 1;
+  private final IdleReserve idleReserve;
+  private volatile boolean hasRecentCommits;
+  private volatile double cpuShare = 1;
 
   private volatile long failoverPauseEndNanos;
 
   /** Creates a controller that knows nothing of the machine. */
-public AdmissionController(Clock clock) { this(clock, () -> CpuTimes.UNKNOWN); }
+  public AdmissionController(Clock clock) {
+    this(clock, () -> CpuTimes.UNKNOWN);
+  }
 
-public AdmissionController(Clock clock, Supplier<CpuTimes> cpuTimesReader) {
+  public AdmissionController(Clock clock, Supplier<CpuTimes> cpuTimesReader) {
     this.clock = clock;
     loadRate = new LoadRate(clock);
     long nowNanos = clock.getNanos();
-    idleReserve = new IdleReserve(cpuTimesReader, nowNanos); commitTimes = new CommitTimes(nowNanos);
+    idleReserve = new IdleReserve(cpuTimesReader, nowNanos);
+    commitTimes = new CommitTimes(nowNanos);
     periodStartNanos = new AtomicLong(nowNanos);
     failoverPauseEndNanos = nowNanos - FAILOVER_PAUSE_INTERVAL_NANOS;
   }
 
   /** Puts the ordinary reservations of {@code limiter} under this controller. */
   public void addLimiter(RateLimiter limiter) {
-    limiters.add(limiter); limiter.setOrdinaryPause(this::getIdlePauseNanos);
+    limiters.add(limiter);
+    limiter.setOrdinaryPause(this::getIdlePauseNanos);
   }
 
   /** Records how long a short transaction's log entry took to become durable and be applied. */
@@ -91,7 +97,8 @@ public AdmissionController(Clock clock, Supplier<CpuTimes> cpuTimesReader) {
         nowNanos - periodStartNanos.get() < QUERY_EFFECT_NANOS
             || limiters.stream().anyMatch(RateLimiter::hasOrdinaryTraffic);
     boolean areCommitsLate = commitTimes.finishTick(nowNanos, hadOtherWork) && IS_ENABLED;
-    hasRecentCommits = IS_ENABLED && commitTimes.hasRecentCommits(); cpuShare = Math.clamp(cpuShare * chooseFactor(areCommitsLate), MIN_CPU_SHARE, 1);
+    hasRecentCommits = IS_ENABLED && commitTimes.hasRecentCommits();
+    cpuShare = Math.clamp(cpuShare * chooseFactor(areCommitsLate), MIN_CPU_SHARE, 1);
     for (RateLimiter limiter : limiters) {
       limiter.scaleOrdinaryRate(chooseFactor(areCommitsLate));
     }
@@ -113,7 +120,11 @@ public AdmissionController(Clock clock, Supplier<CpuTimes> cpuTimesReader) {
     if (failoverPauseEndNanos - nowNanos > 0) {
       return failoverPauseEndNanos - nowNanos;
     }
-    long idlePauseNanos = getIdlePauseNanos(); if (idlePauseNanos > 0) { return idlePauseNanos; } long startNanos = periodStartNanos.get();
+    long idlePauseNanos = getIdlePauseNanos();
+    if (idlePauseNanos > 0) {
+      return idlePauseNanos;
+    }
+    long startNanos = periodStartNanos.get();
     long phaseNanos = nowNanos - startNanos;
     if (phaseNanos >= DUTY_PERIOD_NANOS) {
       periodStartNanos.compareAndSet(startNanos, nowNanos);
@@ -128,9 +139,11 @@ public AdmissionController(Clock clock, Supplier<CpuTimes> cpuTimesReader) {
     return loadRate;
   }
 
-  private long getIdlePauseNanos() { return hasRecentCommits ? idleReserve.getPauseNanos(clock.getNanos()) : 0; }
+  private long getIdlePauseNanos() {
+    return hasRecentCommits ? idleReserve.getPauseNanos(clock.getNanos()) : 0;
+  }
 
-private static double chooseFactor(boolean isLate) {
+  private static double chooseFactor(boolean isLate) {
     return isLate ? DECREASE_FACTOR : INCREASE_FACTOR;
   }
 }

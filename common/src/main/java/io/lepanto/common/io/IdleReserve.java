@@ -8,13 +8,13 @@ import java.util.function.Supplier;
  * Keeps a share of a virtual machine's time idle. A host may charge its own disk and network work
  * for the machine to the machine's CPU quota. A full core is then stopped for tens of milliseconds
  * in every period of the quota, which no priority inside the machine can prevent. Leaving that time
- * idle in short pauses costs queries little, and commits can use it.
+ * idle in short pauses lets commits use it.
  *
  * <p>The reserve grows by the time that the host steals, and decays slowly. A machine from which
  * nothing is stolen has none. Thread-safe. See journal/admission-control.md.
  */
 final class IdleReserve {
-  static final double MAX_SHARE = 0.35;
+  static final double MAX_SHARE = 0.3;
 
   /** Less is the host's ordinary scheduling, which idle time would not prevent. */
   private static final double MIN_STOLEN_SHARE = 0.05;
@@ -68,7 +68,12 @@ final class IdleReserve {
     }
     long idleNanos = sample.idleNanos() - previous.idleNanos();
     missingIdleNanos =
-        share == 0 ? 0 : Math.clamp(missingIdleNanos + (long) (share * (double) elapsedNanos) - idleNanos, -STEP_NANOS, STEP_NANOS);
+        share == 0
+            ? 0
+            : Math.clamp(
+                missingIdleNanos + (long) (share * (double) elapsedNanos) - idleNanos,
+                -STEP_NANOS,
+                STEP_NANOS);
     pauseEndNanos = nowNanos + (missingIdleNanos > 0 ? STEP_NANOS : 0);
     nextSampleNanos = pauseEndNanos + (share == 0 ? WINDOW_NANOS / 4 : SAMPLE_INTERVAL_NANOS);
   }
@@ -78,7 +83,11 @@ final class IdleReserve {
     windowStolenNanos += stolenNanos;
     if (windowNanos >= WINDOW_NANOS) {
       double stolenShare = (double) windowStolenNanos / (double) windowNanos;
-      share = Math.clamp(share + (stolenShare >= MIN_STOLEN_SHARE ? stolenShare : -DECAY_PER_WINDOW), 0, MAX_SHARE);
+      share =
+          Math.clamp(
+              share + (stolenShare >= MIN_STOLEN_SHARE ? stolenShare : -DECAY_PER_WINDOW),
+              0,
+              MAX_SHARE);
       windowNanos = 0;
       windowStolenNanos = 0;
     }

@@ -1,8 +1,8 @@
 package io.lepanto.common.io;
 
-import java.util.function.LongSupplier;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 
 /**
  * A token bucket for bytes that never blocks: a reservation returns how long its caller must wait.
@@ -20,7 +20,8 @@ public final class RateLimiter {
   private final LongAdder reservedBytes = new LongAdder();
   private final LongAdder delayNanos = new LongAdder();
   private final long bytesPerSecond;
-  private final AdaptiveRate ordinaryRate; private volatile LongSupplier ordinaryPause = () -> 0;
+  private final AdaptiveRate ordinaryRate;
+  private volatile LongSupplier ordinaryPause = () -> 0;
 
   /** The time at which all reserved bytes will have been paid for. */
   private long totalPaidAtNanos;
@@ -39,7 +40,10 @@ public final class RateLimiter {
   public long reserveBytes(long byteCount, boolean isUrgent) {
     long waitNanos =
         Math.max(takeTokens(byteCount, isUrgent), ordinaryRate.reserveBytes(byteCount, isUrgent));
-    if (!isUrgent) { waitNanos = Math.max(waitNanos, ordinaryPause.getAsLong()); } reservedBytes.add(byteCount);
+    if (!isUrgent) {
+      waitNanos = Math.max(waitNanos, ordinaryPause.getAsLong());
+    }
+    reservedBytes.add(byteCount);
     delayNanos.add(waitNanos);
     return waitNanos;
   }
@@ -62,9 +66,11 @@ public final class RateLimiter {
   }
 
   /** Makes ordinary reservations wait for at least the nanoseconds that {@code pause} returns. */
-void setOrdinaryPause(LongSupplier pause) { ordinaryPause = pause; }
+  void setOrdinaryPause(LongSupplier pause) {
+    ordinaryPause = pause;
+  }
 
-void scaleOrdinaryRate(double factor) {
+  void scaleOrdinaryRate(double factor) {
     ordinaryRate.scaleLimit(factor);
   }
 

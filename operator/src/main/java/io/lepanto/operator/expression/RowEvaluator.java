@@ -69,7 +69,8 @@ public interface RowEvaluator {
     if (releaseActions.length == 0) {
       return evaluator;
     }
-    return (List<@Nullable Object> row, StatementContext context) -> { try {
+    return (List<@Nullable Object> row, StatementContext context) -> {
+      try {
         return evaluator.evaluate(row, context);
       } finally {
         for (Runnable action : releaseActions) {

@@ -1,7 +1,7 @@
 package io.lepanto.rpc.netty;
 
-import io.lepanto.common.io.CpuTimes;
 import io.lepanto.common.io.AdmissionController;
+import io.lepanto.common.io.CpuTimes;
 import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.io.LocalDisk;
 import io.lepanto.common.io.NodeEnvironment;
@@ -100,7 +100,8 @@ public final class NettyRuntime implements AutoCloseable {
 
   /** Returns the environment of the node that {@code network} belongs to. */
   public NodeEnvironment createEnvironment(NettyNetwork network, LocalDisk disk) {
-    AdmissionController admission = new AdmissionController(SystemClock.INSTANCE, CpuTimes::readTimes);
+    AdmissionController admission =
+        new AdmissionController(SystemClock.INSTANCE, CpuTimes::readTimes);
     admission.addLimiter(disk.getRateLimiter());
     admission.addLimiter(network.getSendLimiter());
     admission.addLimiter(network.getReceiveLimiter());
