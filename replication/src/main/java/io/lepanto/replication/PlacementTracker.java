@@ -7,6 +7,7 @@ import io.lepanto.replication.membership.NodeIdentity;
 import io.lepanto.replication.register.FragmentConfiguration;
 import io.lepanto.replication.register.FragmentGroup;
 import io.lepanto.rpc.MessageType;
+import io.lepanto.rpc.Multicast;
 import io.lepanto.rpc.Rpc;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,6 +44,13 @@ final class PlacementTracker implements PlacementMap {
   private static final MessageType<Announcement> ANNOUNCE =
       new MessageType<>("placement.announce", Announcement.class, TrafficClass.CONTROL);
 
+  private static final MessageType<FragmentConfiguration> CHANGE =
+      new MessageType<>("placement.change", FragmentConfiguration.class, TrafficClass.CONTROL);
+
+  /** After this, other relays repeat a change, in case the first could not reach some node. */
+  private static final Duration CHANGE_REPETITION_DELAY = Duration.ofMillis(400);
+
+  private final Multicast<FragmentConfiguration> changes;
   private final NodeEnvironment environment;
   private final Rpc rpc;
   private final List<FragmentConfiguration> configurations = new ArrayList<>();
@@ -59,6 +67,7 @@ final class PlacementTracker implements PlacementMap {
   PlacementTracker(NodeEnvironment environment, Rpc rpc) {
     this.environment = environment;
     this.rpc = rpc;
+    changes = new Multicast<>(environment, rpc, CHANGE);
     int nodeCount = environment.nodeCount();
     for (int fragmentId = 0; fragmentId < nodeCount; fragmentId++) {
       configurations.add(
@@ -73,6 +82,7 @@ final class PlacementTracker implements PlacementMap {
   void start(NodeIdentity self, Consumer<FragmentConfiguration> listener) {
     liveRuns.put(self.nodeId(), self);
     configurationListener = listener;
+    changes.registerHandler(this::learnConfiguration);
     rpc.registerMessageHandler(
         ANNOUNCE,
         (nodeId, announcement) -> {
@@ -99,8 +109,12 @@ final class PlacementTracker implements PlacementMap {
     configurations.set(configuration.fragmentId(), configuration);
     configurationListener.accept(configuration);
     schedulePublication();
-    if (configuration.primary().nodeId() == environment.nodeId()) {
-      liveRuns.keySet().forEach(nodeId -> sendAnnouncement(nodeId, List.of(configuration)));
+    if (configuration.primary().nodeId() == environment.nodeId()
+        && changes.sendMessage(liveRuns.keySet(), configuration)) {
+      environment
+          .eventLoop()
+          .schedule(
+              CHANGE_REPETITION_DELAY, () -> changes.sendMessage(liveRuns.keySet(), configuration));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.lepanto.server;
 
+import io.lepanto.rpc.RelayGroups;
 import io.lepanto.catalog.CatalogProcedures;
 import io.lepanto.catalog.CatalogTable;
 import io.lepanto.catalog.CopySelector;
@@ -61,8 +62,7 @@ public final class Node implements AutoCloseable {
 
   private Node(
       NodeConfiguration configuration,
-      Consumer<Throwable> fatalErrorHandler,
-      Deque<AutoCloseable> resources)
+      Consumer<Throwable> fatalErrorHandler, int maxDirectCount, Deque<AutoCloseable> resources)
       throws IOException {
     this.configuration = configuration;
     this.resources = resources;
@@ -101,7 +101,7 @@ public final class Node implements AutoCloseable {
                 StorageConfiguration.createForMemory(
                     memory.storageBytes(), limits.getScanCacheBytes())),
             List.of(CatalogTable.SCHEMA),
-            new CatalogProcedures(new KeyedProcedures()));
+            new CatalogProcedures(new KeyedProcedures()), maxDirectCount);
     replication =
         new ReplicationService(
             environment,
@@ -180,9 +180,14 @@ public final class Node implements AutoCloseable {
    */
   public static Node startNode(
       NodeConfiguration configuration, Consumer<Throwable> fatalErrorHandler) throws IOException {
+    return startNode(configuration, fatalErrorHandler, RelayGroups.MAX_DIRECT_COUNT);
+  }
+
+  /** Starts a node that relays the rounds of more than {@code maxDirectCount} requests. */
+  static Node startNode(NodeConfiguration configuration, Consumer<Throwable> fatalErrorHandler, int maxDirectCount) throws IOException {
     Deque<AutoCloseable> resources = new ArrayDeque<>();
     try {
-      return new Node(configuration, fatalErrorHandler, resources);
+      return new Node(configuration, fatalErrorHandler, maxDirectCount, resources);
     } catch (IOException | RuntimeException e) {
       closeResources(resources);
       throw e;

@@ -25,14 +25,16 @@ public final class TransactionService {
    * Creates the layer without starting it.
    *
    * @param bootstrapTables the tables that every new fragment has; equal on all nodes
+   * @param maxDirectCount the most requests of one round that are sent without relays
    */
   public TransactionService(
       NodeEnvironment environment,
       Rpc rpc,
       StorageEngine storage,
       List<TableSchema> bootstrapTables,
-      ProcedureHandler handler) {
-    node = NodeContext.create(environment, rpc);
+      ProcedureHandler handler,
+      int maxDirectCount) {
+    node = NodeContext.create(environment, rpc, maxDirectCount);
     gateway = new Gateway(node);
     replicas = new ReplicaHost(node, storage, bootstrapTables, handler);
   }

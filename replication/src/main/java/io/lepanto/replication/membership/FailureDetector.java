@@ -6,6 +6,7 @@ import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.io.TrafficClass;
 import io.lepanto.rpc.MessageType;
+import io.lepanto.rpc.Multicast;
 import io.lepanto.rpc.Rpc;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -89,6 +90,7 @@ public final class FailureDetector {
 
   private final NodeEnvironment environment;
   private final Rpc rpc;
+  private final Multicast<SilenceReport> silenceReports;
   private final NodeIdentity self;
   private final Host host;
   private final SuspicionTimeout timeout;
@@ -125,6 +127,7 @@ public final class FailureDetector {
       Duration stabilityPeriod) {
     this.environment = environment;
     this.rpc = rpc;
+    silenceReports = new Multicast<>(environment, rpc, SILENCE_REPORT);
     this.self = self;
     this.host = host;
     timeout = new SuspicionTimeout(minimumTimeout);
@@ -147,7 +150,7 @@ public final class FailureDetector {
   public void start() {
     rpc.registerMessageHandler(Heartbeat.ON_CONTROL_CONNECTION, this::handleHeartbeat);
     rpc.registerMessageHandler(Heartbeat.ON_COMMIT_CONNECTION, this::handleCommitHeartbeat);
-    rpc.registerMessageHandler(SILENCE_REPORT, (_, report) -> handleSilenceReport(report));
+    silenceReports.registerHandler(this::handleSilenceReport);
     rpc.addConnectionListener(this::handleConnectionLoss);
     rpc.setAttachmentSource(Heartbeat.ON_COMMIT_CONNECTION, this::createAttachedHeartbeat);
     lastTickNanos = getNanos();
@@ -511,11 +514,11 @@ public final class FailureDetector {
   }
 
   private void reportSilence(Peer silentPeer) {
-    SilenceReport report = new SilenceReport(silentPeer.nodeId, silentPeer.liveness);
-    for (Peer peer : peers) {
-      if (peer.isLive() && peer.nodeId != silentPeer.nodeId) {
-        rpc.sendMessage(peer.nodeId, SILENCE_REPORT, report);
-      }
-    }
+    silenceReports.sendMessage(
+        peers.stream()
+            .filter(peer -> peer.isLive() && peer.nodeId != silentPeer.nodeId)
+            .map(peer -> peer.nodeId)
+            .toList(),
+        new SilenceReport(silentPeer.nodeId, silentPeer.liveness));
   }
 }

@@ -118,10 +118,14 @@ final class CommitCoordinator {
             state.getFanOutPolicy().getGracePeriodMillis(parts.size()));
     List<CompletableFuture<Executed>> answers = new ArrayList<>();
     List<Integer> preparedFragmentIds = new ArrayList<>();
-    for (Part part : preparers) {
-      answers.add(send(part, step));
-      preparedFragmentIds.add(part.fragmentId());
-    }
+    node.router()
+        .sendRound(
+            () -> {
+              for (Part part : preparers) {
+                answers.add(send(part, step));
+                preparedFragmentIds.add(part.fragmentId());
+              }
+            });
     if (hasSlowValidation) {
       answers.add(send(decider, new ProtocolStep.Validate()));
       decider = new Part(decider.fragmentId(), false, null, ReadSet.EMPTY);
@@ -262,9 +266,13 @@ final class CommitCoordinator {
   }
 
   private void sendAborts(List<Part> recipients) {
-    for (Part part : recipients) {
-      node.router().sendIdempotent(Messages.ABORT, new Abort(part.fragmentId(), id));
-    }
+    node.router()
+        .sendRound(
+            () -> {
+              for (Part part : recipients) {
+                node.router().sendIdempotent(Messages.ABORT, new Abort(part.fragmentId(), id));
+              }
+            });
   }
 
   private void addResult(@Nullable ProcedureResult result) {

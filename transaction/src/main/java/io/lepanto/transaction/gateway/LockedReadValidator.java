@@ -87,11 +87,14 @@ final class LockedReadValidator {
 
   private CompletableFuture<?> confirmLocksBelow(long timestamp) {
     List<CompletableFuture<Long>> confirmations = new ArrayList<>();
-    for (Map.Entry<Integer, Long> until : untilTimestampsByFragmentId.entrySet()) {
-      if (until.getValue() < timestamp) {
-        confirmations.add(confirmLocks(until.getKey()));
-      }
-    }
+    router.sendRound(
+        () -> {
+          for (Map.Entry<Integer, Long> until : untilTimestampsByFragmentId.entrySet()) {
+            if (until.getValue() < timestamp) {
+              confirmations.add(confirmLocks(until.getKey()));
+            }
+          }
+        });
     return Futures.collectAll(confirmations);
   }
 

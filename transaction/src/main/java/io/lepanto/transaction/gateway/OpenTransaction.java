@@ -203,11 +203,15 @@ final class OpenTransaction implements Transaction {
     hasHandle = true;
     maxFanOut = Math.max(maxFanOut, fragmentIds.size());
     List<CompletableFuture<Executed>> answers = new ArrayList<>();
-    for (int fragmentId : fragmentIds) {
-      if (!participantFragmentIds.contains(fragmentId)) {
-        answers.add(sendExecute(fragmentId, null));
-      }
-    }
+    node.router()
+        .sendRound(
+            () -> {
+              for (int fragmentId : fragmentIds) {
+                if (!participantFragmentIds.contains(fragmentId)) {
+                  answers.add(sendExecute(fragmentId, null));
+                }
+              }
+            });
     return Futures.collectAll(answers)
         .thenApply(_ -> new TransactionHandle(id, current, participantNodeIds));
   }
@@ -392,7 +396,9 @@ final class OpenTransaction implements Transaction {
   private CompletableFuture<List<ProcedureResult>> runCalls(
       List<ProcedureCall> calls,
       Function<ProcedureCall, CompletableFuture<ProcedureResult>> runner) {
-    return Futures.collectAll(calls.stream().map(runner).toList());
+    List<CompletableFuture<ProcedureResult>> results = new ArrayList<>();
+    node.router().sendRound(() -> calls.forEach(call -> results.add(runner.apply(call))));
+    return Futures.collectAll(results);
   }
 
   private CompletableFuture<ProcedureResult> executeCall(ProcedureCall call) {
@@ -476,9 +482,13 @@ final class OpenTransaction implements Transaction {
       state.getFanOutPolicy().recordAbort(maxFanOut, cause);
       state.deactivateTransaction(id);
       releaseSnapshot();
-      for (int fragmentId : participantFragmentIds) {
-        node.router().sendIdempotent(Messages.ABORT, new Abort(fragmentId, id));
-      }
+      node.router()
+          .sendRound(
+              () -> {
+                for (int fragmentId : participantFragmentIds) {
+                  node.router().sendIdempotent(Messages.ABORT, new Abort(fragmentId, id));
+                }
+              });
     }
     List<CompletableFuture<?>> failed = List.copyOf(pendingOperations);
     pendingOperations.clear();

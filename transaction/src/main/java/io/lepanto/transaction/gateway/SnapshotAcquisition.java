@@ -96,20 +96,25 @@ final class SnapshotAcquisition {
   /** Asks those of {@code fragmentIds} that have not been asked. */
   private CompletableFuture<?> collectReports(Collection<Integer> fragmentIds) {
     List<CompletableFuture<Boolean>> answers = new ArrayList<>();
-    for (int fragmentId : fragmentIds) {
-      if (!skippedFragmentIds.contains(fragmentId) && availableFragmentIds.add(fragmentId)) {
-        answers.add(
-            sendRequest(
-                Messages.GET_TIMESTAMP,
-                new GetTimestamp(fragmentId, clock.getTimestamp()),
-                report -> {
-                  timestamp = Math.max(timestamp, report.timestamp());
-                  closedTimestamp = Math.min(closedTimestamp, report.timestamp());
-                  preparedWrites.addAll(report.preparedWrites());
-                  compareClock(report.nodeClock());
-                }));
-      }
-    }
+    node.router()
+        .sendRound(
+            () -> {
+              for (int fragmentId : fragmentIds) {
+                if (!skippedFragmentIds.contains(fragmentId)
+                    && availableFragmentIds.add(fragmentId)) {
+                  answers.add(
+                      sendRequest(
+                          Messages.GET_TIMESTAMP,
+                          new GetTimestamp(fragmentId, clock.getTimestamp()),
+                          report -> {
+                            timestamp = Math.max(timestamp, report.timestamp());
+                            closedTimestamp = Math.min(closedTimestamp, report.timestamp());
+                            preparedWrites.addAll(report.preparedWrites());
+                            compareClock(report.nodeClock());
+                          }));
+                }
+              }
+            });
     return Futures.collectAll(answers);
   }
 
@@ -123,13 +128,17 @@ final class SnapshotAcquisition {
     }
     long closingTimestamp = timestamp;
     List<CompletableFuture<Boolean>> answers = new ArrayList<>();
-    for (int fragmentId : List.copyOf(availableFragmentIds)) {
-      answers.add(
-          sendRequest(
-              Messages.CLOSE_TIMESTAMP,
-              new CloseTimestamp(fragmentId, closingTimestamp, clock.getTimestamp()),
-              this::compareClock));
-    }
+    node.router()
+        .sendRound(
+            () -> {
+              for (int fragmentId : List.copyOf(availableFragmentIds)) {
+                answers.add(
+                    sendRequest(
+                        Messages.CLOSE_TIMESTAMP,
+                        new CloseTimestamp(fragmentId, closingTimestamp, clock.getTimestamp()),
+                        this::compareClock));
+              }
+            });
     return Futures.collectAll(answers)
         .thenCompose(
             _ -> {

@@ -24,17 +24,14 @@ final class SnapshotService {
   /** Replicas keep recent versions unasked, so a short query never sends a pin. */
   private static final Duration PIN_INTERVAL = Duration.ofSeconds(2);
 
-  /**
-   * A renewal goes to so many nodes at a time, so that it does not delay the node's transactions.
-   */
-  private static final int PIN_BATCH_NODE_COUNT = 32;
-
-  private static final Duration PIN_BATCH_INTERVAL = Duration.ofMillis(50);
-
   /** How long a round, which a failover may hold up, delays the next. */
   private static final Duration MAX_ROUND_WAIT = Duration.ofMillis(20);
 
   private final NodeContext node;
+
+  /** The ids of all nodes, which are also those of all fragments. */
+  private final List<Integer> allIds;
+
   private final TreeMap<Long, Integer> useCounts = new TreeMap<>();
   private long previousNewestTimestamp = Messages.NO_TIMESTAMP;
   private boolean isRoundRunning;
@@ -42,12 +39,13 @@ final class SnapshotService {
 
   SnapshotService(NodeContext node) {
     this.node = node;
+    allIds = IntStream.range(0, node.environment().nodeCount()).boxed().toList();
   }
 
   /** Starts to renew the pins. */
   void start() {
     if (!useCounts.isEmpty() && useCounts.firstKey() <= previousNewestTimestamp) {
-      renewPin(new Pin(useCounts.firstKey()), 0);
+      broadcastPin(useCounts.firstKey());
     }
     previousNewestTimestamp = useCounts.isEmpty() ? Messages.NO_TIMESTAMP : useCounts.lastKey();
     node.scheduler().schedule(PIN_INTERVAL, this::start);
@@ -102,22 +100,7 @@ final class SnapshotService {
 
   /** Starts or renews the lease of {@code timestamp} on every node. */
   void broadcastPin(long timestamp) {
-    sendPins(new Pin(timestamp), 0, node.environment().nodeCount());
-  }
-
-  private void sendPins(Pin pin, int firstNodeId, int endNodeId) {
-    for (int nodeId = firstNodeId; nodeId < endNodeId; nodeId++) {
-      node.rpc().sendMessage(nodeId, Messages.PIN, pin);
-    }
-  }
-
-  private void renewPin(Pin pin, int firstNodeId) {
-    int nodeCount = node.environment().nodeCount();
-    int endNodeId = Math.min(nodeCount, firstNodeId + PIN_BATCH_NODE_COUNT);
-    sendPins(pin, firstNodeId, endNodeId);
-    if (endNodeId < nodeCount) {
-      node.scheduler().schedule(PIN_BATCH_INTERVAL, () -> renewPin(pin, endNodeId));
-    }
+    node.pins().sendMessage(allIds, new Pin(timestamp));
   }
 
   private void startNextRound() {
@@ -127,13 +110,13 @@ final class SnapshotService {
     if (round == null) {
       return;
     }
-    List<Integer> fragmentIds = IntStream.range(0, node.environment().nodeCount()).boxed().toList();
+
     CompletableFuture<Boolean> turnEnded = new CompletableFuture<>();
     EventLoop.Timer timer =
         node.scheduler().schedule(MAX_ROUND_WAIT, () -> turnEnded.complete(true));
     node.scheduler()
         .addCallbacks(
-            new SnapshotAcquisition(node).acquireSnapshot(fragmentIds),
+            new SnapshotAcquisition(node).acquireSnapshot(allIds),
             round::complete,
             round::completeExceptionally);
     round.whenComplete((_, _) -> turnEnded.complete(true));

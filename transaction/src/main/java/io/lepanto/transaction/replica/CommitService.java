@@ -37,6 +37,7 @@ final class CommitService {
   private final ProposalService proposals;
   private final CommitFence fence;
   private final ProcedureHandler handler;
+  private final EarlyAborts earlyAborts = new EarlyAborts();
 
   CommitService(Term term, ParticipantTable participants, ProcedureHandler handler) {
     this.term = term;
@@ -62,6 +63,9 @@ final class CommitService {
   }
 
   CompletableFuture<Executed> executeRequest(Execute request) {
+    if (earlyAborts.isAborted(request.transactionId())) {
+      throw term.createConflict("an abort request");
+    }
     Participant participant =
         request.isFirst()
             ? participants.addParticipant(request.transactionId(), request.priority())
@@ -116,6 +120,14 @@ final class CommitService {
       return term.log().confirmEpoch();
     }
     return participants.commitParticipant(participant, commitTimestamp);
+  }
+
+  /** Handles the gateway's abort, after which the transaction makes no further request. */
+  void handleAbort(TransactionId id) {
+    if (participants.findParticipant(id) == null) {
+      earlyAborts.addAbort(id);
+    }
+    abortTransaction(id);
   }
 
   /** Ends the participant of a transaction that will not commit, unless its log says otherwise. */

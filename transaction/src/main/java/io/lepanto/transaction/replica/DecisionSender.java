@@ -22,7 +22,13 @@ final class DecisionSender {
 
   void deliverDecision(Decision decision) {
     Set<Integer> pendingFragmentIds = new HashSet<>(decision.fragmentIds());
-    decision.fragmentIds().forEach(id -> sendDecision(decision, id, pendingFragmentIds));
+    term.node()
+        .router()
+        .sendRound(
+            () ->
+                decision
+                    .fragmentIds()
+                    .forEach(id -> sendDecision(decision, id, pendingFragmentIds)));
   }
 
   /** Returns the decisions that the next commit record lets the fragment forget. */

@@ -82,7 +82,7 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
     registerHandler(
         Messages.ABORT,
         (primary, abort) -> {
-          primary.commits().abortTransaction(abort.transactionId());
+          primary.commits().handleAbort(abort.transactionId());
           return CompletableFuture.completedFuture(ACKNOWLEDGEMENT);
         });
     registerHandler(
@@ -95,7 +95,7 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
     registerHandler(
         Messages.PUSH,
         (primary, push) -> primary.barriers().pushDecision(push.transactionId(), push.timestamp()));
-    node.rpc().registerMessageHandler(Messages.PIN, (_, pin) -> pins.renewPin(pin.timestamp()));
+    node.pins().registerHandler(pin -> pins.renewPin(pin.timestamp()));
   }
 
   @Override

@@ -46,6 +46,14 @@ class RandomFaultTest {
   }
 
   @Test
+  void keepsInvariantsWhenRoundsAreRelayed() {
+    LongConsumer simulation =
+        seed -> ScopedValue.where(TransactionCluster.MAX_DIRECT_COUNT, 1).run(() -> RandomFaultSimulation.runSeed(seed));
+
+    assertThat(SeedRunner.findFailures(64, simulation)).isEmpty();
+  }
+
+  @Test
   void repeatsRunExactlyFromSeed() {
     assertThat(RandomFaultSimulation.runSeed(4)).isEqualTo(RandomFaultSimulation.runSeed(4));
   }

@@ -1,5 +1,6 @@
 package io.lepanto.transaction.replica;
 
+import io.lepanto.rpc.RelayGroups;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
@@ -61,7 +62,10 @@ public final class TransactionCluster implements FaultInjector.Cluster {
    */
   static final Duration SHORT_SCRUB_INTERVAL = Duration.ofSeconds(3);
 
-  private static final Duration REMOTE_CALL_TIMEOUT = Duration.ofSeconds(20);
+  /** Lowered, so that a small cluster relays its rounds of requests. */
+ static final ScopedValue<Integer> MAX_DIRECT_COUNT = ScopedValue.newInstance();
+
+ private static final Duration REMOTE_CALL_TIMEOUT = Duration.ofSeconds(20);
   private static final StorageConfiguration STORAGE =
       new StorageConfiguration(16_384, 16_384, 32_768, 2);
   private static final ReplicationOptions REPLICATION =
@@ -93,7 +97,8 @@ public final class TransactionCluster implements FaultInjector.Cluster {
   /** A dataflow statement's writes to one fragment, as staged segments or under key locks. */
   record BulkWrite(int fragmentId, List<RowId> deletes, List<Row> inserts, boolean isStaged) {}
 
-  private final ReplicationOptions options;
+  private final int maxDirectCount = MAX_DIRECT_COUNT.orElse(RelayGroups.MAX_DIRECT_COUNT);
+ private final ReplicationOptions options;
   private final TableSchema bootstrapTable;
   private final Supplier<ProcedureHandler> handlerFactory;
   private final Simulation simulation;
@@ -322,7 +327,7 @@ public final class TransactionCluster implements FaultInjector.Cluster {
     StorageEngine storage = new StorageEngine(environment, STORAGE);
     TransactionService service =
         new TransactionService(
-            environment, rpc, storage, List.of(bootstrapTable), handlerFactory.get());
+            environment, rpc, storage, List.of(bootstrapTable), handlerFactory.get(), maxDirectCount);
     ReplicationService replication =
         new ReplicationService(environment, rpc, options, service.getStateMachineFactory());
     service.start(replication.getPlacementMap());
