@@ -1,6 +1,5 @@
 package io.lepanto.server;
 
-import io.lepanto.rpc.RelayGroups;
 import io.lepanto.catalog.CatalogProcedures;
 import io.lepanto.catalog.CatalogTable;
 import io.lepanto.catalog.CopySelector;
@@ -13,6 +12,7 @@ import io.lepanto.dataflow.scheduler.QueryCoordinator;
 import io.lepanto.keyed.KeyedProcedures;
 import io.lepanto.replication.ReplicationService;
 import io.lepanto.rpc.NetworkRpc;
+import io.lepanto.rpc.RelayGroups;
 import io.lepanto.rpc.netty.NettyNetwork;
 import io.lepanto.rpc.netty.NettyRuntime;
 import io.lepanto.rpc.security.TlsContexts;
@@ -62,7 +62,9 @@ public final class Node implements AutoCloseable {
 
   private Node(
       NodeConfiguration configuration,
-      Consumer<Throwable> fatalErrorHandler, int maxDirectCount, Deque<AutoCloseable> resources)
+      Consumer<Throwable> fatalErrorHandler,
+      int maxDirectCount,
+      Deque<AutoCloseable> resources)
       throws IOException {
     this.configuration = configuration;
     this.resources = resources;
@@ -101,7 +103,8 @@ public final class Node implements AutoCloseable {
                 StorageConfiguration.createForMemory(
                     memory.storageBytes(), limits.getScanCacheBytes())),
             List.of(CatalogTable.SCHEMA),
-            new CatalogProcedures(new KeyedProcedures()), maxDirectCount);
+            new CatalogProcedures(new KeyedProcedures()),
+            maxDirectCount);
     replication =
         new ReplicationService(
             environment,
@@ -184,7 +187,9 @@ public final class Node implements AutoCloseable {
   }
 
   /** Starts a node that relays the rounds of more than {@code maxDirectCount} requests. */
-  static Node startNode(NodeConfiguration configuration, Consumer<Throwable> fatalErrorHandler, int maxDirectCount) throws IOException {
+  static Node startNode(
+      NodeConfiguration configuration, Consumer<Throwable> fatalErrorHandler, int maxDirectCount)
+      throws IOException {
     Deque<AutoCloseable> resources = new ArrayDeque<>();
     try {
       return new Node(configuration, fatalErrorHandler, maxDirectCount, resources);

@@ -119,7 +119,7 @@ final class ScratchCluster implements AutoCloseable {
   /** A failed scratch node shows as a timeout, and must not stop the process. */
   private Node startNode(int nodeId) throws IOException {
     // Rounds to all nodes are relayed, as on a large cluster.
- return Node.startNode(configurations.get(nodeId), _ -> {}, NODE_COUNT - 1);
+    return Node.startNode(configurations.get(nodeId), _ -> {}, NODE_COUNT - 1);
   }
 
   private static boolean waitUntil(BooleanSupplier condition, Duration timeout) {

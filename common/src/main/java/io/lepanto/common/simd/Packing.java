@@ -51,6 +51,29 @@ public final class Packing {
     }
   }
 
+  /**
+   * Stores the lower {@code width} bits of each value minus {@code base}, and may overwrite the
+   * next eight bytes.
+   */
+  public static void packBits(
+      long[] values, int count, long base, int width, byte[] data, int offset) {
+    long mask = -1L >>> -width;
+    long word = 0;
+    int usedBits = 0;
+    for (int index = 0; index < count && width > 0; index++) {
+      long value = (values[index] - base) & mask;
+      word |= value << usedBits;
+      usedBits += width;
+      if (usedBits >= Long.SIZE) {
+        LONG.set(data, offset, word);
+        offset += Long.BYTES;
+        usedBits -= Long.SIZE;
+        word = usedBits == 0 ? 0 : value >>> (width - usedBits);
+      }
+    }
+    LONG.set(data, offset, word);
+  }
+
   /** Stores the lower {@code width} bytes, 1 to 8, of each value minus {@code base}. */
   public static void packBytes(
       long[] values, int count, long base, int width, byte[] data, int offset) {

@@ -369,11 +369,7 @@ public final class Exchange {
         .produce(
             () ->
                 new PageWriter(
-                    targets,
-                    routers.get(),
-                    input.representations(),
-                    bufferBytes,
-                    channels::getChunkBytes));
+                    targets, routers.get(), input.representations(), bufferBytes, channels));
   }
 
   private <T> CompletableFuture<T> startReduction(

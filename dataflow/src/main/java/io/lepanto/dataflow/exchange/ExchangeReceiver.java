@@ -1,6 +1,5 @@
 package io.lepanto.dataflow.exchange;
 
-import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.Activity;
@@ -9,6 +8,7 @@ import io.lepanto.common.memory.PeakReservation;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.dataflow.compression.PageCodec;
 import io.lepanto.dataflow.exchange.ExchangeMessage.Chunk;
 import io.lepanto.dataflow.exchange.ExchangeMessage.End;
 import io.lepanto.dataflow.exchange.ExchangeMessage.ExchangeId;
@@ -255,12 +255,12 @@ final class ExchangeReceiver {
    * Replaces the rows of {@code target} with the next page of {@code senderId}, or returns false
    * after the last. Only one thread may use a receiver from which pages are taken by sender.
    */
-  boolean takePage(int senderId, RowBatch target) {
+  boolean takePage(int senderId, PageCodec codec, RowBatch target) {
     switch (awaitPage(senderId)) {
       case null -> {
         return false;
       }
-      case EncodedPage page -> target.read(new BinaryReader(page.bytes()));
+      case EncodedPage page -> codec.decodePage(page.bytes(), target);
       case LocalPage page -> {
         swapRows(page.rows(), target);
         page.rows().clear();

@@ -1,12 +1,11 @@
 package io.lepanto.dataflow.exchange;
 
-import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.dataflow.compression.PageCodec;
 import io.lepanto.operator.BatchConsumer;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One driver's side of an exchange: it collects rows into one page for each destination. */
@@ -27,8 +26,8 @@ final class PageWriter implements BatchConsumer {
   private final @Nullable RowBatch[] pages;
   private final long[] pageBytes;
   private final long maxPageBytes;
-  private final LongSupplier chunkBytes;
-  private final BinaryWriter encoder = new BinaryWriter();
+  private final QueryChannels channels;
+  private final PageCodec codec = new PageCodec();
 
   /** The size in memory that encodes to about one chunk, or less. */
   private long targetPageBytes;
@@ -43,17 +42,17 @@ final class PageWriter implements BatchConsumer {
       @Nullable RowRouter router,
       List<Representation> representations,
       long bufferBytes,
-      LongSupplier chunkBytes) {
+      QueryChannels channels) {
     this.targets = targets;
     this.router = router;
     this.representations = representations;
     nodeIds = targets.nodeIds().stream().mapToInt(Integer::intValue).toArray();
     pages = new RowBatch[router == null ? 1 : nodeIds.length];
     pageBytes = new long[pages.length];
-    this.chunkBytes = chunkBytes;
+    this.channels = channels;
     maxPageBytes = Math.clamp(bufferBytes / pages.length, 1, MAX_PAGE_BYTES);
     targetPageBytes =
-        targets.sender() == null ? maxPageBytes : Math.min(maxPageBytes, chunkBytes.getAsLong());
+        targets.sender() == null ? maxPageBytes : Math.min(maxPageBytes, channels.getChunkBytes());
   }
 
   @Override
@@ -130,11 +129,13 @@ final class PageWriter implements BatchConsumer {
   }
 
   private byte[] encodePage(RowBatch page) {
-    encoder.truncate(0);
-    page.write(encoder);
+    byte[] bytes =
+        channels.compressesPages()
+            ? codec.encodeCompressed(page, router == null ? new int[0] : router.getKeyColumns())
+            : codec.encodePlain(page);
     long sizeInMemory = page.getSizeInBytes() + page.getRowCount();
     targetPageBytes =
-        Math.clamp(chunkBytes.getAsLong() * sizeInMemory / encoder.getSize(), 1, maxPageBytes);
-    return encoder.toByteArray();
+        Math.clamp(channels.getChunkBytes() * sizeInMemory / bytes.length, 1, maxPageBytes);
+    return bytes;
   }
 }

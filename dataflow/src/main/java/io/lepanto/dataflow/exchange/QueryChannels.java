@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class QueryChannels {
   private static final long MAX_UNSOLICITED_BYTES = 64 << 10;
 
+  /** The budget of a link of about 750 Mbit/s, up to which a byte costs more than its removal. */
+  private static final long MAX_COMPRESSING_CREDIT_BYTES = 768 << 10;
+
   private final long queryId;
   private final ExchangeService service;
   private final NodeTree tree;
@@ -87,6 +90,10 @@ public final class QueryChannels {
     return options.adaptsCredit()
         ? service.getPeerChunkBytes()
         : ExchangeOptions.computeChunkBytes(options.creditBytes());
+  }
+
+  boolean compressesPages() {
+    return getPeerCreditBytes() <= MAX_COMPRESSING_CREDIT_BYTES;
   }
 
   synchronized ExchangeId allocateExchangeId() {

@@ -2,6 +2,7 @@ package io.lepanto.dataflow.exchange;
 
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.dataflow.compression.PageCodec;
 import io.lepanto.operator.BatchConsumer;
 import io.lepanto.operator.OperatorContext;
 import io.lepanto.operator.RowSource;
@@ -20,7 +21,7 @@ record ReceivedRows(
   RowSource readUnordered() {
     return consumers -> {
       RowBatch batch = RowBatch.create(representations);
-      if (!readPage(ExchangeReceiver.ANY_SENDER, batch)) {
+      if (!readPage(ExchangeReceiver.ANY_SENDER, new PageCodec(), batch)) {
         return;
       }
       BatchConsumer first = consumers.get();
@@ -29,7 +30,8 @@ record ReceivedRows(
             context.getDriverCount(),
             driverIndex -> {
               RowBatch ownBatch = driverIndex == 0 ? batch : RowBatch.create(representations);
-              if (driverIndex == 0 || readPage(ExchangeReceiver.ANY_SENDER, ownBatch)) {
+              if (driverIndex == 0
+                  || readPage(ExchangeReceiver.ANY_SENDER, new PageCodec(), ownBatch)) {
                 consumePages(ownBatch, driverIndex == 0 ? first : consumers.get(), Long.MAX_VALUE);
               }
             });
@@ -42,7 +44,8 @@ record ReceivedRows(
     return consumers -> {
       List<SortedMerge.Run> runs = new ArrayList<>();
       for (int senderId : senderIds) {
-        runs.add(batch -> readPage(senderId, batch));
+        PageCodec codec = new PageCodec();
+        runs.add(batch -> readPage(senderId, codec, batch));
       }
       SortedMerge.mergeRuns(context, representations, ordering, runs, consumers.get());
     };
@@ -61,9 +64,10 @@ record ReceivedRows(
    * if another is then in {@code batch}, and otherwise finishes {@code consumer}.
    */
   private boolean consumePages(RowBatch batch, BatchConsumer consumer, long pageLimit) {
+    PageCodec codec = new PageCodec();
     for (long pageCount = 0; pageCount < pageLimit; pageCount++) {
       consumer.accept(batch);
-      if (!readPage(ExchangeReceiver.ANY_SENDER, batch)) {
+      if (!readPage(ExchangeReceiver.ANY_SENDER, codec, batch)) {
         consumer.finish();
         return false;
       }
@@ -71,8 +75,8 @@ record ReceivedRows(
     return true;
   }
 
-  private boolean readPage(int senderId, RowBatch target) {
+  private boolean readPage(int senderId, PageCodec codec, RowBatch target) {
     context.checkpoint();
-    return receiver.takePage(senderId, target);
+    return receiver.takePage(senderId, codec, target);
   }
 }

@@ -20,6 +20,11 @@ public abstract class RowRouter {
   /** Stores the destination of each row of {@code batch} in {@code rowDestinations}. */
   protected abstract void assignDestinations(RowBatch batch, int[] rowDestinations);
 
+  /** Returns the columns such that only rows with equal values must keep their order, if any. */
+  protected int[] getKeyColumns() {
+    return new int[0];
+  }
+
   /** Groups the rows of {@code batch}, keeping their order within each destination. */
   public final void routeRows(RowBatch batch) {
     int rowCount = batch.getRowCount();

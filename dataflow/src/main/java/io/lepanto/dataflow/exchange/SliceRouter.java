@@ -33,6 +33,11 @@ public final class SliceRouter extends RowRouter {
   }
 
   @Override
+  protected int[] getKeyColumns() {
+    return keyColumns;
+  }
+
+  @Override
   protected void assignDestinations(RowBatch batch, int[] rowDestinations) {
     int rowCount = batch.getRowCount();
     hashes = Batches.ensureLength(hashes, rowCount);

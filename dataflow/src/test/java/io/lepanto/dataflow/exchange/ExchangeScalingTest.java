@@ -34,7 +34,7 @@ class ExchangeScalingTest {
         "repartition",
         (nodeId, exchange) ->
             exchange.repartition(
-                createInput(nodeId, REPARTITIONED_ROWS_PER_NODE),
+                createIncompressibleInput(nodeId, REPARTITIONED_ROWS_PER_NODE),
                 new int[] {0},
                 ExchangeTest::countRows));
   }
@@ -45,7 +45,8 @@ class ExchangeScalingTest {
         "broadcast",
         (nodeId, exchange) ->
             exchange.broadcast(
-                createInput(nodeId, BROADCAST_ROW_COUNT / NODE_COUNT), ExchangeTest::countRows));
+                createIncompressibleInput(nodeId, BROADCAST_ROW_COUNT / NODE_COUNT),
+                ExchangeTest::countRows));
   }
 
   private void assertMessageCounts(String name, BiFunction<Integer, Exchange, Long> operation) {
@@ -79,7 +80,7 @@ class ExchangeScalingTest {
   }
 
   /** Returns distinct values that do not compress. */
-  private static Exchange.Input createInput(int nodeId, int rowCount) {
+  static Exchange.Input createIncompressibleInput(int nodeId, int rowCount) {
     RowBatch rows = RowBatch.create(List.of(Representation.LONG));
     for (long index = 0; index < rowCount; index++) {
       rows.appendValues(List.of((index * NODE_COUNT + nodeId) * 0x9E3779B97F4A7C15L));

@@ -292,7 +292,9 @@ class ExchangeTest {
     return runOnAllNodes(
         (nodeId, exchange) ->
             exchange.repartition(
-                createInput(nodeId, rowsPerNode), FIRST_COLUMN, ExchangeTest::countRows));
+                ExchangeScalingTest.createIncompressibleInput(nodeId, rowsPerNode),
+                FIRST_COLUMN,
+                ExchangeTest::countRows));
   }
 
   /** Returns ascending values that are congruent to {@code nodeId}. */

@@ -36,21 +36,7 @@ final class BitPacking {
     byte[] data = writer.getBuffer();
     data[start] = (byte) width;
     LittleEndian.setLong(data, start + 1, base);
-    int offset = start + HEADER_BYTES;
-    long word = 0;
-    int usedBits = 0;
-    for (int index = 0; index < count && width > 0; index++) {
-      long value = values[index] - base;
-      word |= value << usedBits;
-      usedBits += width;
-      if (usedBits >= Long.SIZE) {
-        LittleEndian.setLong(data, offset, word);
-        offset += Long.BYTES;
-        usedBits -= Long.SIZE;
-        word = usedBits == 0 ? 0 : value >>> (width - usedBits);
-      }
-    }
-    LittleEndian.setLong(data, offset, word);
+    Packing.packBits(values, count, base, width, data, start + HEADER_BYTES);
     writer.truncate(writer.getSize() - PADDING_BYTES);
   }
 

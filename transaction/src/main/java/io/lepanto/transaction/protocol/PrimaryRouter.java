@@ -1,7 +1,5 @@
 package io.lepanto.transaction.protocol;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import io.lepanto.common.codec.RecordCodec;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
@@ -20,9 +18,11 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,7 +166,8 @@ public final class PrimaryRouter {
         calls.stream()
             .sorted(Comparator.comparingInt(call -> call.request.fragmentId()))
             .collect(Collectors.partitioningBy(call -> call.findReachablePrimary() == localNodeId));
-    RelayGroups.divideDestinations(callsByIsLocal.getOrDefault(false, List.of())).forEach(this::relayCalls);
+    RelayGroups.divideDestinations(callsByIsLocal.getOrDefault(false, List.of()))
+        .forEach(this::relayCalls);
     callsByIsLocal.getOrDefault(true, List.of()).forEach(Call::send);
   }
 
@@ -263,9 +264,7 @@ public final class PrimaryRouter {
     }
 
     RequestRelay.@Nullable Request encodeForRelay() {
-      return findReachablePrimary() == NO_NODE
-          ? null
-          : RequestRelay.encodeRequest(type, request);
+      return findReachablePrimary() == NO_NODE ? null : RequestRelay.encodeRequest(type, request);
     }
 
     void awaitRelayed(int relayNodeId, int relayFragmentId, CompletableFuture<byte[]> answer) {

@@ -48,7 +48,9 @@ class RandomFaultTest {
   @Test
   void keepsInvariantsWhenRoundsAreRelayed() {
     LongConsumer simulation =
-        seed -> ScopedValue.where(TransactionCluster.MAX_DIRECT_COUNT, 1).run(() -> RandomFaultSimulation.runSeed(seed));
+        seed ->
+            ScopedValue.where(TransactionCluster.MAX_DIRECT_COUNT, 1)
+                .run(() -> RandomFaultSimulation.runSeed(seed));
 
     assertThat(SeedRunner.findFailures(64, simulation)).isEmpty();
   }

@@ -1,6 +1,5 @@
 package io.lepanto.transaction.replica;
 
-import io.lepanto.rpc.RelayGroups;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
@@ -14,6 +13,7 @@ import io.lepanto.replication.ReplicaStatus;
 import io.lepanto.replication.ReplicationOptions;
 import io.lepanto.replication.ReplicationService;
 import io.lepanto.rpc.NetworkRpc;
+import io.lepanto.rpc.RelayGroups;
 import io.lepanto.rpc.Rpc;
 import io.lepanto.simulation.FaultInjector;
 import io.lepanto.simulation.SimulatedNode;
@@ -63,9 +63,9 @@ public final class TransactionCluster implements FaultInjector.Cluster {
   static final Duration SHORT_SCRUB_INTERVAL = Duration.ofSeconds(3);
 
   /** Lowered, so that a small cluster relays its rounds of requests. */
- static final ScopedValue<Integer> MAX_DIRECT_COUNT = ScopedValue.newInstance();
+  static final ScopedValue<Integer> MAX_DIRECT_COUNT = ScopedValue.newInstance();
 
- private static final Duration REMOTE_CALL_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration REMOTE_CALL_TIMEOUT = Duration.ofSeconds(20);
   private static final StorageConfiguration STORAGE =
       new StorageConfiguration(16_384, 16_384, 32_768, 2);
   private static final ReplicationOptions REPLICATION =
@@ -98,7 +98,7 @@ public final class TransactionCluster implements FaultInjector.Cluster {
   record BulkWrite(int fragmentId, List<RowId> deletes, List<Row> inserts, boolean isStaged) {}
 
   private final int maxDirectCount = MAX_DIRECT_COUNT.orElse(RelayGroups.MAX_DIRECT_COUNT);
- private final ReplicationOptions options;
+  private final ReplicationOptions options;
   private final TableSchema bootstrapTable;
   private final Supplier<ProcedureHandler> handlerFactory;
   private final Simulation simulation;
@@ -327,7 +327,12 @@ public final class TransactionCluster implements FaultInjector.Cluster {
     StorageEngine storage = new StorageEngine(environment, STORAGE);
     TransactionService service =
         new TransactionService(
-            environment, rpc, storage, List.of(bootstrapTable), handlerFactory.get(), maxDirectCount);
+            environment,
+            rpc,
+            storage,
+            List.of(bootstrapTable),
+            handlerFactory.get(),
+            maxDirectCount);
     ReplicationService replication =
         new ReplicationService(environment, rpc, options, service.getStateMachineFactory());
     service.start(replication.getPlacementMap());
