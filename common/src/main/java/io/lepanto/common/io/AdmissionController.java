@@ -21,10 +21,6 @@ import java.util.function.Supplier;
 public final class AdmissionController {
   static final double MIN_CPU_SHARE = 0.15;
 
-  /** Off, nothing is throttled. That serves only to measure what the controller gains. */
-  private static final boolean IS_ENABLED =
-      Boolean.parseBoolean(System.getProperty("lepanto.admissionControl", "true"));
-
   private static final long DUTY_PERIOD_NANOS = Duration.ofMillis(4).toNanos();
   private static final long FAILOVER_PAUSE_NANOS = Duration.ofMillis(120).toNanos();
 
@@ -82,8 +78,7 @@ public final class AdmissionController {
    */
   public void recordConfigurationChange() {
     long nowNanos = clock.getNanos();
-    if (IS_ENABLED
-        && commitTimes.hasRecentCommits()
+    if (commitTimes.hasRecentCommits()
         && nowNanos - failoverPauseEndNanos >= FAILOVER_PAUSE_INTERVAL_NANOS) {
       failoverPauseEndNanos = nowNanos + FAILOVER_PAUSE_NANOS;
     }
@@ -96,13 +91,13 @@ public final class AdmissionController {
     boolean hadOtherWork =
         nowNanos - periodStartNanos.get() < QUERY_EFFECT_NANOS
             || limiters.stream().anyMatch(RateLimiter::hasOrdinaryTraffic);
-    boolean areCommitsLate = commitTimes.finishTick(nowNanos, hadOtherWork) && IS_ENABLED;
-    hasRecentCommits = IS_ENABLED && commitTimes.hasRecentCommits();
+    boolean areCommitsLate = commitTimes.finishTick(nowNanos, hadOtherWork);
+    hasRecentCommits = commitTimes.hasRecentCommits();
     cpuShare = Math.clamp(cpuShare * chooseFactor(areCommitsLate), MIN_CPU_SHARE, 1);
     for (RateLimiter limiter : limiters) {
       limiter.scaleOrdinaryRate(chooseFactor(areCommitsLate));
     }
-    loadRate.adjustLimit(IS_ENABLED ? commitCount : 0, areCommitsLate);
+    loadRate.adjustLimit(commitCount, areCommitsLate);
   }
 
   /** Returns the share of time, up to 1, in which each thread of a query may run. */

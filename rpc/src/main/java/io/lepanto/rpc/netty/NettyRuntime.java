@@ -50,11 +50,7 @@ public final class NettyRuntime implements AutoCloseable {
 
   /** Threads that take the clients' system calls and TLS off the event loop. */
   private static final int CLIENT_THREAD_COUNT =
-      Integer.getInteger(
-          "lepanto.clientThreads",
-          PROCESSOR_COUNT == 1
-              ? 0
-              : Math.clamp(PROCESSOR_COUNT / PROCESSORS_PER_CLIENT_THREAD, 1, 4));
+      PROCESSOR_COUNT == 1 ? 0 : Math.clamp(PROCESSOR_COUNT / PROCESSORS_PER_CLIENT_THREAD, 1, 4);
 
   /**
    * How many clients a node with few cores serves on its event loop, which saves each request two
