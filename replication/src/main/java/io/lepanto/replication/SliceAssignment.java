@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Decides which copy reads each slice of a scan. Every slice starts at its fragment's first reader.
  * While a node has more than its share, one slice moves along each link of the shortest chain of
  * fragments that ends at a less loaded node. So a healthy cluster reads only primaries, and after a
- * failure the load is even over each run of live nodes, to within one slice. A slice on a slow node
- * counts for more, so that node reads fewer.
+ * failure the load is even over each run of live nodes, to within one slice. 
  */
 public final class SliceAssignment {
   /**
@@ -33,7 +32,7 @@ public final class SliceAssignment {
   /** A node that can read slices. */
   private static final class Reader {
     final int nodeId;
-    final double sliceCost;
+    
     final List<Copy> copies = new ArrayList<>();
     int sliceCount;
 
@@ -42,14 +41,12 @@ public final class SliceAssignment {
 
     @Nullable Copy donor;
 
-    Reader(int nodeId, double sliceCost) {
+    Reader(int nodeId) {
       this.nodeId = nodeId;
-      this.sliceCost = sliceCost;
+      
     }
 
-    double getLoad() {
-      return sliceCount * sliceCost;
-    }
+    
   }
 
   /** The slices of one fragment that one node reads, and the copy that reads the rest. */
@@ -70,33 +67,23 @@ public final class SliceAssignment {
     }
   }
 
-  private final IntToDoubleFunction sliceCosts;
+  
   private final List<Copy> firstCopies = new ArrayList<>();
   private final Map<Integer, Reader> readersByNodeId = new TreeMap<>();
   private int searchCount;
 
-  private SliceAssignment(IntToDoubleFunction sliceCosts) {
-    this.sliceCosts = sliceCosts;
-  }
-
-  /** Assigns slices to nodes that are equally fast. */
-  public static List<Share> assignSlices(
-      Collection<Integer> fragmentIds, IntFunction<List<Integer>> readers) {
-    return assignSlices(fragmentIds, readers, _ -> 1);
-  }
+  private SliceAssignment() {}
 
   /**
    * Returns shares that cover each slice of {@code fragmentIds} exactly once. The result depends
    * only on the arguments.
    *
    * @param readers gives the one or two nodes that can read a fragment, the preferred one first
-   * @param sliceCosts gives a node's time for one slice, which is 1 for a typical node
    */
   public static List<Share> assignSlices(
       Collection<Integer> fragmentIds,
-      IntFunction<List<Integer>> readers,
-      IntToDoubleFunction sliceCosts) {
-    SliceAssignment assignment = new SliceAssignment(sliceCosts);
+      IntFunction<List<Integer>> readers) {
+    SliceAssignment assignment = new SliceAssignment();
     fragmentIds.forEach(
         fragmentId -> assignment.addFragment(fragmentId, readers.apply(fragmentId)));
     assignment.balanceLoad();
@@ -116,7 +103,7 @@ public final class SliceAssignment {
   private Copy addCopy(int fragmentId, int nodeId) {
     Reader reader =
         readersByNodeId.computeIfAbsent(
-            nodeId, _ -> new Reader(nodeId, sliceCosts.applyAsDouble(nodeId)));
+            nodeId, Reader::new);
     Copy copy = new Copy(fragmentId, reader);
     reader.copies.add(copy);
     return copy;
@@ -128,7 +115,7 @@ public final class SliceAssignment {
     while (hasMoved) {
       hasMoved = false;
       for (Reader reader : readersByNodeId.values()) {
-        hasMoved |= reader.getLoad() > Partitioning.SLICE_COUNT + 1 && relieveNode(reader);
+        hasMoved |= reader.sliceCount > Partitioning.SLICE_COUNT + 1 && relieveNode(reader);
       }
     }
   }
@@ -151,7 +138,7 @@ public final class SliceAssignment {
       searchedCount++;
       reader.searchNumber = searchCount;
       reader.donor = donor;
-      if ((reader.sliceCount + 1) * reader.sliceCost < overloaded.getLoad()) {
+      if (reader.sliceCount + 1 < overloaded.sliceCount) {
         for (Copy link = donor; link != null; link = link.reader.donor) {
           link.addSlices(-1);
           link.otherCopy.addSlices(1);

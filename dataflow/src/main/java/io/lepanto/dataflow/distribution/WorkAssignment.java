@@ -24,18 +24,8 @@ public record WorkAssignment(
     int[] sliceOwners,
     List<Integer> unavailableFragmentIds) {
 
-  /** Spreads the slices over nodes that are equally fast. */
-  public static WorkAssignment assignSlices(int gatewayNodeId, List<List<Integer>> readers) {
-    return assignSlices(gatewayNodeId, readers, Map.of());
-  }
-
-  /**
-   * Spreads the slices over the nodes that can read each fragment, the preferred one first.
-   *
-   * @param sliceCosts see {@code StragglerDetector.getSliceCosts}
-   */
-  public static WorkAssignment assignSlices(
-      int gatewayNodeId, List<List<Integer>> readers, Map<Integer, Double> sliceCosts) {
+  /** Spreads the slices over the nodes that can read each fragment, the preferred one first. */
+ public static WorkAssignment assignSlices(int gatewayNodeId, List<List<Integer>> readers) {
     List<Integer> availableIds = new ArrayList<>();
     List<Integer> unavailableIds = new ArrayList<>();
     for (int fragmentId = 0; fragmentId < readers.size(); fragmentId++) {
@@ -46,7 +36,7 @@ public record WorkAssignment(
     TreeSet<Integer> nodeIds = new TreeSet<>(List.of(gatewayNodeId));
     for (SliceAssignment.Share share :
         SliceAssignment.assignSlices(
-            availableIds, readers::get, nodeId -> sliceCosts.getOrDefault(nodeId, 1.0))) {
+            availableIds, readers::get)) {
       nodeIds.add(share.nodeId());
       for (int slice = 0; slice < SLICE_COUNT; slice++) {
         if ((share.sliceMask() & (1 << slice)) != 0) {
@@ -59,15 +49,6 @@ public record WorkAssignment(
 
   public int getFragmentCount() {
     return sliceOwners.length / SLICE_COUNT;
-  }
-
-  /** Returns the number of slices that each node owns, indexed by node id. */
-  public int[] countSlicesByNode() {
-    int[] sliceCounts = new int[getFragmentCount()];
-    for (int nodeId : sliceOwners) {
-      sliceCounts[nodeId]++;
-    }
-    return sliceCounts;
   }
 
   /** Returns the bit mask of the slices of a fragment that {@code nodeId} scans. */

@@ -42,7 +42,7 @@ public final class PlanStatistics {
             sumCounter(summaries, Counter.EXCHANGED_BYTES),
             sumCounter(summaries, Counter.SPILLED_BYTES),
             peakMemoryBytes,
-            sumCounter(summaries, Counter.RECEIVED_ROWS),
+            
             busyNanos,
             activityNanos);
     return new TaskSummary(writtenRowCount, summaries, List.of(load));

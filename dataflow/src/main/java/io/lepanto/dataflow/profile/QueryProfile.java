@@ -25,7 +25,7 @@ public final class QueryProfile {
   private final int taskCount;
   private final PlanNode root;
   private final List<NodeLoad> loads;
-  private String slowNodes = "";
+  
 
   public QueryProfile(Plan plan, TaskSummary summary) {
     taskCount = summary.loads().size();
@@ -34,17 +34,6 @@ public final class QueryProfile {
     List<PlanNode> nodes = PlanNodes.listNodes(plan);
     for (int nodeIndex = 0; nodeIndex < nodes.size(); nodeIndex++) {
       summariesByNode.put(nodes.get(nodeIndex), summary.statistics().get(nodeIndex));
-    }
-  }
-
-  /** Records that {@code assignment} has moved slices away from {@code nodeIds}. */
-  public void addSlowNodes(Collection<Integer> nodeIds, WorkAssignment assignment, int rerunCount) {
-    if (!nodeIds.isEmpty()) {
-      int[] sliceCounts = assignment.countSlicesByNode();
-      slowNodes =
-          nodeIds.stream()
-              .map(nodeId -> "node %d has %d".formatted(nodeId, sliceCounts[nodeId]))
-              .collect(Collectors.joining(", ", "", "; reruns without them: " + rerunCount));
     }
   }
 
@@ -86,9 +75,7 @@ public final class QueryProfile {
         .limit(MAX_LISTED_NODE_COUNT)
         .map(QueryProfile::formatActivities)
         .forEach(lines::add);
-    if (!slowNodes.isEmpty()) {
-      lines.add("slices of slow nodes: " + slowNodes);
-    }
+    
   }
 
   private static String formatActivities(NodeLoad load) {

@@ -58,25 +58,20 @@ public final class QueryCoordinator {
 
   private static final int MAX_LONG_ATTEMPT_COUNT = 10;
 
-  /** How often a query without a result yet is checked for nodes that lag. */
-  private static final Duration LAG_CHECK_INTERVAL = Duration.ofMillis(500);
-
-  private static final Duration LAG_REPORT_POLL_INTERVAL = Duration.ofMillis(20);
-  private static final int MAX_LAG_RERUN_COUNT = 2;
+  
 
   private final NodeEnvironment environment;
   private final PlacementMap placementMap;
   private final TaskManager taskManager;
   private final DeposedNodeWatch deposedNodes;
-  private final StragglerDetector stragglers;
+  
 
   private QueryCoordinator(
       NodeEnvironment environment, Rpc rpc, PlacementMap placementMap, TaskManager taskManager) {
     this.environment = environment;
     this.placementMap = placementMap;
     this.taskManager = taskManager;
-    stragglers =
-        new StragglerDetector(environment.clock(), environment.nodeId(), environment.nodeCount());
+    
     deposedNodes = new DeposedNodeWatch(environment.clock(), rpc, placementMap);
   }
 
@@ -123,19 +118,11 @@ public final class QueryCoordinator {
     BooleanSupplier isRepeatable =
         () -> !usage.writesRows() && inputs.isEmpty() && !hasDeliveredRows.get();
     int longAttemptCount = 0;
-    int lagRerunCount = 0;
-    boolean avoidsStragglers =
-        usage == TableUsage.READS_DISTRIBUTED && request.options().avoidsStragglers();
-    // Without skew handling, a hot key would make its owner look slow.
-    boolean measuresNodes =
-        request.options().avoidsStragglers() && request.options().handlesSkew() && inputs.isEmpty();
     @Nullable Long deadlineNanos = null;
     while (true) {
       Placement placement = placementMap.getPlacement();
-      SortedMap<Integer, Double> sliceCosts =
-          avoidsStragglers ? stragglers.getSliceCosts() : Collections.emptySortedMap();
       WorkAssignment assignment =
-          usage.assignWork(environment.nodeId(), placement, handle, request.options(), sliceCosts);
+          usage.assignWork(environment.nodeId(), placement, handle, request.options());
       long queryId = environment.random().nextLong();
       long attemptStartNanos = environment.clock().getNanos();
       GatewayLink link = new GatewayLink(origin, transaction, inputs, assignment.nodeIds());
@@ -147,26 +134,12 @@ public final class QueryCoordinator {
             runAttempt(
                 descriptor,
                 link,
-                avoidsStragglers && measuresNodes && lagRerunCount < MAX_LAG_RERUN_COUNT,
+                
                 batch -> {
                   hasDeliveredRows.set(true);
                   results.accept(batch);
                 });
-        if (summary == null) {
-          lagRerunCount++;
-          continue;
-        }
-        if (measuresNodes) {
-          // The gateway of a write may have computed all its rows.
-          stragglers.recordQuery(
-              assignment,
-              summary.loads().stream()
-                  .filter(load -> !usage.writesRows() || load.nodeId() != environment.nodeId())
-                  .toList());
-        }
-        QueryProfile profile = new QueryProfile(request.plan(), summary);
-        profile.addSlowNodes(sliceCosts.keySet(), assignment, lagRerunCount);
-        return new QueryResult(summary.writtenRowCount(), profile);
+        return new QueryResult(summary.writtenRowCount(), new QueryProfile(request.plan(), summary));
       } catch (DatabaseException failure) {
         // A damaged copy gives up its role. Damage in an input, such as a backup file, is
         // permanent.
@@ -257,15 +230,10 @@ public final class QueryCoordinator {
                 .noneMatch(fragmentId -> placement.getReaderNodeIds(fragmentId).isEmpty()));
   }
 
-  /** Returns null if it has given up before the first row, to run again without slow nodes. */
-  private @Nullable TaskSummary runAttempt(
-      TaskDescriptor descriptor, GatewayLink link, boolean mayGiveUp, Consumer<RowBatch> results) {
+  private TaskSummary runAttempt(
+      TaskDescriptor descriptor, GatewayLink link,  Consumer<RowBatch> results) {
     try {
       taskManager.startQuery(descriptor, link);
-      if (mayGiveUp && !awaitResultUnlessLagging(descriptor, link)) {
-        taskManager.cancelTask(descriptor.queryId());
-        return null;
-      }
       for (RowBatch batch = link.takeResult(); batch != null; batch = link.takeResult()) {
         results.accept(batch);
       }
@@ -274,49 +242,6 @@ public final class QueryCoordinator {
       throw failure;
     }
     return link.getSummary();
-  }
-
-  /** Returns true once {@code link} has a result, or false if a rerun should be faster. */
-  private boolean awaitResultUnlessLagging(TaskDescriptor descriptor, GatewayLink link) {
-    if (descriptor.assignment().nodeIds().size() < StragglerDetector.MIN_NODE_COUNT) {
-      return true;
-    }
-    LagDetector lags = new LagDetector(descriptor.assignment(), environment.clock().getNanos());
-    while (!link.awaitResult(LAG_CHECK_INTERVAL)) {
-      long requestNanos = environment.clock().getNanos();
-      CompletableFuture<TaskSummary> report =
-          taskManager.collectProgress(
-              new ProgressRequest(descriptor.queryId(), PROGRESS_TIMEOUT_MILLIS));
-      while (!report.isDone()) {
-        if (link.awaitResult(LAG_REPORT_POLL_INTERVAL)) {
-          return true;
-        }
-      }
-      if (!report.isCompletedExceptionally()
-          && excludeNodes(lags.findLaggingNodes(report.join().loads(), requestNanos), descriptor)) {
-        return link.awaitResult(Duration.ofMillis(1));
-      }
-    }
-    return true;
-  }
-
-  /** Returns whether a rerun would take at least half the slices off each of {@code nodeIds}. */
-  private boolean excludeNodes(List<Integer> nodeIds, TaskDescriptor descriptor) {
-    if (nodeIds.isEmpty()) {
-      return false;
-    }
-    nodeIds.forEach(stragglers::excludeNode);
-    int[] currentCounts = descriptor.assignment().countSlicesByNode();
-    int[] nextCounts =
-        TableUsage.READS_DISTRIBUTED
-            .assignWork(
-                environment.nodeId(),
-                placementMap.getPlacement(),
-                descriptor.transaction(),
-                descriptor.request().options(),
-                stragglers.getSliceCosts())
-            .countSlicesByNode();
-    return nodeIds.stream().allMatch(nodeId -> 2 * nextCounts[nodeId] <= currentCounts[nodeId]);
   }
 
   private RunningQuery describeQuery(Task task, TaskSummary summary) {

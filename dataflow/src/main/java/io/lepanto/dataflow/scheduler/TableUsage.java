@@ -47,8 +47,7 @@ enum TableUsage {
       int gatewayNodeId,
       Placement placement,
       @Nullable TransactionHandle handle,
-      QueryOptions options,
-      Map<Integer, Double> sliceCosts) {
+      QueryOptions options) {
     int fragmentCount = placement.getNodeCount();
     List<List<Integer>> readers = new ArrayList<>(Collections.nCopies(fragmentCount, List.of()));
     if (handle == null) {
@@ -59,7 +58,7 @@ enum TableUsage {
             .mapToObj(fragmentId -> findReaders(fragmentId, placement, handle, options))
             .toList();
     if (this != READS_REPLICATED) {
-      return WorkAssignment.assignSlices(gatewayNodeId, candidates, sliceCosts);
+      return WorkAssignment.assignSlices(gatewayNodeId, candidates);
     }
     // The gateway's own fragment comes first, then the following ones.
     IntStream.range(0, fragmentCount)

@@ -146,7 +146,7 @@ final class TaskManager {
   }
 
   /** Returns what the subtree of this node's task has done. It fails if that task has ended. */
-  CompletableFuture<TaskSummary> collectProgress(ProgressRequest request) {
+  private CompletableFuture<TaskSummary> collectProgress(ProgressRequest request) {
     return findTask(request.queryId())
         .map(task -> task.collectProgress(request.timeoutMillis()))
         .orElseGet(() -> CompletableFuture.failedFuture(GatewayLink.createCancellation()));

@@ -95,19 +95,6 @@ public final class GatewayLink {
     return results.poll();
   }
 
-  /** Waits up to {@code timeout}, and returns whether {@link #takeResult} would not block. */
-  @SuppressWarnings("WaitNotInLoop") // The caller loops.
-  public synchronized boolean awaitResult(Duration timeout) {
-    if (!isResultReady()) {
-      try {
-        wait(timeout.toMillis());
-      } catch (InterruptedException _) {
-        fail(createCancellation());
-      }
-    }
-    return isResultReady();
-  }
-
   private boolean isResultReady() {
     return failure != null || !results.isEmpty() || summary != null;
   }

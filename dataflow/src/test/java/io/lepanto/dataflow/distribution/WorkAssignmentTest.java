@@ -51,20 +51,6 @@ class WorkAssignmentTest {
     assertThat(assignment.getSliceMask(3, 0)).isZero();
   }
 
-  @Test
-  void givesSlowNodesFewerSlicesAndSpreadsTheRest() {
-    Map<Integer, Double> costs = Map.of(5, 2.0, 20, 64.0, 40, 64.0, 41, 192.0);
-
-    WorkAssignment assignment = WorkAssignment.assignSlices(0, listReaders(64, Set.of()), costs);
-
-    int[] sliceCounts = assignment.countSlicesByNode();
-    assertThat(sliceCounts[5]).isBetween(8, 9);
-    assertThat(assignment.nodeIds()).doesNotContain(20);
-    // Only these two can read fragment 40.
-    assertThat(new int[] {sliceCounts[40], sliceCounts[41]}).containsExactly(12, 4);
-    assertThat(IntStream.of(sliceCounts).max().orElseThrow()).isLessThanOrEqualTo(SLICE_COUNT + 2);
-  }
-
   private static int countSlices(WorkAssignment assignment, int nodeId) {
     return assignment.getFragmentIds(nodeId).stream()
         .mapToInt(fragmentId -> Integer.bitCount(assignment.getSliceMask(fragmentId, nodeId)))
