@@ -10,7 +10,6 @@ import io.lepanto.dataflow.exchange.ExchangeOptions;
  * @param creditBytes see {@link ExchangeOptions#creditBytes}; 0 for the node's adaptive budget
  * @param relayFanOut the children of a node in the query's tree, or 0 for neither tree nor relays
  * @param spreadsLoad whether backups take over scans to even out the load after a failure
- * @param avoidsStragglers whether nodes that were slow in earlier queries get fewer slices
  * @param memoryLimitBytes the most that the query may use on one node, or 0 for the node's default
  * @param measuresTime whether to time each operator, for EXPLAIN ANALYZE
  */
@@ -23,7 +22,7 @@ public record QueryOptions(
     long creditBytes,
     int relayFanOut,
     boolean spreadsLoad,
-    boolean avoidsStragglers,
+    StragglerAvoidance stragglerAvoidance,
     long memoryLimitBytes,
     boolean measuresTime) {
   /** How the inputs of a join meet if they are not co-located. */
@@ -54,6 +53,14 @@ public record QueryOptions(
     ON,
     OFF,
     /** Prune whatever the sample predicts. It is slow, and lets small tables test that path. */
+    AGGRESSIVE
+  }
+
+  /** Whether fast nodes take over slices and hash partitions of slow ones. */
+  public enum StragglerAvoidance {
+    ON,
+    OFF,
+    /** They move whatever the speeds are. It is slow, and lets small tables test those paths. */
     AGGRESSIVE
   }
 

@@ -9,14 +9,13 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
-import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which copy reads each slice of a scan. Every slice starts at its fragment's first reader.
  * While a node has more than its share, one slice moves along each link of the shortest chain of
  * fragments that ends at a less loaded node. So a healthy cluster reads only primaries, and after a
- * failure the load is even over each run of live nodes, to within one slice. 
+ * failure the load is even over each run of live nodes, to within one slice.
  */
 public final class SliceAssignment {
   /**
@@ -32,7 +31,7 @@ public final class SliceAssignment {
   /** A node that can read slices. */
   private static final class Reader {
     final int nodeId;
-    
+
     final List<Copy> copies = new ArrayList<>();
     int sliceCount;
 
@@ -43,10 +42,7 @@ public final class SliceAssignment {
 
     Reader(int nodeId) {
       this.nodeId = nodeId;
-      
     }
-
-    
   }
 
   /** The slices of one fragment that one node reads, and the copy that reads the rest. */
@@ -67,7 +63,6 @@ public final class SliceAssignment {
     }
   }
 
-  
   private final List<Copy> firstCopies = new ArrayList<>();
   private final Map<Integer, Reader> readersByNodeId = new TreeMap<>();
   private int searchCount;
@@ -81,8 +76,7 @@ public final class SliceAssignment {
    * @param readers gives the one or two nodes that can read a fragment, the preferred one first
    */
   public static List<Share> assignSlices(
-      Collection<Integer> fragmentIds,
-      IntFunction<List<Integer>> readers) {
+      Collection<Integer> fragmentIds, IntFunction<List<Integer>> readers) {
     SliceAssignment assignment = new SliceAssignment();
     fragmentIds.forEach(
         fragmentId -> assignment.addFragment(fragmentId, readers.apply(fragmentId)));
@@ -101,9 +95,7 @@ public final class SliceAssignment {
   }
 
   private Copy addCopy(int fragmentId, int nodeId) {
-    Reader reader =
-        readersByNodeId.computeIfAbsent(
-            nodeId, Reader::new);
+    Reader reader = readersByNodeId.computeIfAbsent(nodeId, Reader::new);
     Copy copy = new Copy(fragmentId, reader);
     reader.copies.add(copy);
     return copy;

@@ -38,6 +38,12 @@ public final class StatementThreads implements Executor {
   private static final ThreadPool LONG_WORK_CARRIERS =
       new ThreadPool("long-work", PROCESSOR_COUNT, ThreadPriority.BACKGROUND);
 
+  private static final CpuAvailability CPU_AVAILABILITY = new CpuAvailability(System.nanoTime());
+
+  /** When the current carrier finished its last continuation, in its only element. */
+  private static final ThreadLocal<long[]> CARRIER_IDLE_NANOS =
+      ThreadLocal.withInitial(() -> new long[] {Long.MIN_VALUE});
+
   private static final ScopedValue<ThreadState> CURRENT = ScopedValue.newInstance();
 
   /** Belongs to one virtual thread. */
@@ -85,6 +91,11 @@ public final class StatementThreads implements Executor {
   /** Returns a sum over the threads, each up to the last time that it yielded or blocked. */
   public long getNanos(Activity activity) {
     return nanosByActivity.get(activity.ordinal());
+  }
+
+  /** Returns the share of a core that runnable long work now gets, or 0 if none has run lately. */
+  public double getAvailableCpuShare() {
+    return CPU_AVAILABILITY.getShare(System.nanoTime()) * admission.getCpuShare();
   }
 
   /** Makes {@link #getNanos} include the time of the calling thread so far. */
@@ -156,7 +167,13 @@ public final class StatementThreads implements Executor {
               continuation.run();
               long cpuNanos = THREADS.getCurrentThreadCpuTime() - startNanos;
               addNanos(Activity.RUNNING, cpuNanos);
-              addNanos(Activity.WAITING_FOR_CPU, System.nanoTime() - readyNanos - cpuNanos);
+              long endNanos = System.nanoTime();
+              addNanos(Activity.WAITING_FOR_CPU, endNanos - readyNanos - cpuNanos);
+              long[] idleNanos = CARRIER_IDLE_NANOS.get();
+              if (isLongWork()) {
+                CPU_AVAILABILITY.addSample(Math.max(readyNanos, idleNanos[0]), endNanos, cpuNanos);
+              }
+              idleNanos[0] = endNanos;
             });
   }
 

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,14 +30,22 @@ public sealed interface Distribution {
     GATEWAY
   }
 
+  /** A mapping to nodes of the hash partitions, of which there is one for each slice. */
+  enum Layout {
+    /** Each partition is on the node that is assigned its slice. */
+    SLICES,
+    /** Some partitions of slow nodes are on faster ones; see {@link PartitionBalancer}. */
+    BALANCED
+  }
+
   /**
-   * Each row is on the owner of the slice that its key hashes to.
+   * Each row is on the owner of the partition that its key hashes to.
    *
    * @param key for each position of the key, columns that are equal in every row
    */
-  record Hashed(List<Set<Column>> key) implements Distribution {
-    public static Hashed createOn(List<Column> columns) {
-      return new Hashed(columns.stream().map(Set::of).toList());
+  record Hashed(List<Set<Column>> key, Layout layout) implements Distribution {
+    public static Hashed createOn(List<Column> columns, Layout layout) {
+      return new Hashed(columns.stream().map(Set::of).toList(), layout);
     }
 
     /** Returns whether the key is {@code columns}, in this order. */
@@ -64,7 +73,7 @@ public sealed interface Distribution {
       for (Set<Column> equalColumns : key) {
         mappedKey.add(new LinkedHashSet<>(equalColumns.stream().flatMap(mapping).toList()));
       }
-      return mappedKey.contains(Set.<Column>of()) ? Fixed.ARBITRARY : new Hashed(mappedKey);
+      return mappedKey.contains(Set.<Column>of()) ? Fixed.ARBITRARY : new Hashed(mappedKey, layout);
     }
   }
 
@@ -74,7 +83,8 @@ public sealed interface Distribution {
     return schema.isReplicated()
         ? Fixed.REPLICATED
         : Hashed.createOn(
-            schema.distributionColumns().stream().map(scan.tableColumns()::get).toList());
+            schema.distributionColumns().stream().map(scan.tableColumns()::get).toList(),
+            Layout.SLICES);
   }
 
   /** Returns the distribution of a join whose inputs need no further exchange. */
@@ -94,15 +104,18 @@ public sealed interface Distribution {
   /**
    * Returns where an aggregate's groups are completed. Replicated input is aggregated only once,
    * because floating-point sums could otherwise differ between the nodes.
+   *
+   * @param layout is called only if the groups are repartitioned
    */
-  static Distribution deriveForAggregate(PlanNode.Aggregate aggregate, Distribution input) {
+  static Distribution deriveForAggregate(
+      PlanNode.Aggregate aggregate, Distribution input, Supplier<Layout> layout) {
     List<Column> groupColumns = aggregate.groupColumns();
     if (input == Fixed.REPLICATED) {
       return aggregate.aggregates().isEmpty() ? input : Fixed.GATEWAY;
     } else if (input.groupsBy(groupColumns)) {
       return input;
     }
-    return groupColumns.isEmpty() ? Fixed.GATEWAY : Hashed.createOn(groupColumns);
+    return groupColumns.isEmpty() ? Fixed.GATEWAY : Hashed.createOn(groupColumns, layout.get());
   }
 
   /** Returns the columns that {@code keys} equate with {@code column}. */

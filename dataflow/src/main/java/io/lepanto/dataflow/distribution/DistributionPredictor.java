@@ -18,7 +18,8 @@ public final class DistributionPredictor {
           predictDistribution(project.input()).project(project.columns(), project.expressions());
       case PlanNode.Join join -> predictForJoin(join);
       case PlanNode.Aggregate aggregate ->
-          Distribution.deriveForAggregate(aggregate, predictDistribution(aggregate.input()));
+          Distribution.deriveForAggregate(
+              aggregate, predictDistribution(aggregate.input()), () -> Distribution.Layout.SLICES);
       case PlanNode.Values _, PlanNode.TableFunction _, PlanNode.Limit _ -> Fixed.GATEWAY;
       default -> Fixed.ARBITRARY;
     };

@@ -6,15 +6,17 @@ import io.lepanto.replication.SliceAssignment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
- * Which node works on each slice in one query. The owner of a slice scans it in every table and
- * receives the rows that hash to it in every repartition, so equal keys always meet.
+ * Which node owns each slice in one query. The owner scans the slice in every table, unless it lets
+ * the other reader steal it.
  *
  * @param nodeIds the sorted nodes that take part, including the gateway
  * @param sliceOwners the node of each slice, indexed by {@code fragmentId * SLICE_COUNT + slice}
+ * @param readers the nodes that may read each fragment
  * @param unavailableFragmentIds fragments without a readable copy. The gateway owns their slices
  *     for repartitioning only.
  */
@@ -22,10 +24,11 @@ public record WorkAssignment(
     int gatewayNodeId,
     List<Integer> nodeIds,
     int[] sliceOwners,
+    List<List<Integer>> readers,
     List<Integer> unavailableFragmentIds) {
 
   /** Spreads the slices over the nodes that can read each fragment, the preferred one first. */
- public static WorkAssignment assignSlices(int gatewayNodeId, List<List<Integer>> readers) {
+  public static WorkAssignment assignSlices(int gatewayNodeId, List<List<Integer>> readers) {
     List<Integer> availableIds = new ArrayList<>();
     List<Integer> unavailableIds = new ArrayList<>();
     for (int fragmentId = 0; fragmentId < readers.size(); fragmentId++) {
@@ -34,9 +37,7 @@ public record WorkAssignment(
     int[] sliceOwners = new int[readers.size() * SLICE_COUNT];
     Arrays.fill(sliceOwners, gatewayNodeId);
     TreeSet<Integer> nodeIds = new TreeSet<>(List.of(gatewayNodeId));
-    for (SliceAssignment.Share share :
-        SliceAssignment.assignSlices(
-            availableIds, readers::get)) {
+    for (SliceAssignment.Share share : SliceAssignment.assignSlices(availableIds, readers::get)) {
       nodeIds.add(share.nodeId());
       for (int slice = 0; slice < SLICE_COUNT; slice++) {
         if ((share.sliceMask() & (1 << slice)) != 0) {
@@ -44,11 +45,24 @@ public record WorkAssignment(
         }
       }
     }
-    return new WorkAssignment(gatewayNodeId, List.copyOf(nodeIds), sliceOwners, unavailableIds);
+    return new WorkAssignment(
+        gatewayNodeId, List.copyOf(nodeIds), sliceOwners, readers, unavailableIds);
   }
 
   public int getFragmentCount() {
     return sliceOwners.length / SLICE_COUNT;
+  }
+
+  /** Returns the slices that {@code nodeId} owns in the available fragments. */
+  public SliceSet getSlices(int nodeId) {
+    return new SliceSet(
+        IntStream.range(0, sliceOwners.length)
+            .filter(
+                sliceId ->
+                    sliceOwners[sliceId] == nodeId
+                        && !readers.get(SliceSet.getFragmentId(sliceId)).isEmpty())
+            .boxed()
+            .collect(Collectors.toUnmodifiableSet()));
   }
 
   /** Returns the bit mask of the slices of a fragment that {@code nodeId} scans. */

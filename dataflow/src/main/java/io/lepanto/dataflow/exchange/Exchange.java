@@ -17,6 +17,7 @@ import io.lepanto.operator.sort.SortColumn;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,9 @@ public final class Exchange {
   /** Whether a value has been combined, which proves that every node accepts messages. */
   private boolean hasCombined;
 
+  private IntSupplier speedSource = () -> 0;
+  private Map<Integer, Integer> speedsByNode = Map.of();
+
   /**
    * Creates the operations of one node.
    *
@@ -85,9 +90,17 @@ public final class Exchange {
     return new SliceRouter(sliceOwners, keyColumns);
   }
 
-  /** Returns whether a repartition sends the key with {@code hash} to this node. */
-  public boolean ownsHash(long hash) {
-    return SliceRouter.findDestination(sliceOwners, hash) == tree.localNodeId();
+  /** Makes each {@link #combineValues} carry this node's speed, unless {@code source} gives 0. */
+  public void setSpeedSource(IntSupplier source) {
+    speedSource = source;
+  }
+
+  /** Returns the speeds that the last {@link #combineValues} carried, by node. It is collective. */
+  public Map<Integer, Integer> getNodeSpeeds() {
+    if (!hasCombined) {
+      sumValues();
+    }
+    return speedsByNode;
   }
 
   /** Sends each row to the owner of the slice that its {@code keyColumns} hash to. */
@@ -199,10 +212,22 @@ public final class Exchange {
       return value;
     }
     ExchangeId id = channels.allocateExchangeId();
-    T total = awaitTotal(startReduction(id, value, type, combiner));
+    Codec<T> codec = RecordCodec.of(type);
+    int speed = speedSource.getAsInt();
+    ValueWithSpeeds share =
+        new ValueWithSpeeds(
+            codec.encode(value), speed == 0 ? Map.of() : Map.of(tree.localNodeId(), speed));
+    ValueWithSpeeds total =
+        awaitTotal(
+            startReduction(
+                id,
+                share,
+                ValueWithSpeeds.class,
+                parts -> ValueWithSpeeds.combineParts(parts, codec, combiner)));
     channels.removeExchange(id);
     hasCombined = true;
-    return total;
+    speedsByNode = total.speedsByNode();
+    return codec.decode(total.value());
   }
 
   /** Returns the rows that all nodes contribute, which must fit in memory, in any order. */

@@ -19,6 +19,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The plan nodes that only evaluate expressions, and so never communicate. */
@@ -55,36 +56,39 @@ final class ExpressionOperators {
   DistributedRows applyLateralFunction(
       PlanNode.Join join, PlanNode.TableFunction function, DistributedRows input) {
     StatementContext statement = task.getStatementContext();
-    RowSource source =
-        TableFunctions.expandRows(
-            task.getContext(),
-            function,
-            () -> {
-              Projection arguments = Projection.compile(function.arguments(), input.columns());
-              return batch -> arguments.project(batch, statement)::getRow;
-            },
-            getTimeZone(),
-            input.source());
-    DistributedRows rows = new DistributedRows(join.getOutputs(), source, input.distribution());
+    UnaryOperator<RowSource> operator =
+        source ->
+            TableFunctions.expandRows(
+                task.getContext(),
+                function,
+                () -> {
+                  Projection arguments = Projection.compile(function.arguments(), input.columns());
+                  return batch -> arguments.project(batch, statement)::getRow;
+                },
+                getTimeZone(),
+                source);
+    DistributedRows rows =
+        input.addOperator(operator).withColumns(join.getOutputs(), input.distribution());
     return join.condition() == null ? rows : filterRows(join.condition(), rows);
   }
 
   DistributedRows filterRows(Expression condition, DistributedRows input) {
     StatementContext statement = task.getStatementContext();
-    return input.withSource(
-        input.mapBatches(
-            () -> {
-              RowFilter filter = RowFilter.compile(condition, input.columns());
-              return batch -> filter.filter(batch, statement);
-            }));
+    return input.addOperator(
+        source ->
+            DistributedRows.mapBatches(
+                source,
+                () -> {
+                  RowFilter filter = RowFilter.compile(condition, input.columns());
+                  return batch -> filter.filter(batch, statement);
+                }));
   }
 
   DistributedRows projectRows(PlanNode.Project node, DistributedRows input) {
     StatementContext statement = task.getStatementContext();
-    RowSource source =
-        input
-            .source()
-            .addOperator(
+    UnaryOperator<RowSource> operator =
+        source ->
+            source.addOperator(
                 consumer -> {
                   Consumer<RowBatch> projector =
                       Projection.compile(node.expressions(), input.columns())
@@ -97,16 +101,17 @@ final class ExpressionOperators {
                     }
                   };
                 });
-    return new DistributedRows(
-        node.columns(), source, input.distribution().project(node.columns(), node.expressions()));
+    return input
+        .addOperator(operator)
+        .withColumns(
+            node.columns(), input.distribution().project(node.columns(), node.expressions()));
   }
 
   DistributedRows expandRows(PlanNode.Expand node, DistributedRows input) {
     StatementContext statement = task.getStatementContext();
-    RowSource source =
-        input
-            .source()
-            .addOperator(
+    UnaryOperator<RowSource> operator =
+        source ->
+            source.addOperator(
                 consumer -> {
                   List<Projection> projections =
                       Projection.compileAlternatives(node.projections(), input.columns());
@@ -119,10 +124,10 @@ final class ExpressionOperators {
                     }
                   };
                 });
-    return new DistributedRows(
-        node.columns(),
-        source,
-        input.distribution() instanceof Fixed fixed ? fixed : Fixed.ARBITRARY);
+    return input
+        .addOperator(operator)
+        .withColumns(
+            node.columns(), input.distribution() instanceof Fixed fixed ? fixed : Fixed.ARBITRARY);
   }
 
   private List<@Nullable Object> evaluateConstants(List<Expression> expressions) {

@@ -3,6 +3,7 @@ package io.lepanto.dataflow.executor;
 import io.lepanto.dataflow.distribution.DistributedRows;
 import io.lepanto.dataflow.distribution.Distribution;
 import io.lepanto.dataflow.distribution.Distribution.Fixed;
+import io.lepanto.dataflow.distribution.Distribution.Hashed;
 import io.lepanto.dataflow.distribution.Redistributor;
 import io.lepanto.dataflow.exchange.Exchange;
 import io.lepanto.dataflow.join.JoinExecutor;
@@ -49,18 +50,27 @@ public final class PlanExecutor implements AutoCloseable {
    *
    * @param filters rows that fail these may be left out
    * @param columns if not null, the only outputs that the parent reads
+   * @param keyColumns see {@link KeyColumns}
    * @param feedsClient whether only streaming operators lie between the node and the client
    */
   private record Demand(
-      List<ScanFilter> filters, @Nullable List<Column> columns, boolean feedsClient) {
-    static final Demand ALL_ROWS = new Demand(List.of(), null, false);
+      List<ScanFilter> filters,
+      @Nullable List<Column> columns,
+      List<Column> keyColumns,
+      boolean feedsClient) {
+    static final Demand ALL_ROWS = new Demand(List.of(), null, List.of(), false);
 
     List<ScanFilter> pushFilters(PlanNode node, int inputIndex) {
       return ScanFilter.pushDown(filters, node, inputIndex);
     }
 
+    List<Column> pushKeyColumns(PlanNode node, int inputIndex) {
+      return KeyColumns.pushDown(keyColumns, node, inputIndex);
+    }
+
     Demand forInput(PlanNode node, int inputIndex) {
-      return new Demand(pushFilters(node, inputIndex), null, false);
+      return new Demand(
+          pushFilters(node, inputIndex), null, pushKeyColumns(node, inputIndex), false);
     }
   }
 
@@ -89,10 +99,10 @@ public final class PlanExecutor implements AutoCloseable {
     Plan plan = task.getRequest().plan();
     scanExecutor.checkRelations();
     new InitPlanExecutor(task, node -> execute(node, Demand.ALL_ROWS)).evaluateInitPlans();
-    DistributedRows rows = execute(plan.root(), new Demand(List.of(), null, true));
+    DistributedRows rows = execute(plan.root(), new Demand(List.of(), null, List.of(), true));
     if (task.getRequest().returnsRows()) {
       redistributor
-          .moveToGateway(rows, List.of(), true)
+          .moveToGateway(redistributor.allowStealing(rows), List.of(), true)
           .source()
           .produce(task::createResultConsumer);
     }
@@ -101,7 +111,7 @@ public final class PlanExecutor implements AutoCloseable {
 
   @Override
   public void close() {
-    scanExecutor.close();
+    task.getViews().close();
   }
 
   private DistributedRows execute(PlanNode node, Demand demand) {
@@ -129,7 +139,8 @@ public final class PlanExecutor implements AutoCloseable {
       case PlanNode.Join join -> executeJoin(join, demand);
       case PlanNode.Aggregate aggregate -> executeAggregate(aggregate, demand);
       case PlanNode.Window window ->
-          new WindowExecutor(task, window).evaluateWindow(execute(window.input(), Demand.ALL_ROWS));
+          new WindowExecutor(task, window)
+              .evaluateWindow(executeGrouped(window.input(), window.partitionBy()));
       case PlanNode.UnionAll union -> executeUnion(union, demand);
       case PlanNode.Sort sort -> executeSort(sort, Limit.UNLIMITED, demand);
       case PlanNode.Limit limit -> executeLimit(limit, demand);
@@ -143,11 +154,24 @@ public final class PlanExecutor implements AutoCloseable {
   private DistributedRows executeStreamed(
       PlanNode.Unary node, @Nullable List<Column> columns, Demand demand) {
     return execute(
-        node.input(), new Demand(demand.pushFilters(node, 0), columns, demand.feedsClient()));
+        node.input(),
+        new Demand(
+            demand.pushFilters(node, 0),
+            columns,
+            demand.pushKeyColumns(node, 0),
+            demand.feedsClient()));
+  }
+
+  /**
+   * Runs {@code node} for a parent that needs its distribution only if it is on {@code keyColumns}.
+   */
+  private DistributedRows executeGrouped(PlanNode node, List<Column> keyColumns) {
+    return redistributor.allowStealingUnlessGrouped(
+        execute(node, new Demand(List.of(), null, keyColumns, false)), keyColumns);
   }
 
   private DistributedRows executeWith(PlanNode.With with, Demand demand) {
-    DistributedRows rows = execute(with.definition(), Demand.ALL_ROWS);
+    DistributedRows rows = executeGrouped(with.definition(), with.definition().getOutputs());
     commonTables.put(with.cteId(), rows.withSource(redistributor.materialize(rows, rows.source())));
     return execute(with.body(), demand);
   }
@@ -158,18 +182,22 @@ public final class PlanExecutor implements AutoCloseable {
       return expressions.applyLateralFunction(
           join, function, execute(join.left(), demand.forInput(join, 0)));
     }
+    List<Column> keyColumns = demand.pushKeyColumns(join, 0);
     JoinExecutor executor =
-        new JoinExecutor(task, scanExecutor, join, execute(join.right(), demand.forInput(join, 1)));
+        new JoinExecutor(
+            task, scanExecutor, join, execute(join.right(), demand.forInput(join, 1)), keyColumns);
     List<ScanFilter> filters = new ArrayList<>(executor.prepareBuildSide());
     filters.addAll(demand.pushFilters(join, 0));
     return executor.joinWith(
-        execute(join.left(), new Demand(filters, null, false)),
+        execute(join.left(), new Demand(filters, null, keyColumns, false)),
         Objects.requireNonNullElseGet(demand.columns(), join::getOutputs));
   }
 
   private DistributedRows executeAggregate(PlanNode.Aggregate aggregate, Demand demand) {
     List<Column> groupColumns = aggregate.groupColumns();
-    DistributedRows input = execute(aggregate.input(), demand.forInput(aggregate, 0));
+    DistributedRows input =
+        redistributor.allowStealingUnlessGrouped(
+            execute(aggregate.input(), demand.forInput(aggregate, 0)), groupColumns);
     TopGroups neededGroups = topGroups.remove(aggregate);
     if (neededGroups != null) {
       input = new TopGroupPruner(task, neededGroups, input).pruneRows();
@@ -179,23 +207,35 @@ public final class PlanExecutor implements AutoCloseable {
             context,
             AggregationSpecification.resolve(
                 input.columns(), groupColumns, aggregate.aggregates()));
-    Distribution distribution = Distribution.deriveForAggregate(aggregate, input.distribution());
+    Distribution distribution =
+        Distribution.deriveForAggregate(
+            aggregate, input.distribution(), redistributor::chooseLayout);
+    if (input.sliced() != null) {
+      // The input is hashed on group columns, so each group lies within one slice.
+      return input
+          .addOperator(
+              source -> consumers -> aggregation.aggregateSingle(source).produce(consumers))
+          .withColumns(aggregate.getOutputs(), distribution);
+    }
     RowSource result;
     if (distribution.equals(input.distribution())) {
       result = aggregation.aggregateSingle(input.source());
     } else if (input.distribution() == Fixed.REPLICATED) {
       result = redistributor.gather(input, aggregation::aggregateSingle);
-    } else if (!task.getOptions().handlesSkew() && !groupColumns.isEmpty()) {
-      result = redistributor.repartition(input, groupColumns, aggregation::aggregateSingle);
+    } else if (!task.getOptions().handlesSkew() && distribution instanceof Hashed hashed) {
+      result =
+          redistributor.repartition(
+              input, groupColumns, hashed.layout(), aggregation::aggregateSingle);
     } else {
       Exchange.Input states =
           new Exchange.Input(
               aggregation.getStateRepresentations(), aggregation.aggregatePartial(input.source()));
       int[] keyColumns = IntStream.range(0, groupColumns.size()).toArray();
       result =
-          groupColumns.isEmpty()
-              ? task.getExchange().gather(states, List.of(), aggregation::aggregateFinal)
-              : task.getExchange().repartition(states, keyColumns, aggregation::aggregateFinal);
+          distribution instanceof Hashed hashed
+              ? redistributor.repartition(
+                  states, keyColumns, hashed.layout(), aggregation::aggregateFinal)
+              : task.getExchange().gather(states, List.of(), aggregation::aggregateFinal);
     }
     return new DistributedRows(
         aggregate.getOutputs(),
@@ -210,7 +250,9 @@ public final class PlanExecutor implements AutoCloseable {
       if (input.distribution() == Fixed.REPLICATED) {
         input = redistributor.moveToGateway(input, List.of(), false);
       }
-      inputs.add(input.renameColumns(union.columns()));
+      inputs.add(
+          redistributor.allowStealingUnlessGrouped(
+              input.renameColumns(union.columns()), demand.keyColumns()));
     }
     Distribution first = inputs.getFirst().distribution();
     boolean isUniform = inputs.stream().allMatch(input -> input.distribution().equals(first));
@@ -226,7 +268,8 @@ public final class PlanExecutor implements AutoCloseable {
     if (neededGroups != null) {
       topGroups.put(neededGroups.aggregate(), neededGroups);
     }
-    DistributedRows input = execute(sort.input(), demand.forInput(sort, 0));
+    DistributedRows input =
+        redistributor.allowStealing(execute(sort.input(), demand.forInput(sort, 0)));
     List<SortColumn> ordering = SortColumn.resolve(input.columns(), sort.keys());
     RowSource source =
         input.distribution() == Fixed.REPLICATED
@@ -247,11 +290,11 @@ public final class PlanExecutor implements AutoCloseable {
         PlanTrees.getExpressions(limit).stream().anyMatch(Expressions::isVolatile)
             ? Limit.UNLIMITED
             : Limit.addOffset(bounds.offset(), bounds.count());
-    Demand inputDemand = new Demand(List.of(), null, demand.feedsClient());
+    Demand inputDemand = new Demand(List.of(), null, List.of(), demand.feedsClient());
     DistributedRows input =
         limit.input() instanceof PlanNode.Sort sort
             ? observeNode(sort, () -> executeSort(sort, inputRowLimit, inputDemand))
-            : execute(limit.input(), inputDemand);
+            : redistributor.allowStealing(execute(limit.input(), inputDemand));
     DistributedRows gathered =
         redistributor.moveToGateway(
             input.withSource(Limit.limitRows(input.source(), 0, inputRowLimit)),
@@ -266,6 +309,6 @@ public final class PlanExecutor implements AutoCloseable {
     OperatorProfiler profiler = task.getContext().getProfiler();
     NodeStatistics statistics = task.getStatistics(node);
     DistributedRows rows = profiler.callFor(statistics, work);
-    return rows.withSource(profiler.observeOutput(statistics, rows.source()));
+    return rows.addOperator(source -> profiler.observeOutput(statistics, source));
   }
 }

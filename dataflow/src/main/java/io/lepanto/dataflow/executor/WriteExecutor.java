@@ -8,6 +8,7 @@ import io.lepanto.common.vector.RowBatch;
 import io.lepanto.dataflow.QueryRequest;
 import io.lepanto.dataflow.distribution.DistributedRows;
 import io.lepanto.dataflow.distribution.Distribution.Fixed;
+import io.lepanto.dataflow.distribution.Distribution.Layout;
 import io.lepanto.dataflow.distribution.Redistributor;
 import io.lepanto.dataflow.distribution.WorkAssignment;
 import io.lepanto.dataflow.exchange.SliceRouter;
@@ -170,7 +171,7 @@ final class WriteExecutor {
       task.getAssignment().unavailableFragmentIds().forEach(task::checkAvailable);
       redistributor.broadcast(narrowed, receiver);
     } else {
-      redistributor.repartition(narrowed, distributionKey, receiver);
+      redistributor.repartition(narrowed, distributionKey, Layout.SLICES, receiver);
     }
   }
 

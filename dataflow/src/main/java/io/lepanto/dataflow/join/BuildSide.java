@@ -5,12 +5,14 @@ import io.lepanto.dataflow.distribution.DistributedRows;
 import io.lepanto.dataflow.distribution.Distribution;
 import io.lepanto.dataflow.distribution.Distribution.Fixed;
 import io.lepanto.dataflow.distribution.Distribution.Hashed;
+import io.lepanto.dataflow.distribution.Distribution.Layout;
 import io.lepanto.dataflow.exchange.Measurement;
 import io.lepanto.dataflow.task.TaskState;
 import io.lepanto.operator.RowBuffer;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.PlanNode.JoinKey;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +25,16 @@ final class BuildSide {
   private final LocalJoins joins;
   private final List<Column> columns;
   private final LongSupplier probeScanRowCount;
-  private RowBuffer rows;
+  private @Nullable RowBuffer rows;
+
+  /** Not null until the rows of all own slices are buffered. */
+  private @Nullable SlicedBuildSide sliced;
+
   private Distribution distribution;
   private @Nullable Measurement size;
 
   /**
-   * Buffers {@code input}.
+   * Buffers {@code input}, or if it is sliced, defers that until all its rows are needed.
    *
    * @param probeScanRowCount gives the rows of this node's largest scan on the probe side
    */
@@ -38,7 +44,11 @@ final class BuildSide {
     this.joins = joins;
     this.probeScanRowCount = probeScanRowCount;
     columns = input.columns();
-    rows = joins.bufferRows(columns, input.source());
+    if (input.sliced() == null) {
+      rows = joins.bufferRows(columns, input.source());
+    } else {
+      sliced = new SlicedBuildSide(task.getContext(), input.getRepresentations(), input.sliced());
+    }
     distribution = input.distribution();
   }
 
@@ -46,8 +56,23 @@ final class BuildSide {
     return columns;
   }
 
+  /** Returns the rows by slice, or null if they are not sliced or {@link #getRows} was called. */
+  @Nullable SlicedBuildSide getSliced() {
+    return sliced;
+  }
+
   RowBuffer getRows() {
-    return rows;
+    if (sliced != null) {
+      rows = joins.addBuffer(sliced.takeRows(task.getOwnSlices()));
+      sliced.releaseInput();
+      sliced = null;
+    }
+    return Objects.requireNonNull(rows);
+  }
+
+  /** Returns the layout of the rows if they are hashed, and otherwise that of stored tables. */
+  Layout getLayout() {
+    return distribution instanceof Hashed hashed ? hashed.layout() : Layout.SLICES;
   }
 
   Distribution getDistribution() {
@@ -55,7 +80,7 @@ final class BuildSide {
   }
 
   JoinInput toInput() {
-    return JoinInput.of(columns, rows);
+    return JoinInput.of(columns, getRows());
   }
 
   /** Returns those of {@code keys} on which the rows are partitioned, or null if they are not. */
@@ -69,7 +94,7 @@ final class BuildSide {
       size =
           task.getExchange()
               .measureRows(
-                  rows,
+                  getRows(),
                   task.getOptions().joinDistribution() != JoinDistribution.REPARTITION,
                   probeScanRowCount.getAsLong(),
                   task.getContext().getMemoryAccount().getLimitBytes());
@@ -94,13 +119,13 @@ final class BuildSide {
   /** Returns a copy of the rows of all nodes. It is collective. */
   RowBuffer copyAllRows() {
     return task.getExchange()
-        .broadcast(rows, getSize(), source -> joins.bufferRows(columns, source));
+        .broadcast(getRows(), getSize(), source -> joins.bufferRows(columns, source));
   }
 
   /** Gives every node all rows. It is collective. */
   void broadcastRows() {
     RowBuffer allRows = copyAllRows();
-    rows.close();
+    getRows().close();
     rows = allRows;
     distribution = Fixed.REPLICATED;
   }

@@ -6,7 +6,9 @@ import io.lepanto.dataflow.distribution.DistributedRows;
 import io.lepanto.dataflow.distribution.Distribution;
 import io.lepanto.dataflow.distribution.Distribution.Fixed;
 import io.lepanto.dataflow.distribution.Distribution.Hashed;
+import io.lepanto.dataflow.distribution.Distribution.Layout;
 import io.lepanto.dataflow.distribution.DistributionPredictor;
+import io.lepanto.dataflow.distribution.Redistributor;
 import io.lepanto.dataflow.exchange.Measurement;
 import io.lepanto.dataflow.join.JoinCosts.Strategy;
 import io.lepanto.dataflow.scan.ScanExecutor;
@@ -39,9 +41,6 @@ public final class JoinExecutor {
   /** An input with fewer rows is not searched for hot keys. */
   private static final long MIN_SKEWED_ROW_COUNT = 4096;
 
-  /** A table of fewer rows is cheap to build, whatever the probe side. */
-  private static final long MIN_SWAPPED_ROW_COUNT = 32_768;
-
   private final TaskState task;
   private final PlanNode.Join join;
   private final JoinCriteria criteria;
@@ -49,15 +48,27 @@ public final class JoinExecutor {
   private final LocalJoins joins;
   private final BuildSide build;
   private final int nodeCount;
+  private final Redistributor redistributor;
+  private final List<Column> keyColumns;
 
   /** What is known of the probe side's size, for EXPLAIN ANALYZE. */
   private String probeDescription = "";
 
   private boolean isProbeSmall;
 
-  /** Buffers the build side on each node. */
+  /**
+   * Buffers the build side on each node, unless it can be joined slice by slice.
+   *
+   * @param keyColumns the columns by which this join or an operator above it matches or groups rows
+   */
   public JoinExecutor(
-      TaskState task, ScanExecutor scanExecutor, PlanNode.Join join, DistributedRows buildRows) {
+      TaskState task,
+      ScanExecutor scanExecutor,
+      PlanNode.Join join,
+      DistributedRows buildRows,
+      List<Column> keyColumns) {
+    this.keyColumns = keyColumns;
+    redistributor = task.getRedistributor();
     this.task = task;
     this.join = join;
     criteria = JoinCriteria.of(join);
@@ -68,7 +79,8 @@ public final class JoinExecutor {
         new BuildSide(
             task,
             joins,
-            join.type().tracksRightMatches() ? removeCopies(buildRows) : buildRows,
+            redistributor.allowStealingUnlessGrouped(
+                join.type().tracksRightMatches() ? removeCopies(buildRows) : buildRows, keyColumns),
             () -> scanExecutor.countLargestScan(join.left()));
   }
 
@@ -94,7 +106,7 @@ public final class JoinExecutor {
         isColocated(join, probe.distribution(), build.getDistribution())
             ? joinInPlace(probe, outputs)
             : joinAcrossNodes(probe, outputs);
-    return result.withSource(joins.closeBuffersAfter(result.source()));
+    return result.addReleaseAction(joins::closeBuffers);
   }
 
   /** Returns whether every pair of matching rows is on one node, and is reported only there. */
@@ -105,7 +117,8 @@ public final class JoinExecutor {
     } else if (probe == Fixed.REPLICATED) {
       return !type.keepsUnmatchedLeftRows() && type != JoinType.SEMI;
     } else if (probe instanceof Hashed left && build instanceof Hashed right) {
-      return left.key().size() == right.key().size()
+      return left.layout() == right.layout()
+          && left.key().size() == right.key().size()
           && IntStream.range(0, left.key().size())
               .allMatch(
                   index ->
@@ -121,7 +134,7 @@ public final class JoinExecutor {
   /** Returns {@code rows} such that each is on one node only. */
   private DistributedRows removeCopies(DistributedRows rows) {
     return rows.distribution() == Fixed.REPLICATED
-        ? task.getRedistributor().moveToGateway(rows, List.of(), false)
+        ? redistributor.moveToGateway(rows, List.of(), false)
         : rows;
   }
 
@@ -139,21 +152,8 @@ public final class JoinExecutor {
             && JoinCosts.fitsBroadcast(build.getWeight(), build.getMemoryLimitBytes()));
   }
 
-  /** A large build side is checked against the probe side, in case the plan has them reversed. */
   private DistributedRows joinInPlace(DistributedRows probe, List<Column> outputs) {
-    JoinInput buildInput = build.toInput();
-    RowSource probeRows = probe.source();
-    if (build.getRows().getRowCount() >= MIN_SWAPPED_ROW_COUNT
-        && build.getDistribution() != Fixed.REPLICATED
-        && criteria.canSwapSides()) {
-      PrefetchedRows prefetched =
-          prefetchRows(probe, buildInput.weight() / LocalJoins.SWAP_RATIO / 4);
-      probeRows = prefetched.getRows();
-    }
-    return new DistributedRows(
-        outputs,
-        joins.joinRows(criteria, JoinInput.of(probe.columns(), probeRows), buildInput, outputs),
-        Distribution.deriveForJoin(join, probe.distribution(), build.getDistribution()));
+    return new ColocatedJoin(task, joins, join, build, probe, outputs).joinRows();
   }
 
   private DistributedRows joinAcrossNodes(DistributedRows unmeasured, List<Column> outputs) {
@@ -173,6 +173,7 @@ public final class JoinExecutor {
     DistributedRows probe = unmeasured;
     Strategy strategy = findForcedStrategy();
     if (strategy == null && costs.getDecisiveProbeWeight() > 0) {
+      probe = redistributor.allowStealingUnlessGrouped(probe, keyColumns);
       PrefetchedRows prefetched = prefetchRows(probe, costs.getDecisiveProbeWeight());
       probe = probe.withSource(prefetched.getRows());
       strategy = chooseStrategy(costs, prefetched);
@@ -181,10 +182,10 @@ public final class JoinExecutor {
     }
     return switch (strategy) {
       case BROADCAST_BUILD -> broadcastBuild(probe, outputs);
-      case BROADCAST_PROBE -> broadcastProbe(probe, outputs);
+      case BROADCAST_PROBE -> broadcastProbe(redistributor.allowStealing(probe), outputs);
       case REPARTITION ->
           repartition(
-              probe,
+              costs.movesProbe() ? redistributor.allowStealing(probe) : probe,
               probeKeys != null ? probeKeys : Objects.requireNonNullElse(buildKeys, join.keys()),
               costs,
               outputs);
@@ -255,20 +256,31 @@ public final class JoinExecutor {
             + (moves.movesBuild() && moves.movesProbe()
                 ? "both sides"
                 : moves.movesBuild() ? "the build side" : "the probe side"));
+    Layout layout;
+    if (!moves.movesProbe() && probe.distribution() instanceof Hashed hashed) {
+      layout = hashed.layout();
+    } else {
+      layout = moves.movesBuild() ? redistributor.chooseLayout() : build.getLayout();
+    }
     PartitionedSide buildSide =
-        new PartitionedSide(task, joins, build.toInput(), keys, JoinKey::right);
+        new PartitionedSide(task, joins, build.toInput(), keys, JoinKey::right, layout);
     PartitionedSide probeSide =
         new PartitionedSide(
-            task, joins, JoinInput.of(probe.columns(), probe.source()), keys, JoinKey::left);
+            task,
+            joins,
+            JoinInput.of(probe.columns(), probe.source()),
+            keys,
+            JoinKey::left,
+            layout);
     Distribution buildDistribution = build.getDistribution();
     Distribution probeDistribution = probe.distribution();
     if (moves.movesBuild()) {
       buildSide.repartitionRows(maySkew(build.getSize().rowCount() < MIN_SKEWED_ROW_COUNT));
-      buildDistribution = Hashed.createOn(keys.stream().map(JoinKey::right).toList());
+      buildDistribution = Hashed.createOn(keys.stream().map(JoinKey::right).toList(), layout);
     }
     if (moves.movesProbe()) {
       probeSide.repartitionRows(maySkew(isProbeSmall));
-      probeDistribution = Hashed.createOn(keys.stream().map(JoinKey::left).toList());
+      probeDistribution = Hashed.createOn(keys.stream().map(JoinKey::left).toList(), layout);
     }
     RepartitionedJoin repartitioned =
         new RepartitionedJoin(task, joins, criteria, probeSide, buildSide);

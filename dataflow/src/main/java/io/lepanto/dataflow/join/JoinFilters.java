@@ -6,6 +6,7 @@ import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.dataflow.distribution.Distribution.Fixed;
+import io.lepanto.dataflow.distribution.Distribution.Layout;
 import io.lepanto.dataflow.exchange.Exchange;
 import io.lepanto.dataflow.scan.ScanFilter;
 import io.lepanto.dataflow.task.TaskState;
@@ -81,14 +82,32 @@ final class JoinFilters {
     return new ScanFilter(
         keys.stream().map(JoinKey::left).toList(),
         (isScanPartitionedOnKey, scannedRowCount) ->
-            createFilter(keys, isScanPartitionedOnKey, scannedRowCount));
+            createSliceFilters(keys, isScanPartitionedOnKey, scannedRowCount));
   }
 
-  private @Nullable RuntimeFilter createFilter(
+  private ScanFilter.SliceFilters createSliceFilters(
       List<JoinKey> keys, boolean isScanPartitionedOnKey, long scannedRowCount) {
     int[] keyColumns =
         Columns.findIndexes(build.getColumns(), keys.stream().map(JoinKey::right).toList());
-    boolean isBuildPartitioned = build.matchKeys(keys) != null;
+    SlicedBuildSide sliced = build.getSliced();
+    if (sliced != null && isScanPartitionedOnKey && build.matchKeys(keys) != null) {
+      return (slices, rowCount) ->
+          sliced.createFilter(
+              slices,
+              rows ->
+                  rows.getRowCount() <= rowCount / 2 ? buildFilter(keys, rows, keyColumns) : null);
+    }
+    RuntimeFilter filter = createFilter(keys, keyColumns, isScanPartitionedOnKey, scannedRowCount);
+    boolean hasAllKeys = !isScanPartitionedOnKey || build.getDistribution() == Fixed.REPLICATED;
+    return (slices, _) -> hasAllKeys || task.getOwnSlices().containsAll(slices) ? filter : null;
+  }
+
+  /** If {@code isScanPartitionedOnKey}, the filter may have only the keys of this node's slices. */
+  private @Nullable RuntimeFilter createFilter(
+      List<JoinKey> keys, int[] keyColumns, boolean isScanPartitionedOnKey, long scannedRowCount) {
+    boolean isBuildPartitioned =
+        build.matchKeys(keys) != null
+            && (!isScanPartitionedOnKey || build.getLayout() == Layout.SLICES);
     if (build.getDistribution() == Fixed.REPLICATED
         || (isBuildPartitioned && isScanPartitionedOnKey)) {
       return build.getRows().getRowCount() <= scannedRowCount / 2
@@ -112,7 +131,9 @@ final class JoinFilters {
         isBuildPartitioned
             ? buildFilter(keys, build.getRows(), keyColumns)
             : buildPieceOfMovedKeys(keys, keyColumns);
-    return isScanPartitionedOnKey ? piece : sharePieces(piece, keyCount);
+    return isScanPartitionedOnKey
+        ? piece
+        : sharePieces(piece, keyCount, isBuildPartitioned ? build.getLayout() : Layout.SLICES);
   }
 
   private boolean isWorthSharing(long keyCount, long rowsPerKey) {
@@ -145,7 +166,7 @@ final class JoinFilters {
     }
   }
 
-  private RuntimeFilter sharePieces(RuntimeFilter localPiece, long keyCount) {
+  private RuntimeFilter sharePieces(RuntimeFilter localPiece, long keyCount, Layout layout) {
     Map<Integer, SortedMap<Long, byte[]>> partsByNode = new HashMap<>();
     for (RowBatch batch : task.getExchange().shareRows(splitPiece(localPiece))) {
       for (int row = 0; row < batch.getRowCount(); row++) {
@@ -172,7 +193,7 @@ final class JoinFilters {
         .addDecision(
             "share a runtime filter (%d keys, %d bytes in %d pieces)"
                 .formatted(keyCount, filterBytes, partsByNode.size()));
-    return RuntimeFilter.combinePieces(pieces, task.getAssignment().sliceOwners());
+    return RuntimeFilter.combinePieces(pieces, task.getRedistributor().getOwners(layout));
   }
 
   /** Returns rows of this node's id, an offset, and the bytes of {@code piece} from there. */

@@ -33,9 +33,13 @@ final class LocalJoins {
     return consumers -> sources.forEach(source -> source.produce(consumers));
   }
 
-  /** Returns an empty buffer that lasts until {@link #closeBuffersAfter} closes it. */
+  /** Returns an empty buffer that lasts until {@link #closeBuffers}. */
   RowBuffer createBuffer(List<Column> columns) {
-    RowBuffer buffer = new RowBuffer(task.getContext(), Columns.getRepresentations(columns));
+    return addBuffer(new RowBuffer(task.getContext(), Columns.getRepresentations(columns)));
+  }
+
+  /** Takes ownership of {@code buffer}, and returns it. */
+  RowBuffer addBuffer(RowBuffer buffer) {
     buffers.add(buffer);
     return buffer;
   }
@@ -54,12 +58,17 @@ final class LocalJoins {
         : bufferRows(input.columns(), input.rows());
   }
 
-  /** Returns {@code result}, after whose production all buffers are closed. */
-  RowSource closeBuffersAfter(RowSource result) {
-    return consumers -> {
-      result.produce(consumers);
-      buffers.forEach(RowBuffer::close);
-    };
+  void closeBuffers() {
+    buffers.forEach(RowBuffer::close);
+  }
+
+  /** Returns a join of {@code right} with any number of inputs that have {@code leftColumns}. */
+  HashJoin.Reusable createReusableJoin(
+      JoinCriteria criteria, List<Column> leftColumns, JoinInput right, List<Column> outputs) {
+    return new HashJoin.Reusable(
+        task.getContext(),
+        specify(criteria, leftColumns, right.columns(), outputs),
+        ensureBuffered(right));
   }
 
   /** Returns the lazily evaluated join, whose hash table holds the lighter input if it can. */

@@ -2,8 +2,10 @@ package io.lepanto.dataflow.join;
 
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.dataflow.distribution.Distribution.Layout;
 import io.lepanto.dataflow.exchange.Exchange;
 import io.lepanto.dataflow.exchange.RowRouter;
+import io.lepanto.dataflow.exchange.SliceRouter;
 import io.lepanto.dataflow.task.TaskState;
 import io.lepanto.operator.BatchConsumer;
 import io.lepanto.operator.Columns;
@@ -38,6 +40,7 @@ final class PartitionedSide {
   private final TaskState task;
   private final LocalJoins joins;
   private final List<Column> columns;
+  private final Layout layout;
   private final int[] keyColumns;
   private final int[] strictKeyColumns;
   private final RowBuffer stayingRows;
@@ -51,7 +54,9 @@ final class PartitionedSide {
       LocalJoins joins,
       JoinInput input,
       List<JoinKey> keys,
-      Function<JoinKey, Column> side) {
+      Function<JoinKey, Column> side,
+      Layout layout) {
+    this.layout = layout;
     this.task = task;
     this.joins = joins;
     columns = input.columns();
@@ -76,6 +81,12 @@ final class PartitionedSide {
   /** Returns this node's share of the partners of the other side's staying rows. */
   JoinInput getBroadcastRows() {
     return JoinInput.of(columns, broadcastRows);
+  }
+
+  /** Returns whether the cold rows of the key with {@code hash} belong on this node. */
+  boolean ownsHash(long hash) {
+    return SliceRouter.findDestination(task.getRedistributor().getOwners(layout), hash)
+        == task.getNodeId();
   }
 
   boolean divertsRows() {
@@ -146,10 +157,11 @@ final class PartitionedSide {
   }
 
   private RowBuffer sendToOwners(RowSource rows, RowBuffer target) {
-    return task.getExchange()
+    return task.getRedistributor()
         .repartition(
             new Exchange.Input(coldRows.getRepresentations(), rows),
             keyColumns,
+            layout,
             source -> {
               source.produce(target::createWriter);
               return target;

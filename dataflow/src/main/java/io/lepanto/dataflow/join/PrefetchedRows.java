@@ -27,7 +27,7 @@ public final class PrefetchedRows {
 
   /**
    * Runs {@code source} into {@code buffer} until it ends or has passed {@code weightLimit}, which
-   * is in the unit of {@link JoinCosts#weighRows}. Only the walk of the plan may call it.
+   * is in the unit of {@link JoinCosts#weighRows}.
    */
   public PrefetchedRows(TaskContext context, RowSource source, RowBuffer buffer, long weightLimit) {
     this(context, source, buffer, weight -> weight > weightLimit);

@@ -122,7 +122,7 @@ final class RepartitionedJoin {
           Objects.requireNonNull(probeStaysByHash.get(hotKeys.getHash(position)));
       buildStays[position] = !probeStays[position];
     }
-    if (probeStaysByHash.keySet().stream().anyMatch(task.getExchange()::ownsHash)) {
+    if (probeStaysByHash.keySet().stream().anyMatch(probe::ownsHash)) {
       // If the owner has every partner and does not report them, it can join its hot rows itself.
       boolean keepsProbe =
           !probeStaysByHash.containsValue(false) && isCopyHarmless(criteria, counts.build());

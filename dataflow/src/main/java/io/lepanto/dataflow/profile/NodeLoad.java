@@ -1,8 +1,5 @@
 package io.lepanto.dataflow.profile;
 
-import java.util.List;
-import java.util.function.ToDoubleFunction;
-
 /**
  * What one node has done for a query so far.
  *
@@ -20,9 +17,5 @@ public record NodeLoad(
     long exchangedBytes,
     long spilledBytes,
     long peakMemoryBytes,
-    
     long busyNanos,
-    long[] activityNanos) {
-
-  
-}
+    long[] activityNanos) {}

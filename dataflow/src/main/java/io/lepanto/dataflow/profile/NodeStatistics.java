@@ -19,6 +19,7 @@ public final class NodeStatistics {
     BUSY_NANOS("time"),
     SCANNED_ROWS("rows scanned"),
     READ_BYTES("bytes read"),
+    STOLEN_SLICES("slices stolen"),
     RUNTIME_FILTERED_ROWS("rows removed by runtime filters"),
     EXCHANGED_ROWS("rows exchanged"),
     EXCHANGED_BYTES("bytes exchanged"),
@@ -135,7 +136,7 @@ public final class NodeStatistics {
     finishedRowCount.addAndGet(rowCount);
   }
 
-  void markComplete() {
+  public void markComplete() {
     isComplete = true;
   }
 

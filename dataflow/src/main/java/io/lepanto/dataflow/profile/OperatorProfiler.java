@@ -75,7 +75,6 @@ public final class OperatorProfiler implements ExchangeMonitor {
       NodeStatistics parent = switchOperator(driver, operator);
       source.produce(() -> new ObservedConsumer(callFor(parent, consumers), operator, parent));
       switchOperator(driver, parent);
-      operator.markComplete();
     };
   }
 

@@ -42,7 +42,6 @@ public final class PlanStatistics {
             sumCounter(summaries, Counter.EXCHANGED_BYTES),
             sumCounter(summaries, Counter.SPILLED_BYTES),
             peakMemoryBytes,
-            
             busyNanos,
             activityNanos);
     return new TaskSummary(writtenRowCount, summaries, List.of(load));

@@ -2,14 +2,12 @@ package io.lepanto.dataflow.profile;
 
 import io.lepanto.common.io.Activity;
 import io.lepanto.dataflow.PlanNodes;
-import io.lepanto.dataflow.distribution.WorkAssignment;
 import io.lepanto.dataflow.profile.NodeStatistics.Counter;
 import io.lepanto.dataflow.profile.NodeStatistics.Summary;
 import io.lepanto.sql.plan.Plan;
 import io.lepanto.sql.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -25,7 +23,6 @@ public final class QueryProfile {
   private final int taskCount;
   private final PlanNode root;
   private final List<NodeLoad> loads;
-  
 
   public QueryProfile(Plan plan, TaskSummary summary) {
     taskCount = summary.loads().size();
@@ -75,7 +72,6 @@ public final class QueryProfile {
         .limit(MAX_LISTED_NODE_COUNT)
         .map(QueryProfile::formatActivities)
         .forEach(lines::add);
-    
   }
 
   private static String formatActivities(NodeLoad load) {

@@ -6,10 +6,13 @@ import io.lepanto.common.table.ScanConstraint;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.dataflow.PlanNodes;
+import io.lepanto.dataflow.QueryOptions;
 import io.lepanto.dataflow.distribution.DistributedRows;
 import io.lepanto.dataflow.distribution.Distribution;
 import io.lepanto.dataflow.distribution.Distribution.Fixed;
 import io.lepanto.dataflow.distribution.Distribution.Hashed;
+import io.lepanto.dataflow.distribution.SliceSet;
+import io.lepanto.dataflow.distribution.SlicedRows;
 import io.lepanto.dataflow.distribution.WorkAssignment;
 import io.lepanto.dataflow.profile.NodeStatistics;
 import io.lepanto.dataflow.profile.NodeStatistics.Counter;
@@ -21,6 +24,7 @@ import io.lepanto.operator.Columns;
 import io.lepanto.operator.RowSource;
 import io.lepanto.operator.expression.ScanConstraints;
 import io.lepanto.operator.filter.RuntimeFilter;
+import io.lepanto.operator.function.StatementContext;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.Scan;
 import io.lepanto.storage.Morsel;
@@ -28,15 +32,17 @@ import io.lepanto.storage.MorselQueue;
 import io.lepanto.storage.ReadView;
 import io.lepanto.storage.ScanCursor;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Scans the slices that a task owns, all through one view of each fragment. */
-public final class ScanExecutor implements AutoCloseable {
+/** Scans the slices that a task owns or steals, all through one view of each fragment. */
+public final class ScanExecutor {
+  /** A scan with fewer rows for each driver is too short to gain from work stealing. */
+  private static final long MIN_LARGE_ROWS_PER_DRIVER = 1 << 17;
+
   /** Below this many rows for each driver, starting another costs more than it saves. */
   private static final int MIN_ROWS_PER_DRIVER = 4 * RowBatch.TARGET_ROW_COUNT;
 
@@ -45,28 +51,38 @@ public final class ScanExecutor implements AutoCloseable {
   /**
    * What a scan reads before any runtime filter is known.
    *
-   * @param sliceMasks this node's slices, by fragment
+   * @param sliceMasks the slices that can have matching rows, by fragment
+   * @param morsels those of this node's own slices
    */
   private record ScanPlan(
       ScanConstraint constraint, Map<Integer, Integer> sliceMasks, List<FragmentMorsels> morsels) {}
 
+  /** A join's filters on the table columns at {@code keyColumns}. */
+  private record KeyFilters(int[] keyColumns, ScanFilter.SliceFilters filters) {}
+
   private final TaskState task;
   private final WorkAssignment assignment;
   private final List<Integer> localFragmentIds;
-  private final Map<Integer, ReadView> views = new HashMap<>();
+
   private final IdentityHashMap<Scan, ScanPlan> scanPlans = new IdentityHashMap<>();
 
   /** Whether every task reads a replicated table, or only the owner of the first fragment. */
   private final boolean replicatesScans;
+
+  private final boolean allowsStealing;
 
   public ScanExecutor(TaskState task) {
     this.task = task;
     assignment = task.getAssignment();
     localFragmentIds = assignment.getFragmentIds(task.getNodeId());
     // With a volatile function, the nodes would compute different rows from their copies.
+    boolean isVolatile = PlanNodes.isVolatile(task.getRequest().plan());
     replicatesScans =
-        !assignment.getFragmentIds(assignment.gatewayNodeId()).isEmpty()
-            && !PlanNodes.isVolatile(task.getRequest().plan());
+        !isVolatile && !assignment.getFragmentIds(assignment.gatewayNodeId()).isEmpty();
+    allowsStealing =
+        !isVolatile
+            && task.getOptions().stragglerAvoidance() != QueryOptions.StragglerAvoidance.OFF
+            && assignment.readers().stream().anyMatch(readerIds -> readerIds.size() > 1);
   }
 
   /** Fails if a table or view has changed since the statement was planned. */
@@ -75,7 +91,7 @@ public final class ScanExecutor implements AutoCloseable {
     if (relations.isEmpty() || localFragmentIds.isEmpty()) {
       return;
     }
-    ReadView view = getView(localFragmentIds.getFirst());
+    ReadView view = task.getViews().getView(localFragmentIds.getFirst());
     for (RelationVersion relation : relations) {
       relation.checkVersion(CatalogVersions.readVersion(view, relation.name()));
     }
@@ -92,46 +108,89 @@ public final class ScanExecutor implements AutoCloseable {
   public DistributedRows scanTable(Scan scan, List<ScanFilter> offers) {
     Distribution stored = Distribution.deriveForScan(scan);
     ScanPlan plan = planScan(scan);
-    List<ColumnConstraint> constraints = new ArrayList<>(plan.constraint().columns());
-    List<ScanDriver.KeyFilter> keyFilters = new ArrayList<>();
+    long rowCount = countRows(plan.morsels());
+    List<KeyFilters> filters = new ArrayList<>();
     for (ScanFilter offer : offers) {
       boolean isPartitionedOnKey = stored instanceof Hashed hashed && hashed.isOn(offer.columns());
-      RuntimeFilter filter =
-          offer.factory().createFilter(isPartitionedOnKey, countRows(plan.morsels()));
+      filters.add(
+          new KeyFilters(
+              Columns.findIndexes(scan.tableColumns(), offer.columns()),
+              offer.factory().createFilter(isPartitionedOnKey, rowCount)));
+    }
+    StatementContext statement = task.getStatementContext();
+    SlicedRows sliced =
+        new SlicedRows(
+            slices ->
+                consumers -> scanSlices(scan, plan, slices, filters, statement).produce(consumers),
+            isLarge(plan.morsels()),
+            task.getStatistics(scan)::markComplete);
+    DistributedRows rows =
+        DistributedRows.createSliced(
+            scan.columns(),
+            sliced,
+            task.getOwnSlices(),
+            stored == Fixed.REPLICATED && !replicatesScans ? Fixed.ARBITRARY : stored);
+    return allowsStealing && stored != Fixed.REPLICATED ? rows : rows.withSource(rows.source());
+  }
+
+  private RowSource scanSlices(
+      Scan scan,
+      ScanPlan plan,
+      SliceSet slices,
+      List<KeyFilters> offers,
+      StatementContext statement) {
+    Map<Integer, Integer> sliceMasks = selectSlices(scan, plan.sliceMasks(), slices);
+    List<FragmentMorsels> morsels =
+        slices.equals(task.getOwnSlices())
+            ? plan.morsels()
+            : listMorsels(scan, sliceMasks, plan.constraint());
+    List<ColumnConstraint> constraints = new ArrayList<>(plan.constraint().columns());
+    List<ScanDriver.KeyFilter> keyFilters = new ArrayList<>();
+    for (KeyFilters offer : morsels.isEmpty() ? List.<KeyFilters>of() : offers) {
+      RuntimeFilter filter = offer.filters().getFilter(slices, countRows(morsels));
       if (filter != null) {
-        int[] keyColumns = Columns.findIndexes(scan.tableColumns(), offer.columns());
+        int[] keyColumns = offer.keyColumns();
         keyFilters.add(new ScanDriver.KeyFilter(keyColumns, filter));
         for (int keyIndex = 0; keyIndex < keyColumns.length; keyIndex++) {
           constraints.add(filter.getConstraint(keyIndex, keyColumns[keyIndex]));
         }
       }
     }
-    List<FragmentMorsels> morsels =
+    return createSource(
+        scan,
+        keyFilters,
+        statement,
         keyFilters.isEmpty()
-            ? plan.morsels()
-            : listMorsels(scan, plan.sliceMasks(), new ScanConstraint(constraints));
-    return new DistributedRows(
-        scan.columns(),
-        createSource(scan, keyFilters, morsels),
-        stored == Fixed.REPLICATED && !replicatesScans ? Fixed.ARBITRARY : stored);
+            ? morsels
+            : listMorsels(scan, sliceMasks, new ScanConstraint(constraints)));
   }
 
-  @Override
-  public void close() {
-    views.values().forEach(ReadView::close);
+  /** Returns the part of {@code neededMasks} that a node reads for {@code slices}, by fragment. */
+  private Map<Integer, Integer> selectSlices(
+      Scan scan, Map<Integer, Integer> neededMasks, SliceSet slices) {
+    if (scan.table().schema().isReplicated() && replicatesScans) {
+      return neededMasks;
+    }
+    Map<Integer, Integer> masks = slices.computeMasks();
+    masks.replaceAll((fragmentId, mask) -> mask & neededMasks.getOrDefault(fragmentId, 0));
+    masks.values().removeIf(mask -> mask == 0);
+    return masks;
+  }
+
+  private boolean isLarge(List<FragmentMorsels> morsels) {
+    return countRows(morsels) >= MIN_LARGE_ROWS_PER_DRIVER * task.getContext().getDriverCount();
   }
 
   private RowSource createSource(
-      Scan scan, List<ScanDriver.KeyFilter> keyFilters, List<FragmentMorsels> morsels) {
+      Scan scan,
+      List<ScanDriver.KeyFilter> keyFilters,
+      StatementContext statement,
+      List<FragmentMorsels> morsels) {
     TaskContext context = task.getContext();
     NodeStatistics statistics = task.getStatistics(scan);
     ScanDriver.Specification specification =
         new ScanDriver.Specification(
-            scan,
-            keyFilters,
-            task.getStatementContext(),
-            statistics,
-            task.getOptions().measuresTime());
+            scan, keyFilters, statement, statistics, task.getOptions().measuresTime());
     int driverCount =
         (int)
             Math.min(
@@ -175,24 +234,18 @@ public final class ScanExecutor implements AutoCloseable {
         schema.isReplicated()
             ? new TreeMap<>(Map.of(chooseReplicaFragment(), 1))
             : SlicePruner.findSlices(schema, constraint, assignment.getFragmentCount());
-    Map<Integer, Integer> localSlices = new TreeMap<>();
-    neededSlices.forEach(
-        (fragmentId, sliceMask) -> {
-          task.checkAvailable(fragmentId);
-          int ownedMask = assignment.getSliceMask(fragmentId, task.getNodeId());
-          if (schema.isReplicated() && replicatesScans) {
-            localSlices.put(fragmentId, sliceMask);
-          } else if ((sliceMask & ownedMask) != 0) {
-            localSlices.put(fragmentId, sliceMask & ownedMask);
-          }
-        });
+    neededSlices.keySet().forEach(task::checkAvailable);
     GatewayLink gateway = task.getGateway();
     if (gateway != null) {
       gateway.getTransaction().recordScan(schema.tableId(), constraint, neededSlices.keySet());
     }
-    List<FragmentMorsels> morsels = listMorsels(scan, localSlices, constraint);
+    List<FragmentMorsels> morsels =
+        listMorsels(scan, selectSlices(scan, neededSlices, task.getOwnSlices()), constraint);
+    if (isLarge(morsels)) {
+      task.recordLargeScan();
+    }
     task.getStatistics(scan).setPlannedRowCount(countRows(morsels));
-    return new ScanPlan(constraint, localSlices, morsels);
+    return new ScanPlan(constraint, neededSlices, morsels);
   }
 
   /** Returns the fragment whose copy of a replicated table is read. */
@@ -213,17 +266,12 @@ public final class ScanExecutor implements AutoCloseable {
     List<FragmentMorsels> morsels = new ArrayList<>();
     sliceMasks.forEach(
         (fragmentId, sliceMask) -> {
-          ReadView view = getView(fragmentId);
+          ReadView view = task.getViews().getView(fragmentId);
           morsels.add(
               new FragmentMorsels(
                   view, view.planScan(scan.table().schema().tableId(), sliceMask, constraint)));
         });
     return morsels;
-  }
-
-  private ReadView getView(int fragmentId) {
-    return views.computeIfAbsent(
-        fragmentId, _ -> task.getFragmentAccess().openReadView(task.getTransaction(), fragmentId));
   }
 
   private static long countRows(List<FragmentMorsels> morsels) {

@@ -1,6 +1,7 @@
 package io.lepanto.dataflow.scan;
 
 import io.lepanto.dataflow.distribution.Distribution;
+import io.lepanto.dataflow.distribution.SliceSet;
 import io.lepanto.operator.filter.RuntimeFilter;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
@@ -24,12 +25,19 @@ public record ScanFilter(List<Column> columns, Factory factory) {
   @FunctionalInterface
   public interface Factory {
     /**
-     * Returns the filter, or null if it would cost more than it saves. It is collective.
+     * Prepares the filter. It is collective.
      *
      * @param isScanPartitionedOnKey whether the scanned table is distributed on exactly this key
      * @param scannedRowCount the rows that this node is about to scan
      */
-    @Nullable RuntimeFilter createFilter(boolean isScanPartitionedOnKey, long scannedRowCount);
+    SliceFilters createFilter(boolean isScanPartitionedOnKey, long scannedRowCount);
+  }
+
+  /** Gives the filter for the slices that a scan is about to read. */
+  @FunctionalInterface
+  public interface SliceFilters {
+    /** Returns null if no filter is known for {@code slices}, or none is worth its cost. */
+    @Nullable RuntimeFilter getFilter(SliceSet slices, long scannedRowCount);
   }
 
   /** Returns those of {@code filters} on the outputs of {@code node} that hold for an input. */

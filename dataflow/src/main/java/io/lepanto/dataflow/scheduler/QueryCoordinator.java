@@ -13,7 +13,6 @@ import io.lepanto.dataflow.profile.QueryProfile;
 import io.lepanto.dataflow.profile.TaskSummary;
 import io.lepanto.dataflow.scan.ScanAvailability;
 import io.lepanto.dataflow.task.GatewayLink;
-import io.lepanto.dataflow.task.TaskMessages.ProgressRequest;
 import io.lepanto.dataflow.task.TaskMessages.TaskDescriptor;
 import io.lepanto.operator.RowSource;
 import io.lepanto.operator.memory.MemoryPool;
@@ -26,12 +25,10 @@ import io.lepanto.transaction.FragmentAccess;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionHandle;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -58,20 +55,17 @@ public final class QueryCoordinator {
 
   private static final int MAX_LONG_ATTEMPT_COUNT = 10;
 
-  
-
   private final NodeEnvironment environment;
   private final PlacementMap placementMap;
   private final TaskManager taskManager;
   private final DeposedNodeWatch deposedNodes;
-  
 
   private QueryCoordinator(
       NodeEnvironment environment, Rpc rpc, PlacementMap placementMap, TaskManager taskManager) {
     this.environment = environment;
     this.placementMap = placementMap;
     this.taskManager = taskManager;
-    
+
     deposedNodes = new DeposedNodeWatch(environment.clock(), rpc, placementMap);
   }
 
@@ -134,12 +128,12 @@ public final class QueryCoordinator {
             runAttempt(
                 descriptor,
                 link,
-                
                 batch -> {
                   hasDeliveredRows.set(true);
                   results.accept(batch);
                 });
-        return new QueryResult(summary.writtenRowCount(), new QueryProfile(request.plan(), summary));
+        return new QueryResult(
+            summary.writtenRowCount(), new QueryProfile(request.plan(), summary));
       } catch (DatabaseException failure) {
         // A damaged copy gives up its role. Damage in an input, such as a backup file, is
         // permanent.
@@ -231,7 +225,7 @@ public final class QueryCoordinator {
   }
 
   private TaskSummary runAttempt(
-      TaskDescriptor descriptor, GatewayLink link,  Consumer<RowBatch> results) {
+      TaskDescriptor descriptor, GatewayLink link, Consumer<RowBatch> results) {
     try {
       taskManager.startQuery(descriptor, link);
       for (RowBatch batch = link.takeResult(); batch != null; batch = link.takeResult()) {

@@ -111,6 +111,13 @@ final class TaskManager {
             findTask(failure.queryId())
                 .ifPresent(task -> task.fail(new DatabaseException(failure.error()))));
     rpc.registerRequestHandler(TaskMessages.PROGRESS, (_, request) -> collectProgress(request));
+    rpc.registerRequestHandler(
+        TaskMessages.STEAL,
+        (_, request) ->
+            CompletableFuture.completedFuture(
+                findTask(request.queryId())
+                    .map(task -> task.getState().getSliceScheduler().grantSlices(request))
+                    .orElse(TaskMessages.StealResponse.REFUSAL)));
     watchdog.start();
   }
 
@@ -209,7 +216,8 @@ final class TaskManager {
             context.getMemoryAccount().getHeapAccount());
     TaskState state =
         new TaskState(
-            environment.nodeId(),
+            environment,
+            rpc,
             descriptor,
             context,
             statistics,

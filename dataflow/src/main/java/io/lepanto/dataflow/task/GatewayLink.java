@@ -9,7 +9,6 @@ import io.lepanto.dataflow.QueryOrigin;
 import io.lepanto.dataflow.profile.TaskSummary;
 import io.lepanto.operator.RowSource;
 import io.lepanto.transaction.Transaction;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.lepanto.dataflow.task;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.Activity;
 import io.lepanto.common.io.AdmissionController;
 import io.lepanto.common.io.StatementThreads;
 import io.lepanto.common.memory.AllocationMeter;
@@ -10,9 +11,9 @@ import io.lepanto.dataflow.profile.OperatorProfiler;
 import io.lepanto.operator.OperatorContext;
 import io.lepanto.operator.memory.MemoryAccount;
 import io.lepanto.operator.memory.SpillSpace;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -30,7 +31,7 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
   private final SpillDirectories spillDirectories;
   private final OperatorProfiler profiler;
   private final Runnable pauseAction = this::awaitTurn;
-  private final List<BackgroundDriver> backgroundDrivers = new ArrayList<>();
+  private final Queue<BackgroundDriver> backgroundDrivers = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<DatabaseException> failure = new CompletableFuture<>();
 
   public TaskContext(
@@ -74,21 +75,36 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
   public void runRootDriver(Runnable body) {
     throwIfAborted();
     profiler.runAsDriver(profiler.getCurrentOperator(), () -> runDriver(body));
-    backgroundDrivers.forEach(driver -> driver.stopAction().run());
-    backgroundDrivers.forEach(driver -> driver.completion().join());
+    // A background driver may start another before it ends.
+    for (BackgroundDriver oldest; (oldest = backgroundDrivers.peek()) != null; ) {
+      backgroundDrivers.forEach(driver -> driver.stopAction().run());
+      oldest.completion().join();
+      backgroundDrivers.remove(oldest);
+    }
     throwIfAborted();
   }
 
   /**
-   * Starts a driver that runs beside the walk of the plan, which alone may call this. A failure
-   * aborts the task, and does not show in the returned future.
+   * Starts a driver that runs beside the walk of the plan. A failure aborts the task, and does not
+   * show in the returned future.
    *
    * @param stopAction makes the driver end if the walk ends first
    */
   public CompletableFuture<Void> startBackgroundDriver(Runnable body, Runnable stopAction) {
     backgroundDrivers.removeIf(driver -> driver.completion().isDone());
-    backgroundDrivers.add(new BackgroundDriver(startDriver(body), stopAction));
-    return backgroundDrivers.getLast().completion();
+    CompletableFuture<Void> completion = startDriver(body);
+    backgroundDrivers.add(new BackgroundDriver(completion, stopAction));
+    return completion;
+  }
+
+  /** Blocks until {@code future} has succeeded or failed. Throws only if the task is aborted. */
+  void awaitPeer(CompletableFuture<?> future) {
+    if (!future.isDone()) {
+      profiler.runWait(
+          Activity.WAITING_FOR_PEERS,
+          CompletableFuture.anyOf(future, failure).handle((_, _) -> true)::join);
+    }
+    throwIfAborted();
   }
 
   /** Runs {@code listener} when the task is aborted, or now if it has been. */

@@ -9,6 +9,7 @@ import io.lepanto.dataflow.profile.TaskSummary;
 import io.lepanto.rpc.MessageType;
 import io.lepanto.rpc.RequestType;
 import io.lepanto.transaction.TransactionHandle;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,29 @@ public final class TaskMessages {
       new RequestType<>(
           "task.progress", ProgressRequest.class, TaskSummary.class, TrafficClass.QUERY);
 
+  /** Asks the other reader of a fragment for slices that it has not started. */
+  public static final RequestType<StealRequest, StealResponse> STEAL =
+      new RequestType<>("task.steal", StealRequest.class, StealResponse.class, TrafficClass.QUERY);
+
   private TaskMessages() {}
+
+  /**
+   * A thief's request for slices of one stage.
+   *
+   * @param backlogNanos the time that the thief needs for the slices that it already has
+   * @param sliceNanos the time that it needs for each stolen slice
+   */
+  public record StealRequest(
+      long queryId, int stageId, int fragmentId, long backlogNanos, long sliceNanos, int maxSliceCount) {}
+
+  /**
+   * The slices that the thief must now run, because their owner will not.
+   *
+   * @param isExhausted whether every later request would be refused
+   */
+  public record StealResponse(List<Integer> sliceIds, boolean isExhausted) {
+    public static final StealResponse REFUSAL = new StealResponse(List.of(), false);
+  }
 
   /**
    * Everything that a node needs to run its part of a query.

@@ -1,10 +1,12 @@
 package io.lepanto.dataflow.task;
 
 import io.lepanto.common.io.Activity;
+import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.memory.PeakReservation;
 import io.lepanto.dataflow.QueryOptions;
 import io.lepanto.dataflow.QueryRequest;
 import io.lepanto.dataflow.distribution.Redistributor;
+import io.lepanto.dataflow.distribution.SliceSet;
 import io.lepanto.dataflow.distribution.WorkAssignment;
 import io.lepanto.dataflow.exchange.Exchange;
 import io.lepanto.dataflow.exchange.QueryChannels;
@@ -18,6 +20,7 @@ import io.lepanto.operator.Batches;
 import io.lepanto.operator.RowSource;
 import io.lepanto.operator.function.StatementContext;
 import io.lepanto.replication.PlacementMap;
+import io.lepanto.rpc.Rpc;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.transaction.FragmentAccess;
 import io.lepanto.transaction.TransactionHandle;
@@ -29,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the executors of one task share. Only the thread that walks the plan modifies it. */
 public final class TaskState {
+  /** The speed of a node whose queries get all the CPU time that they can use. */
+  private static final int FULL_SPEED = 1000;
+
   private final int nodeId;
   private final TaskDescriptor descriptor;
   private final TaskContext context;
@@ -39,7 +45,10 @@ public final class TaskState {
   private final PeakReservation resultMemory;
   private final Redistributor redistributor;
   private final PlanStatistics statistics;
+  private final FragmentViews views;
+  private final SliceScheduler sliceScheduler;
   private StatementContext statementContext;
+  private boolean hasLargeScan;
 
   /**
    * Creates the state of a task.
@@ -47,7 +56,8 @@ public final class TaskState {
    * @param gateway the connection to the session, or null on every other node
    */
   public TaskState(
-      int nodeId,
+      NodeEnvironment environment,
+      Rpc rpc,
       TaskDescriptor descriptor,
       TaskContext context,
       PlanStatistics statistics,
@@ -55,7 +65,7 @@ public final class TaskState {
       FragmentAccess fragments,
       PlacementMap placementMap,
       @Nullable GatewayLink gateway) {
-    this.nodeId = nodeId;
+    nodeId = environment.nodeId();
     this.descriptor = descriptor;
     this.context = context;
     this.statistics = statistics;
@@ -65,7 +75,16 @@ public final class TaskState {
     resultMemory = new PeakReservation(context.getMemoryAccount().getHeapAccount());
     WorkAssignment assignment = descriptor.assignment();
     exchange = new Exchange(channels, context, assignment.sliceOwners());
-    redistributor = new Redistributor(context, exchange, nodeId, assignment.gatewayNodeId());
+    exchange.setSpeedSource(this::getSpeed);
+    views = new FragmentViews(fragmentId -> fragments.openReadView(getTransaction(), fragmentId));
+    sliceScheduler = new SliceScheduler(environment, rpc, descriptor, context, views);
+    redistributor =
+        new Redistributor(
+            context,
+            exchange,
+            nodeId,
+            assignment,
+            rows -> sliceScheduler.scheduleStage(rows, exchange));
     statementContext = descriptor.request().context();
   }
 
@@ -103,6 +122,35 @@ public final class TaskState {
 
   public FragmentAccess getFragmentAccess() {
     return fragments;
+  }
+
+  public FragmentViews getViews() {
+    return views;
+  }
+
+  public SliceScheduler getSliceScheduler() {
+    return sliceScheduler;
+  }
+
+  public SliceSet getOwnSlices() {
+    return sliceScheduler.getOwnSlices();
+  }
+
+  /** Makes this node report its speed, so that a small query never moves partitions. */
+  public void recordLargeScan() {
+    hasLargeScan = true;
+  }
+
+  private int getSpeed() {
+    return switch (getOptions().stragglerAvoidance()) {
+      case OFF -> 0;
+      case ON ->
+          hasLargeScan
+              ? (int) Math.ceil(FULL_SPEED * context.getThreads().getAvailableCpuShare())
+              : 0;
+      case AGGRESSIVE ->
+          Math.floorMod(descriptor.queryId() + nodeId, 3) == 0 ? FULL_SPEED / 3 : FULL_SPEED;
+    };
   }
 
   public @Nullable GatewayLink getGateway() {

@@ -9,6 +9,7 @@ import io.lepanto.common.vector.RowBatch;
 import io.lepanto.dataflow.distribution.DistributedRows;
 import io.lepanto.dataflow.distribution.Distribution.Fixed;
 import io.lepanto.dataflow.distribution.Distribution.Hashed;
+import io.lepanto.dataflow.distribution.Distribution.Layout;
 import io.lepanto.dataflow.distribution.Redistributor;
 import io.lepanto.dataflow.exchange.Exchange;
 import io.lepanto.dataflow.exchange.RowRouter;
@@ -120,10 +121,14 @@ public final class WindowExecutor {
     if (input.distribution().groupsBy(key)) {
       return new DistributedRows(columns, evaluate.apply(input.source()), input.distribution());
     }
-    return key.isEmpty()
-        ? new DistributedRows(columns, redistributor.gather(input, evaluate), Fixed.GATEWAY)
-        : new DistributedRows(
-            columns, redistributor.repartition(input, key, evaluate), Hashed.createOn(key));
+    if (key.isEmpty()) {
+      return new DistributedRows(columns, redistributor.gather(input, evaluate), Fixed.GATEWAY);
+    }
+    Layout layout = redistributor.chooseLayout();
+    return new DistributedRows(
+        columns,
+        redistributor.repartition(input, key, layout, evaluate),
+        Hashed.createOn(key, layout));
   }
 
   /** Every node derives the same ranges, because it sorts the same sample. */

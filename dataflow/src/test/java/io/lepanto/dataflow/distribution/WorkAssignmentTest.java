@@ -51,6 +51,20 @@ class WorkAssignmentTest {
     assertThat(assignment.getSliceMask(3, 0)).isZero();
   }
 
+  @Test
+  void givesOnlySlowNodesFewerPartitions() {
+    WorkAssignment assignment = WorkAssignment.assignSlices(0, listReaders(5, Set.of()));
+
+    int[] owners = PartitionBalancer.assignPartitions(assignment, Map.of(0, 40, 1, 10, 2, 40));
+
+    assertThat(
+            IntStream.range(0, 5)
+                .mapToLong(nodeId -> IntStream.of(owners).filter(owner -> owner == nodeId).count()))
+        .containsExactly(19L, 4L, 19L, 19L, 19L);
+    assertThat(PartitionBalancer.assignPartitions(assignment, Map.of(0, 40, 1, 32, 2, 90)))
+        .isEqualTo(assignment.sliceOwners());
+  }
+
   private static int countSlices(WorkAssignment assignment, int nodeId) {
     return assignment.getFragmentIds(nodeId).stream()
         .mapToInt(fragmentId -> Integer.bitCount(assignment.getSliceMask(fragmentId, nodeId)))

@@ -47,7 +47,8 @@ class DistributedJoinTest {
           "join_distribution = broadcast_probe",
           "join_distribution = repartition",
           "join_distribution = repartition; SET relay_fan_out = 1; SET query_memory_limit = '1MB'",
-          "join_distribution = repartition; SET skew_handling = aggressive");
+          "join_distribution = repartition; SET skew_handling = aggressive",
+          "straggler_avoidance = aggressive");
 
   private static final List<String> JOINS =
       List.of(
@@ -99,6 +100,7 @@ class DistributedJoinTest {
         "l.hot = r.hot AND l.tag < r.tag",
         "l.nullable = r.nullable",
         "l.late = r.id",
+        "l.id = r.id AND l.tag > 2",
         "l.id = r.hot AND l.tag <> r.tag",
         "l.hot = r.hot AND l.tag = r.tag"
       })
@@ -203,6 +205,38 @@ class DistributedJoinTest {
         .contains("repartition both sides (build 120001 rows", "bytes exchanged", "bytes spilled")
         .containsPattern("time: [\\d.]+ ms \\(busiest node [\\d.]+, mean [\\d.]+\\)");
     assertThat(plan.replace(join, "")).doesNotContain("bytes spilled");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"JOIN", "LEFT JOIN", "FULL JOIN"})
+  void stealsSlicesWithTheirColocatedJoinsAndAggregates(String joinType) throws SQLException {
+    String query =
+        """
+        SELECT count(*), sum(l.tag), sum(r.total) FROM skew_left l
+        %s (SELECT id, sum(tag) AS total FROM skew_right WHERE tag < 3 GROUP BY id) r USING (id)
+        """
+            .formatted(joinType);
+    assertAnswersLikePostgresql(query);
+
+    Jdbc.executeSql(lepanto, "RESET ALL; SET straggler_avoidance = aggressive");
+    String plan = explainAnalyze(query);
+    assertThat(sumCounter(plan, "slices stolen")).isGreaterThanOrEqualTo(3);
+    assertThat(sumCounter(plan, "rows exchanged")).isLessThan(1000); // Only aggregate states.
+
+    Jdbc.executeSql(lepanto, "SET straggler_avoidance = false");
+    assertThat(explainAnalyze(query)).doesNotContain("slices stolen");
+  }
+
+  @Test
+  void joinsMovedPartitionsWithStoredSlices() throws SQLException {
+    for (String joinType : List.of("JOIN", "LEFT JOIN", "RIGHT JOIN")) {
+      assertAnswersLikePostgresql(
+          """
+          SELECT count(*), sum(l.tag), sum(r.total) FROM skew_left l
+          %s (SELECT uniform, sum(tag) AS total FROM skew_right WHERE tag = 1 GROUP BY 1) r ON r.uniform = l.id
+          """
+              .formatted(joinType));
+    }
   }
 
   private static void createTable(Connection connection, String name, String rows)

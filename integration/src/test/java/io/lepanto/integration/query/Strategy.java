@@ -15,6 +15,11 @@ enum Strategy {
   REPARTITION_WITHOUT_FILTERS("join_distribution = repartition", "runtime_filters = off"),
   HOT_KEYS("join_distribution = repartition", "skew_handling = aggressive"),
   PRUNED_GROUPS("top_group_pruning = aggressive"),
+  STOLEN_SLICES("straggler_avoidance = aggressive"),
+  MOVED_PARTITIONS(
+      "straggler_avoidance = aggressive",
+      "join_distribution = repartition",
+      "skew_handling = aggressive"),
   WITHOUT_REMEDIES(
       "skew_handling = off",
       "shared_exchange_credit = off",
@@ -26,6 +31,7 @@ enum Strategy {
       """
       RESET join_distribution; RESET runtime_filters; RESET skew_handling; RESET top_group_pruning;
       RESET shared_exchange_credit; RESET relay_fan_out; RESET query_memory_limit;
+      RESET straggler_avoidance;
       """;
 
   private final String commands;

@@ -4,6 +4,7 @@ import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.operator.BatchConsumer;
+import io.lepanto.operator.BatchSink;
 import io.lepanto.operator.ChunkReader;
 import io.lepanto.operator.ChunkStore;
 import io.lepanto.operator.OperatorContext;
@@ -18,6 +19,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins a streamed probe side with a materialized build side.
@@ -55,9 +57,54 @@ public final class HashJoin {
     return consumers -> new HashJoin(context, specification, consumers).joinRows(build, probe, 0);
   }
 
+  /**
+   * A join of one build side with successive probe sides, which share its table if that fits in
+   * memory. Its type must not track the matches of build rows.
+   */
+  public static final class Reusable implements AutoCloseable {
+    private final HashJoin builder;
+    private final RowBuffer build;
+    private @Nullable JoinTable table;
+
+    public Reusable(OperatorContext context, JoinSpecification specification, RowBuffer build) {
+      this.build = build;
+      builder = new HashJoin(context, specification, () -> new BatchSink(_ -> {}));
+    }
+
+    /** Returns the lazily evaluated join with {@code probe}. */
+    public RowSource joinWith(RowSource probe) {
+      return consumers -> {
+        JoinTable shared = findTable();
+        if (shared == null) {
+          join(builder.context, builder.specification, build, probe).produce(consumers);
+        } else {
+          probe.produce(
+              () -> new JoinProbe(builder.context, builder.specification, shared, consumers.get()));
+        }
+      };
+    }
+
+    @Override
+    public synchronized void close() {
+      table = null;
+      builder.reservation.close();
+    }
+
+    private synchronized @Nullable JoinTable findTable() {
+      if (table == null && builder.fitsInMemory(build)) {
+        table = builder.buildTable(build, 0, build.getChunkCount());
+      }
+      return table;
+    }
+  }
+
+  private boolean fitsInMemory(RowBuffer build) {
+    return JoinTable.estimateBytes(build.getRowCount(), build.getSizeInBytes())
+        <= getTableLimitBytes();
+  }
+
   private void joinRows(RowBuffer build, RowSource probe, int level) {
-    long tableBytes = JoinTable.estimateBytes(build.getRowCount(), build.getSizeInBytes());
-    if (tableBytes <= getTableLimitBytes()) {
+    if (fitsInMemory(build)) {
       JoinTable table = buildTable(build, 0, build.getChunkCount());
       probe.produce(() -> new JoinProbe(context, specification, table, consumers.get()));
       finishTable(table);

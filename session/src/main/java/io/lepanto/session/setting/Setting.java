@@ -1,6 +1,7 @@
 package io.lepanto.session.setting;
 
 import static io.lepanto.session.setting.SettingValues.acceptBoolean;
+import static io.lepanto.session.setting.SettingValues.acceptBooleanOr;
 import static io.lepanto.session.setting.SettingValues.acceptChoice;
 import static io.lepanto.session.setting.SettingValues.acceptOnly;
 
@@ -50,7 +51,7 @@ public enum Setting {
    */
   LEPANTO_PROGRESS_MESSAGES("off", acceptBoolean()),
   LOAD_SPREADING("on", acceptBoolean()),
-  STRAGGLER_AVOIDANCE("on", acceptBoolean()),
+  STRAGGLER_AVOIDANCE("on", acceptBooleanOr("aggressive")),
   LOCK_PREEMPTION_TIMEOUT("30s", SettingValues.DURATION::normalizeValue),
   LOCK_TIMEOUT("0", acceptOnly("0")),
   MAX_IDENTIFIER_LENGTH(Integer.toString(SyntaxLimits.MAX_IDENTIFIER_BYTES), null),

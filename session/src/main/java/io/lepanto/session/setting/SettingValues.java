@@ -84,6 +84,11 @@ final class SettingValues {
         };
   }
 
+  static Normalizer acceptBooleanOr(String choice) {
+    return (name, value) ->
+        choice.equals(foldCase(value)) ? choice : acceptBoolean().normalizeValue(name, value);
+  }
+
   static Normalizer acceptChoice(String... choices) {
     return (name, value) -> {
       if (!List.of(choices).contains(foldCase(value))) {

@@ -145,7 +145,8 @@ public final class Settings {
         parseBytes(Setting.EXCHANGE_CREDIT),
         Integer.parseInt(getValue(Setting.RELAY_FAN_OUT)),
         isOn(Setting.LOAD_SPREADING),
-        isOn(Setting.STRAGGLER_AVOIDANCE),
+        QueryOptions.StragglerAvoidance.valueOf(
+            getValue(Setting.STRAGGLER_AVOIDANCE).toUpperCase(Locale.ROOT)),
         parseBytes(Setting.QUERY_MEMORY_LIMIT),
         collectsStatistics);
   }
