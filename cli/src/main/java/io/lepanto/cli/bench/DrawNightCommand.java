@@ -87,7 +87,8 @@ final class DrawNightCommand implements Callable<Integer> {
   @Option(
       names = "--fault",
       paramLabel = "KIND",
-      description = "During the report: none (default), kill, pause, or external for your own.")
+      description =
+          "During the report: none (default), kill, pause, slow, or external for your own.")
   NodeFault.Kind faultKind = NodeFault.Kind.NONE;
 
   @Option(
@@ -195,7 +196,9 @@ final class DrawNightCommand implements Callable<Integer> {
       boolean isSuccessful = false;
       try {
         Optional<RunResult> result =
-            new DrawNight(database, dataset, plan, createFault(cluster)).runPhases();
+            new DrawNight(
+                    database, dataset, plan, createFault(cluster, dataset.getParameters().seed()))
+                .runPhases();
         if (result.isPresent()) {
           reportResult(result.get());
         }
@@ -269,7 +272,8 @@ final class DrawNightCommand implements Callable<Integer> {
         runDirectory);
   }
 
-  private @Nullable Fault createFault(@Nullable LocalCluster cluster) throws IOException {
+  private @Nullable Fault createFault(@Nullable LocalCluster cluster, long seed)
+      throws IOException {
     if (faultKind == NodeFault.Kind.EXTERNAL && target.servers.clusterDirectory != null) {
       ClusterAccess access = ClusterAccess.openDirectory(target.servers.clusterDirectory);
       DatasetParameters.checkRange("fault-node", faultNode, 0, access.getNodeCount() - 1);
@@ -282,6 +286,9 @@ final class DrawNightCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--fault needs at least %d nodes, but the cluster has %d"
               .formatted(MIN_NODES_FOR_FAULT, cluster.getNodeCount()));
+    }
+    if (faultKind == NodeFault.Kind.SLOW) {
+      return new SlowFault(cluster, seed);
     }
     DatasetParameters.checkRange("fault-node", faultNode, 0, cluster.getNodeCount() - 1);
     return new NodeFault(cluster, faultKind, faultNode);

@@ -15,6 +15,7 @@ record NodeFault(LocalCluster cluster, Kind kind, int nodeId) implements Fault {
     NONE,
     KILL,
     PAUSE,
+    SLOW,
     EXTERNAL
   }
 

@@ -102,14 +102,19 @@ final class SliceQueue {
       // One slice measures the backup copy, which may be many times slower.
       maxSliceCount = isRoundStolen ? 0 : 1;
     }
-    return new StealRequest(queryId, stageId, fragmentId,
-        roundSliceCount == 0 ? 0 : estimateBacklogNanos(ownTime.nanos, nowNanos), getStolenSliceNanos(), maxSliceCount);
+    return new StealRequest(
+        queryId,
+        stageId,
+        fragmentId,
+        roundSliceCount == 0 ? 0 : estimateBacklogNanos(ownTime.nanos, nowNanos),
+        getStolenSliceNanos(),
+        maxSliceCount);
   }
 
   /** Gives away the slices that the thief would finish earlier than this node. */
   synchronized StealResponse grantSlices(StealRequest request, long nowNanos) {
     long sliceNanos = ownTime.nanos == 0 ? request.sliceNanos() : ownTime.nanos;
-    
+
     return removeSlices(
         request.fragmentId(),
         count -> {

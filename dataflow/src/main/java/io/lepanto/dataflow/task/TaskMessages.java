@@ -50,7 +50,12 @@ public final class TaskMessages {
    * @param sliceNanos the time that it needs for each stolen slice
    */
   public record StealRequest(
-      long queryId, int stageId, int fragmentId, long backlogNanos, long sliceNanos, int maxSliceCount) {}
+      long queryId,
+      int stageId,
+      int fragmentId,
+      long backlogNanos,
+      long sliceNanos,
+      int maxSliceCount) {}
 
   /**
    * The slices that the thief must now run, because their owner will not.

@@ -57,6 +57,11 @@ class PromisesTest {
   }
 
   @Test
+  void keepsPromisesWithSlowNodes() throws Exception {
+    checkPromises(3, 5, FaultKind.SLOW);
+  }
+
+  @Test
   void keepsPromisesOnTwoNodes() throws Exception {
     checkPromises(2, 3, FaultKind.EMPTY_DISK, FaultKind.KILL_ALL_DISK_LOSS);
   }

@@ -82,6 +82,16 @@ final class FaultInjector {
       case PAUSE -> pauseNodes(List.of(nodeId));
       case TWO_ADJACENT_PAUSED -> pauseNodes(List.of(nodeId, addInRing(nodeId, 1)));
       case SHORT_PAUSES -> pauseRandomNodes();
+      case SLOW -> {
+        SlowNodes slowNodes = new SlowNodes(target, nodeCount, random.nextLong());
+        slowNodes.startSlowdown();
+        try {
+          sleepBetween(3000, 6000);
+          checkServing(Set.of());
+        } finally {
+          slowNodes.stopSlowdown();
+        }
+      }
       case OLD_DISK -> {
         return restoreOldDisk(chooseDiskVictim());
       }

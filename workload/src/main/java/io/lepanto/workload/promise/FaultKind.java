@@ -8,6 +8,8 @@ public enum FaultKind {
   PAUSE(2),
   /** Pauses random nodes, one at a time, for about as long as it takes to suspect them. */
   SHORT_PAUSES(2),
+  /** Runs a changing tenth of the nodes at a third of their speed. */
+  SLOW(2),
   /** Restarts node i on an earlier copy of its data. */
   OLD_DISK(2),
   /** Restarts node i with no data. */

@@ -39,6 +39,7 @@ final class RankingWorkload implements Workload {
           new Setting("top_group_pruning", List.of("aggressive", "on")),
           new Setting("join_distribution", List.of("repartition", "broadcast")),
           new Setting("skew_handling", List.of("aggressive", "on", "off")),
+          new Setting("straggler_avoidance", List.of("aggressive", "on")),
           new Setting("query_memory_limit", List.of("64kB", "0")));
 
   private final Queue<Operation<List<String>, List<Group>>> reads = new ConcurrentLinkedQueue<>();
