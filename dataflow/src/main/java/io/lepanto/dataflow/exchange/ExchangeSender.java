@@ -80,7 +80,7 @@ final class ExchangeSender {
   private final ExchangeMonitor monitor;
   private final PeakReservation memory;
   private final long maxUnsolicitedBytes;
-  private final long maxQueuedBytes;
+  private long maxQueuedBytes;
   private final long maxChunkBytes;
   private final LongSupplier chunkBytes;
   private final LongSupplier creditBytes;
@@ -129,7 +129,12 @@ final class ExchangeSender {
     }
   }
 
-  /** Queues encoded batches. Pages reach one receiver in the order of these calls. */
+  /** Lowers the bytes of complete chunks at which producers wait. Call it before the first page. */
+void limitQueuedBytes(long byteCount) {
+maxQueuedBytes = Math.min(maxQueuedBytes, byteCount);
+}
+
+/** Queues encoded batches. Pages reach one receiver in the order of these calls. */
   void addPages(int receiverId, int rowCount, List<byte[]> pages) {
     // Outside the lock, which the transport thread needs while this waits for memory.
     memory.growTo(getBufferedBytes() + Chunk.countBytes(pages));
