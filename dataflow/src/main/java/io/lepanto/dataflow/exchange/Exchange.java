@@ -47,8 +47,8 @@ public final class Exchange {
   /** A broadcast is scattered first if one node would send this many times its size. */
   private static final int MAX_SEND_AMPLIFICATION = 4;
 
-/** Enough for one flow. A larger queue would only fill while a client does not read. */
-private static final int MAX_GATHER_QUEUE_BYTES = 1 << 20;
+  /** Enough for one flow. A larger queue would only fill while a client does not read. */
+  private static final int MAX_GATHER_QUEUE_BYTES = 1 << 20;
 
   /** A stream of rows and the representations of its columns. */
   public record Input(List<Representation> representations, RowSource rows) {}
@@ -357,7 +357,7 @@ private static final int MAX_GATHER_QUEUE_BYTES = 1 << 20;
   private RowSource sendToParent(ExchangeId id, Input input, long rowLimit) {
     List<Integer> parentIds = List.of(tree.parentId());
     ExchangeSender sender = channels.openSender(id, parentIds, tree.fanOut());
-sender.limitQueuedBytes(MAX_GATHER_QUEUE_BYTES);
+    sender.limitQueuedBytes(MAX_GATHER_QUEUE_BYTES);
     writePages(
         new Input(input.representations(), Limit.limitRows(input.rows(), 0, rowLimit)),
         new Targets(parentIds, tree.localNodeId(), sender, null),

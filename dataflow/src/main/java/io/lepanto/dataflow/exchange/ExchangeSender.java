@@ -130,11 +130,11 @@ final class ExchangeSender {
   }
 
   /** Lowers the bytes of complete chunks at which producers wait. Call it before the first page. */
-void limitQueuedBytes(long byteCount) {
-maxQueuedBytes = Math.min(maxQueuedBytes, byteCount);
-}
+  void limitQueuedBytes(long byteCount) {
+    maxQueuedBytes = Math.min(maxQueuedBytes, byteCount);
+  }
 
-/** Queues encoded batches. Pages reach one receiver in the order of these calls. */
+  /** Queues encoded batches. Pages reach one receiver in the order of these calls. */
   void addPages(int receiverId, int rowCount, List<byte[]> pages) {
     // Outside the lock, which the transport thread needs while this waits for memory.
     memory.growTo(getBufferedBytes() + Chunk.countBytes(pages));

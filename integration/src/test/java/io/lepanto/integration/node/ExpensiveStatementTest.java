@@ -108,15 +108,20 @@ class ExpensiveStatementTest {
       }
       System.out.printf("purchaseCount=%d, outcomeCounts=%s%n", purchaseCount, outcomeCounts);
       assertThat(unexpectedErrors).isEmpty();
-      
+
       cluster.awaitInSync(Duration.ofMinutes(2));
       assertThat(queryValue(connection, "SELECT count(*) FROM purchases"))
           .isEqualTo(Integer.toString(purchaseCount));
       String otherQueries = "SELECT count(*) FROM lepanto_queries WHERE pid <> pg_backend_pid()";
       Conditions.waitUntil(() -> assertThat(queryValue(connection, otherQueries)).isEqualTo("0"));
       // The failed statements have returned their memory, and the budget still applies.
-      runWithRetries(() -> assertThat(queryValue(connection, "SELECT length(repeat('x', 10000000))")).isEqualTo("10000000"));
-      assertFails("53200", () -> queryValue(connection, "SELECT string_to_array(repeat('x', 9000000), NULL)"));
+      runWithRetries(
+          () ->
+              assertThat(queryValue(connection, "SELECT length(repeat('x', 10000000))"))
+                  .isEqualTo("10000000"));
+      assertFails(
+          "53200",
+          () -> queryValue(connection, "SELECT string_to_array(repeat('x', 9000000), NULL)"));
     } catch (Exception | AssertionError failure) {
       throw new AssertionError(unexpectedErrors + "\n" + cluster.readLogTails(), failure);
     }
