@@ -230,6 +230,7 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
   }
 
   /** Keeps large chunks reachable, and so charged, while their copy waits for the socket. */
+  @SuppressWarnings("ReachabilityFenceUsage") // The listener only has to capture the responses.
   private ChannelPromise createPromise(List<Response> responses) {
     for (Response response : responses) {
       if ((response instanceof Response.DataRows(RowChunk rows) && rows.isLarge())
