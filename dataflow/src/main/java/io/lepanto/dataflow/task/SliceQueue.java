@@ -28,10 +28,7 @@ final class SliceQueue {
 
   private static final long MIN_GAIN_NANOS = Duration.ofMillis(2).toNanos();
 
-  /** A thief can take two slices for each that it runs, so that its own thief sees a backlog. */
-  private static final int MAX_GRANTED_ROUND_COUNT = 2;
-
-  private static final int SMOOTHING_ROUND_COUNT = 3;
+  private static final int SMOOTHING_ROUND_COUNT = 8;
 
   private final NavigableSet<Integer> ownSliceIds;
   private final NavigableSet<Integer> stolenSliceIds = new TreeSet<>();
@@ -51,10 +48,8 @@ final class SliceQueue {
     long nanos;
     int sampleCount;
 
-    /** The second sample replaces the first, which includes building shared hash tables. */
     void addSample(long sampleNanos) {
-      nanos +=
-          (Math.max(1, sampleNanos) - nanos) / Math.clamp(sampleCount++, 1, SMOOTHING_ROUND_COUNT);
+      nanos += (Math.max(1, sampleNanos) - nanos) / Math.min(++sampleCount, SMOOTHING_ROUND_COUNT);
     }
   }
 
@@ -97,28 +92,32 @@ final class SliceQueue {
   /** Returns this node's request for slices of {@code fragmentId}. */
   synchronized StealRequest createRequest(
       long queryId, int stageId, int fragmentId, long nowNanos) {
-    int maxSliceCount = MAX_GRANTED_ROUND_COUNT * computeRoundSize(stolenTime.nanos);
-    if (stolenTime.nanos == 0) {
-      // One slice measures the backup copy, which may be many times slower.
-      maxSliceCount = isRoundStolen ? 0 : 1;
-    }
+    // The first stolen slice measures the backup copy, which may be many times slower.
+    int maxSliceCount =
+        isRoundStolen && stolenTime.nanos == 0 ? 0 : computeRoundSize(stolenTime.nanos);
     return new StealRequest(
         queryId,
         stageId,
         fragmentId,
         roundSliceCount == 0 ? 0 : estimateBacklogNanos(ownTime.nanos, nowNanos),
+        ownTime.nanos,
         getStolenSliceNanos(),
         maxSliceCount);
   }
 
   /** Gives away the slices that the thief would finish earlier than this node. */
   synchronized StealResponse grantSlices(StealRequest request, long nowNanos) {
-    long sliceNanos = ownTime.nanos == 0 ? request.sliceNanos() : ownTime.nanos;
+    // Much of a difference in speed is transient, so the estimate is the geometric mean of both.
+    long sliceNanos =
+        ownTime.nanos == 0
+            ? request.ownSliceNanos()
+            : (long) Math.sqrt((double) ownTime.nanos * (double) request.ownSliceNanos());
 
     return removeSlices(
         request.fragmentId(),
         count -> {
-          long thiefNanos = request.backlogNanos() + count * request.sliceNanos() + MIN_GAIN_NANOS;
+          long thiefNanos =
+              request.backlogNanos() + count * request.stolenSliceNanos() + MIN_GAIN_NANOS;
           return count <= request.maxSliceCount()
               && (long) (MIN_GAIN_RATIO * (double) thiefNanos)
                   < estimateBacklogNanos(sliceNanos, nowNanos);

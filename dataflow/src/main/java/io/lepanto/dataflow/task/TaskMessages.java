@@ -47,14 +47,16 @@ public final class TaskMessages {
    * A thief's request for slices of one stage.
    *
    * @param backlogNanos the time that the thief needs for the slices that it already has
-   * @param sliceNanos the time that it needs for each stolen slice
+   * @param ownSliceNanos the time that it needs for each of its own slices
+   * @param stolenSliceNanos the time that it needs for each stolen slice
    */
   public record StealRequest(
       long queryId,
       int stageId,
       int fragmentId,
       long backlogNanos,
-      long sliceNanos,
+      long ownSliceNanos,
+      long stolenSliceNanos,
       int maxSliceCount) {}
 
   /**
