@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param relations what the plan assumes of the catalog
  * @param returnsRows false for a write without RETURNING, whose root is the Write node
  * @param target the only fragment that the statement may write, or null for all
+ * @param repeatedFragmentIds if not null, the only fragments whose distributed tables are scanned
  */
 public record QueryRequest(
     Plan plan,
@@ -19,7 +20,14 @@ public record QueryRequest(
     List<RelationVersion> relations,
     QueryOptions options,
     boolean returnsRows,
-    @Nullable TargetFragment target) {
+    @Nullable TargetFragment target,
+    @Nullable List<Integer> repeatedFragmentIds) {
+
+  /** Returns the request that repeats this one's work on {@code fragmentIds}. */
+  public QueryRequest repeatOn(List<Integer> fragmentIds) {
+    return new QueryRequest(plan, context, relations, options, returnsRows, target, fragmentIds);
+  }
+
   /**
    * The fragment of all rows of a statement that scans no table.
    *

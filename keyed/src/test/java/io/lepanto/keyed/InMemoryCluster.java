@@ -171,6 +171,12 @@ final class InMemoryCluster implements TransactionManager {
     }
 
     @Override
+    public CompletableFuture<List<Integer>> replaceLostParticipants(
+        Collection<Integer> fragmentIds) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<TransactionHandle> enlistLastFragment(int fragmentId) {
       return enlistFragments(List.of(fragmentId));
     }

@@ -303,7 +303,8 @@ final class WorkerStatement {
               query.relations(),
               inputs.settings().createQueryOptions(collectsStatistics),
               returnsRows,
-              targetFragment);
+              targetFragment,
+              null);
       QueryOrigin origin =
           new QueryOrigin(inputs.processId(), inputs.portal().prepared().statement().getText());
       return services.coordinator().executeQuery(request, origin, transaction, allSources, results);

@@ -1,6 +1,8 @@
 package io.lepanto.transaction;
 
+import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.transaction.protocol.TransactionErrors;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,15 @@ import org.jspecify.annotations.Nullable;
  * <p>All deletes take effect before all inserts, so an update is a delete plus an insert.
  */
 public interface BulkWriter {
+  /**
+   * Returns whether {@code error}, from a writer or from opening one, means that a failover has
+   * ended the participant. The commit then fails, unless {@link
+   * Transaction#replaceLostParticipants} runs.
+   */
+  static boolean isParticipantLost(DatabaseException error) {
+    return TransactionErrors.isFailover(error);
+  }
+
   /** Inserts {@code rows}, which has every column of the table. */
   void insertRows(RowBatch rows);
 

@@ -57,6 +57,13 @@ public interface Transaction {
    */
   CompletableFuture<TransactionHandle> enlistLastFragment(int fragmentId);
 
+  /**
+   * Enlists again those of {@code fragmentIds} that the last {@link #enlistFragments} added and
+   * that have lost their participant since, and returns them. All the statement's writers must have
+   * ended, and the caller must now repeat its writes to those fragments, or roll back.
+   */
+  CompletableFuture<List<Integer>> replaceLostParticipants(Collection<Integer> fragmentIds);
+
   /** Returns what other nodes need to scan for the next statement. Takes the snapshot if needed. */
   CompletableFuture<TransactionHandle> getHandle();
 

@@ -83,6 +83,11 @@ public final class Exchange {
             : null;
   }
 
+  /** Returns whether there are other nodes, and no operation has involved them yet. */
+  public boolean isUnused() {
+    return !isSingleNode() && channels.getExchangeCount() == 0;
+  }
+
   /** Returns the sorted nodes that take part. */
   public List<Integer> getNodeIds() {
     return tree.nodeIds();

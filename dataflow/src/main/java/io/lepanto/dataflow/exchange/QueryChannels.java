@@ -96,6 +96,10 @@ public final class QueryChannels {
     return getPeerCreditBytes() <= MAX_COMPRESSING_CREDIT_BYTES;
   }
 
+  synchronized int getExchangeCount() {
+    return nextSequenceNumber;
+  }
+
   synchronized ExchangeId allocateExchangeId() {
     return new ExchangeId(queryId, nextSequenceNumber++);
   }

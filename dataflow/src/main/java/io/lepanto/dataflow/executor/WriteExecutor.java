@@ -5,6 +5,7 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.common.table.Partitioning;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.dataflow.PlanNodes;
 import io.lepanto.dataflow.QueryRequest;
 import io.lepanto.dataflow.distribution.DistributedRows;
 import io.lepanto.dataflow.distribution.Distribution.Fixed;
@@ -12,6 +13,7 @@ import io.lepanto.dataflow.distribution.Distribution.Layout;
 import io.lepanto.dataflow.distribution.Redistributor;
 import io.lepanto.dataflow.distribution.WorkAssignment;
 import io.lepanto.dataflow.exchange.SliceRouter;
+import io.lepanto.dataflow.task.GatewayLink;
 import io.lepanto.dataflow.task.TaskState;
 import io.lepanto.operator.BatchConsumer;
 import io.lepanto.operator.BatchSink;
@@ -27,14 +29,18 @@ import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression.IsNull;
 import io.lepanto.sql.plan.Expression.Not;
 import io.lepanto.sql.plan.Expression.Or;
+import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.Write;
 import io.lepanto.transaction.BulkWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +54,10 @@ final class WriteExecutor {
   private final TaskState task;
   private final Redistributor redistributor;
   private final List<Target> targets = new ArrayList<>();
+
+  /** The fragments whose rows are only counted, because the gateway must write them again. */
+  private final Set<Integer> lostFragmentIds = ConcurrentHashMap.newKeySet();
+
   private final LongAdder writtenRowCount = new LongAdder();
 
   WriteExecutor(TaskState task) {
@@ -102,19 +112,56 @@ final class WriteExecutor {
   /** Checks the primary keys, publishes the writes to the transaction, and returns their count. */
   long finishStatement() {
     for (Target target : targets) {
-      for (BulkWriter writer : target.writers().values()) {
-        List<Object> duplicateKey = writer.finishStatement();
-        if (duplicateKey != null) {
-          DatabaseException error =
-              RowValidator.createDuplicateKeyError(
-                  target.table(), duplicateKey, task.getStatementContext());
-          throw target.lines() == null
-              ? error
-              : target.lines().addDuplicateLine(error, duplicateKey);
-        }
+      for (int fragmentId : target.writers().keySet()) {
+        useWriter(target, fragmentId, writer -> finishWriter(target, writer));
       }
     }
+    GatewayLink gateway = task.getGateway();
+    if (gateway != null && isFragmentLocal()) {
+      gateway.markFragmentLocal();
+    }
     return writtenRowCount.sum();
+  }
+
+  private void finishWriter(Target target, BulkWriter writer) {
+    List<Object> duplicateKey = writer.finishStatement();
+    if (duplicateKey != null) {
+      DatabaseException error =
+          RowValidator.createDuplicateKeyError(
+              target.table(), duplicateKey, task.getStatementContext());
+      throw target.lines() == null ? error : target.lines().addDuplicateLine(error, duplicateKey);
+    }
+  }
+
+  /** Returns whether the plan, run on one fragment's rows alone, gives that fragment's writes. */
+  private boolean isFragmentLocal() {
+    QueryRequest request = task.getRequest();
+    return task.getExchange().isUnused()
+        && !request.returnsRows()
+        && request.plan().initPlans().isEmpty()
+        && !PlanNodes.isVolatile(request.plan())
+        && PlanNodes.listNodes(request.plan()).stream().filter(node -> !isRowwise(node)).count()
+            == 1;
+  }
+
+  private static boolean isRowwise(PlanNode node) {
+    return node instanceof PlanNode.Scan
+        || node instanceof PlanNode.Filter
+        || node instanceof PlanNode.Project
+        || node instanceof PlanNode.Join;
+  }
+
+  private void useWriter(Target target, int fragmentId, Consumer<BulkWriter> action) {
+    try {
+      if (!lostFragmentIds.contains(fragmentId)) {
+        action.accept(getWriter(target, fragmentId));
+      }
+    } catch (DatabaseException error) {
+      if (!BulkWriter.isParticipantLost(error) || !isFragmentLocal()) {
+        throw error;
+      }
+      lostFragmentIds.add(fragmentId);
+    }
   }
 
   private DistributedRows checkAndCountRows(Write write, DistributedRows rows) {
@@ -181,7 +228,8 @@ final class WriteExecutor {
     return new BatchSink(
         batch ->
             fragmentIds.forEach(
-                fragmentId -> operation.accept(getWriter(target, fragmentId), batch)));
+                fragmentId ->
+                    useWriter(target, fragmentId, writer -> operation.accept(writer, batch))));
   }
 
   private BatchConsumer createDistributedSink(
@@ -203,10 +251,10 @@ final class WriteExecutor {
           for (int fragmentId = 0; fragmentId < assignment.getFragmentCount(); fragmentId++) {
             int rowCount = router.getRowCount(fragmentId);
             if (rowCount > 0 && rowCount == batch.getRowCount()) {
-              operation.accept(getWriter(target, fragmentId), batch);
+              useWriter(target, fragmentId, writer -> operation.accept(writer, batch));
             } else if (rowCount > 0) {
               router.copyRows(batch, fragmentId, fragmentRows);
-              operation.accept(getWriter(target, fragmentId), fragmentRows);
+              useWriter(target, fragmentId, writer -> operation.accept(writer, fragmentRows));
             }
           }
         });

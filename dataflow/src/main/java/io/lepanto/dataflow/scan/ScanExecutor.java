@@ -234,6 +234,10 @@ public final class ScanExecutor {
         schema.isReplicated()
             ? new TreeMap<>(Map.of(chooseReplicaFragment(), 1))
             : SlicePruner.findSlices(schema, constraint, assignment.getFragmentCount());
+    List<Integer> repeatedIds = task.getRequest().repeatedFragmentIds();
+    if (repeatedIds != null && !schema.isReplicated()) {
+      neededSlices.keySet().retainAll(repeatedIds);
+    }
     neededSlices.keySet().forEach(task::checkAvailable);
     GatewayLink gateway = task.getGateway();
     if (gateway != null) {

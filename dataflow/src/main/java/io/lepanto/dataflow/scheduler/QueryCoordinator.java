@@ -102,7 +102,8 @@ public final class QueryCoordinator {
       Map<String, RowSource> inputs,
       Consumer<RowBatch> results) {
     TableUsage usage = TableUsage.analyzePlan(request.plan());
-    ScanAvailability.checkScans(request, placementMap.getPlacement());
+    Placement initialPlacement = placementMap.getPlacement();
+    ScanAvailability.checkScans(request, initialPlacement);
     TransactionHandle handle =
         request.target() == null
             ? acquireHandle(usage, transaction)
@@ -132,6 +133,9 @@ public final class QueryCoordinator {
                   hasDeliveredRows.set(true);
                   results.accept(batch);
                 });
+        if (link.isFragmentLocal()) {
+          repeatLostWrites(descriptor, link, initialPlacement);
+        }
         return new QueryResult(
             summary.writtenRowCount(), new QueryProfile(request.plan(), summary));
       } catch (DatabaseException failure) {
@@ -191,6 +195,36 @@ public final class QueryCoordinator {
   /** Returns the bytes that this node's ended tasks have written to temporary files. */
   public long getSpilledBytes() {
     return taskManager.getSpilledBytes();
+  }
+
+  /**
+   * Repeats a fragment-local write on the fragments that have failed over since {@code previous}.
+   * The first run has counted their rows. A loss that this misses makes the commit fail.
+   */
+  private void repeatLostWrites(TaskDescriptor first, GatewayLink firstLink, Placement previous) {
+    Placement current = placementMap.getPlacement();
+    Transaction transaction = firstLink.getTransaction();
+    List<Integer> changedIds =
+        IntStream.range(0, current.getNodeCount())
+            .filter(
+                id -> current.fragments().get(id).epoch() != previous.fragments().get(id).epoch())
+            .boxed()
+            .toList();
+    List<Integer> lostIds =
+        changedIds.isEmpty() ? changedIds : await(transaction.replaceLostParticipants(changedIds));
+    if (lostIds.isEmpty()) {
+      return;
+    }
+    QueryRequest request = first.request().repeatOn(lostIds);
+    TransactionHandle handle = await(transaction.getHandle());
+    WorkAssignment assignment =
+        TableUsage.WRITES.assignWork(environment.nodeId(), current, handle, request.options());
+    runAttempt(
+        new TaskDescriptor(
+            environment.random().nextLong(), first.startMicros(), request, handle, assignment),
+        new GatewayLink(firstLink.getOrigin(), transaction, Map.of(), assignment.nodeIds()),
+        _ -> {});
+    repeatLostWrites(first, firstLink, current);
   }
 
   private static TransactionHandle enlistTarget(

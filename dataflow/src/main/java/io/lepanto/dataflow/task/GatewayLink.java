@@ -35,6 +35,7 @@ public final class GatewayLink {
 
   private @Nullable TaskSummary summary;
   private @Nullable DatabaseException failure;
+  private volatile boolean isFragmentLocal;
 
   public GatewayLink(
       QueryOrigin origin,
@@ -58,6 +59,15 @@ public final class GatewayLink {
   /** Returns the nodes that run a task of this attempt. */
   public List<Integer> getNodeIds() {
     return nodeIds;
+  }
+
+  /** Records that each fragment's writes follow from that fragment's rows alone. */
+  public void markFragmentLocal() {
+    isFragmentLocal = true;
+  }
+
+  public boolean isFragmentLocal() {
+    return isFragmentLocal;
   }
 
   RowSource getInput(String name) {

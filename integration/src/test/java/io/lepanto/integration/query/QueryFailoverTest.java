@@ -126,7 +126,7 @@ class QueryFailoverTest {
     return Double.parseDouble(counts.group(2)) / Double.parseDouble(counts.group(3));
   }
 
-  private static long queryLong(Statement statement, String sql) throws SQLException {
+  static long queryLong(Statement statement, String sql) throws SQLException {
     try (ResultSet rows = statement.executeQuery(sql)) {
       assertThat(rows.next()).isTrue();
       return rows.getLong(1);

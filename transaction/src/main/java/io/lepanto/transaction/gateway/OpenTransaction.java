@@ -13,6 +13,7 @@ import io.lepanto.transaction.gateway.CommitCoordinator.Part;
 import io.lepanto.transaction.protocol.Futures;
 import io.lepanto.transaction.protocol.Messages;
 import io.lepanto.transaction.protocol.Messages.Abort;
+import io.lepanto.transaction.protocol.Messages.ConfirmLocks;
 import io.lepanto.transaction.protocol.Messages.Execute;
 import io.lepanto.transaction.protocol.Messages.Executed;
 import io.lepanto.transaction.protocol.Messages.ProtocolStep;
@@ -26,11 +27,13 @@ import io.lepanto.transaction.protocol.TransactionErrors;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -69,6 +72,9 @@ final class OpenTransaction implements Transaction {
 
   /** The fragments that have been sent an {@link Execute}, the most recent last. */
   private final SequencedSet<Integer> participantFragmentIds = new LinkedHashSet<>();
+
+  /** The participants that hold nothing but the writes of the latest dataflow statement. */
+  private final Set<Integer> replaceableFragmentIds = new HashSet<>();
 
   private final Map<Integer, Integer> participantNodeIds = new TreeMap<>();
   private final Map<Integer, ReadRecorder> readRecorders = new TreeMap<>();
@@ -201,6 +207,9 @@ final class OpenTransaction implements Transaction {
   private CompletableFuture<TransactionHandle> addParticipants(
       List<Integer> fragmentIds, Snapshot current) {
     hasHandle = true;
+    if (!fragmentIds.isEmpty()) {
+      replaceableFragmentIds.clear();
+    }
     maxFanOut = Math.max(maxFanOut, fragmentIds.size());
     List<CompletableFuture<Executed>> answers = new ArrayList<>();
     node.router()
@@ -208,12 +217,42 @@ final class OpenTransaction implements Transaction {
             () -> {
               for (int fragmentId : fragmentIds) {
                 if (!participantFragmentIds.contains(fragmentId)) {
+                  replaceableFragmentIds.add(fragmentId);
                   answers.add(sendExecute(fragmentId, null));
                 }
               }
             });
     return Futures.collectAll(answers)
         .thenApply(_ -> new TransactionHandle(id, current, participantNodeIds));
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> replaceLostParticipants(Collection<Integer> fragmentIds) {
+    List<Integer> copiedIds = List.copyOf(fragmentIds);
+    List<Integer> replacedIds = new ArrayList<>();
+    return runOperation(
+        () ->
+            Futures.collectAll(
+                    copiedIds.stream()
+                        .filter(replaceableFragmentIds::contains)
+                        .map(fragmentId -> replaceIfLost(fragmentId, replacedIds))
+                        .toList())
+                .thenApply(_ -> replacedIds));
+  }
+
+  private CompletableFuture<Void> replaceIfLost(int fragmentId, List<Integer> replacedIds) {
+    return node.router()
+        .sendIdempotent(Messages.CONFIRM_LOCKS, new ConfirmLocks(fragmentId, id))
+        .thenRun(() -> {})
+        .exceptionallyCompose(
+            failure -> {
+              if (DatabaseException.fromThrowable(failure).getSqlState()
+                  != SqlState.SERIALIZATION_FAILURE) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              participantFragmentIds.remove(fragmentId);
+              return sendExecute(fragmentId, null).thenRun(() -> replacedIds.add(fragmentId));
+            });
   }
 
   @Override
@@ -381,6 +420,7 @@ final class OpenTransaction implements Transaction {
   }
 
   private CompletableFuture<List<ProcedureResult>> executeCalls(List<ProcedureCall> calls) {
+    replaceableFragmentIds.clear();
     maxFanOut = Math.max(maxFanOut, calls.size());
     if (!state.getFanOutPolicy().needsLockOrder(calls.size())) {
       return runCalls(calls, this::executeCall);

@@ -1,12 +1,15 @@
 package io.lepanto.transaction.protocol;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.ErrorReport;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.transaction.TransactionId;
 
 /** Creates and classifies the errors of the transaction protocol. */
 public final class TransactionErrors {
+  private static final String FAILOVER_ROUTINE = "AbortOnFailover";
+
   private TransactionErrors() {}
 
   /** Returns the 40001 error; {@code reason} completes "due to". */
@@ -14,6 +17,15 @@ public final class TransactionErrors {
     return new DatabaseException(
         SqlState.SERIALIZATION_FAILURE,
         "could not serialize access due to %s on fragment %d".formatted(reason, fragmentId));
+  }
+
+  /** Returns the 40001 error for a participant that has ended with its primary's term. */
+  public static DatabaseException createFailover(int fragmentId) {
+    return createConflict(fragmentId, "a failover").withField(ErrorField.ROUTINE, FAILOVER_ROUTINE);
+  }
+
+  public static boolean isFailover(DatabaseException error) {
+    return FAILOVER_ROUTINE.equals(error.getReport().fields().get(ErrorField.ROUTINE));
   }
 
   /** Returns the 57P03 error on which a {@link PrimaryRouter} looks for another primary. */

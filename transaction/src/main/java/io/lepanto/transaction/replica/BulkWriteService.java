@@ -220,7 +220,7 @@ final class BulkWriteService {
           DatabaseException error = DatabaseException.fromThrowable(failure);
           throw error.getSqlState() == SqlState.CANNOT_CONNECT_NOW
                   || TransactionErrors.isOutcomeUnknown(error)
-              ? TransactionErrors.createConflict(term.getFragmentId(), "a failover")
+              ? TransactionErrors.createFailover(term.getFragmentId())
               : error;
         });
   }

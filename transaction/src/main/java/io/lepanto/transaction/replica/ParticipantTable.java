@@ -343,7 +343,9 @@ final class ParticipantTable {
   }
 
   private DatabaseException createLostLocksError() {
-    return term.createConflict("a conflicting transaction or a failover");
+    return term.log().isOpen()
+        ? term.createConflict("a conflicting transaction or a failover")
+        : TransactionErrors.createFailover(term.getFragmentId());
   }
 
   private void wakeWaiters(Participant blocker) {

@@ -157,7 +157,7 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
   BulkWriteService getBulkWriteService(int fragmentId) {
     PrimaryServices primary = findPrimary(fragmentId);
     if (primary == null) {
-      throw TransactionErrors.createConflict(fragmentId, "a failover");
+      throw TransactionErrors.createFailover(fragmentId);
     }
     return primary.bulkWrites();
   }

@@ -31,6 +31,23 @@ class RecoveryTest {
   private ScenarioCluster cluster = new ScenarioCluster(1);
 
   @Test
+  void replacesOnlyALostParticipantThatHeldNoEarlierStatement() {
+    Transaction first = cluster.beginTransaction(0);
+    Transaction second = cluster.beginTransaction(0);
+    cluster.awaitResult(first.enlistFragments(List.of(2, 4)));
+    cluster.stageInsert(second, new RowId(2, 0, 1), 2);
+    cluster.awaitResult(second.enlistFragments(List.of(4)));
+    cluster.getNode(2).kill();
+
+    assertThat(cluster.awaitResult(first.replaceLostParticipants(List.of(2, 4))))
+        .containsExactly(2);
+    assertThat(cluster.awaitResult(second.replaceLostParticipants(List.of(2, 4)))).isEmpty();
+
+    cluster.awaitResult(first.commit());
+    cluster.awaitError("40001", second.commit());
+  }
+
+  @Test
   void commitsExactlyOnceWithinLimitWheneverPrimaryFails() {
     for (int delayMicros = 0; delayMicros < 3_000; delayMicros += 150) {
       for (int victimNodeId : List.of(0, 3)) {

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Counts the messages that operations cost in a cluster of {@code -Dlepanto.nodeCount} nodes, and
- * prints them. One node may send a few to every node; the typical node sends a constant number.
+ * prints them. One node may send a few to each of sqrt(N) nodes; the typical node sends a constant
+ * number.
  */
 class ScalingTest {
   private static final int NODE_COUNT = Integer.getInteger("lepanto.nodeCount", 64);
@@ -71,13 +72,15 @@ class ScalingTest {
               cluster.getNode(NODE_COUNT / 2).losePower();
               cluster.awaitWithin(Duration.ofMillis(120), cluster.startCommit(0, purchase));
             });
-    assertCost(idle, 3, failover);
+    // The neighbours of the failed node also send their heartbeats promptly.
+    assertCost(new Traffic(idle.median(), idle.maximum() + 230), 3, failover);
   }
 
-  private static void assertCost(Traffic idle, int messagesPerNode, Traffic actual) {
+  private static void assertCost(Traffic idle, int messagesPerRelay, Traffic actual) {
     assertThat(actual.median()).isLessThan(idle.median() + 150);
     assertThat(actual.maximum())
-        .isLessThan(idle.maximum() + 250L + (long) messagesPerNode * NODE_COUNT);
+        .isLessThan(
+            idle.maximum() + 20L + messagesPerRelay * (long) Math.ceil(Math.sqrt(NODE_COUNT)));
   }
 
   private Traffic measureTraffic(String name, Runnable operation) {
