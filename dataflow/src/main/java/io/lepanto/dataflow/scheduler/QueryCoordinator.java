@@ -50,10 +50,8 @@ public final class QueryCoordinator {
   /** How long reruns may keep failing, which covers a failover on a loaded machine. */
   private static final Duration RERUN_TIMEOUT = Duration.ofSeconds(3);
 
-  /** The time of an attempt that ran for so long does not count towards {@link #RERUN_TIMEOUT}. */
-  private static final Duration LONG_ATTEMPT = Duration.ofMillis(100);
-
-  private static final int MAX_LONG_ATTEMPT_COUNT = 10;
+  /** An attempt counts for at most this towards {@link #RERUN_TIMEOUT}, however long the query. */
+  private static final Duration MAX_COUNTED_ATTEMPT_TIME = Duration.ofMillis(250);
 
   private final NodeEnvironment environment;
   private final PlacementMap placementMap;
@@ -112,8 +110,8 @@ public final class QueryCoordinator {
     AtomicBoolean hasDeliveredRows = new AtomicBoolean();
     BooleanSupplier isRepeatable =
         () -> !usage.writesRows() && inputs.isEmpty() && !hasDeliveredRows.get();
-    int longAttemptCount = 0;
-    @Nullable Long deadlineNanos = null;
+
+    long failedNanos = 0;
     while (true) {
       Placement placement = placementMap.getPlacement();
       WorkAssignment assignment =
@@ -146,16 +144,12 @@ public final class QueryCoordinator {
         if (!isCopyDamaged && !isNodeFailure(failure, usage, placement)) {
           throw failure;
         }
-        long nowNanos = environment.clock().getNanos();
-        long attemptNanos = nowNanos - attemptStartNanos;
-        if (deadlineNanos == null) {
-          deadlineNanos = nowNanos + RERUN_TIMEOUT.toNanos();
-        } else if (attemptNanos > LONG_ATTEMPT.toNanos()
-            && ++longAttemptCount <= MAX_LONG_ATTEMPT_COUNT) {
-          deadlineNanos += attemptNanos;
-        }
+        long attemptNanos = environment.clock().getNanos() - attemptStartNanos;
+        failedNanos +=
+            Math.min(attemptNanos, MAX_COUNTED_ATTEMPT_TIME.toNanos())
+                + TimeUnit.MILLISECONDS.toNanos(RERUN_DELAY_MILLIS);
         boolean canRerun = isRepeatable.getAsBoolean();
-        if (!canRerun || nowNanos - deadlineNanos > 0) {
+        if (!canRerun || failedNanos > RERUN_TIMEOUT.toNanos()) {
           // The caller rolls back, so nothing is applied, and a new transaction can succeed.
           throw new DatabaseException(
               canRerun ? SqlState.CANNOT_CONNECT_NOW : SqlState.SERIALIZATION_FAILURE,
