@@ -9,6 +9,7 @@ import io.lepanto.cli.spreadsheet.ImportException;
 import io.lepanto.server.ConfigurationException;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.Arrays;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -43,11 +44,24 @@ public final class LepantoCommand {
   private LepantoCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    // Reflecting on every command would delay each start of a node by up to a second.
+    boolean isLauncher =
+        arguments.length > 1
+            && arguments[0].equals("node")
+            && arguments[arguments.length - 1].equals("--print-command");
+    System.exit(
+        isLauncher
+            ? configureCommand(new NodeCommand())
+                .execute(Arrays.copyOfRange(arguments, 1, arguments.length))
+            : createCommandLine().execute(arguments));
   }
 
   public static CommandLine createCommandLine() {
-    return new CommandLine(new LepantoCommand())
+    return configureCommand(new LepantoCommand());
+  }
+
+  private static CommandLine configureCommand(Object command) {
+    return new CommandLine(command)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
         .setExecutionExceptionHandler(LepantoCommand::reportFailure);

@@ -1,7 +1,6 @@
 package io.lepanto.cli;
 
 import io.lepanto.cli.cluster.NodeCommandLine;
-import io.lepanto.server.NodeConfiguration;
 import io.lepanto.server.NodeMain;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,12 +26,10 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    NodeConfiguration configuration = NodeConfiguration.readFile(configurationFile);
     if (printsCommand) {
       NodeCommandLine.buildCommand(
               NodeMain.class,
               configurationFile.toRealPath(),
-              configuration.limits().memoryMegabytes(),
               Runtime.getRuntime().availableProcessors())
           .forEach(System.out::println);
     } else {

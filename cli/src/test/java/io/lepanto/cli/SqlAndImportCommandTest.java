@@ -37,7 +37,8 @@ class SqlAndImportCommandTest {
     cluster =
         LocalCluster.startTemporaryCluster(
             directory,
-            ClusterSettings.createOnFreePorts(2, new ResourceLimits(384, 0, 0, 100, 30_000, 0, 0)));
+            ClusterSettings.createOnFreePorts(
+                2, new ResourceLimits(384, 0, 0, 100).withSuspicionTimeout(30_000)));
     runCommand(
         "sql",
         "CREATE TABLE shops (id integer PRIMARY KEY, shop_name text, opened_on date, fee numeric(8,2))");

@@ -92,8 +92,20 @@ public final class ReplicationService {
 
   /** Opens the node's files in the background, and then joins the cluster. */
   public void start() {
+    start(() -> {});
+  }
+
+  /** Runs {@code beforeJoin} in the background, between opening the files and joining. */
+  public void start(Runnable beforeJoin) {
     BlockingTasks.createForBackground(environment)
-        .submitTask(this::openFiles, this::joinCluster, environment.fatalErrorHandler()::accept);
+        .submitTask(
+            () -> {
+              OpenedFiles files = openFiles();
+              beforeJoin.run();
+              return files;
+            },
+            this::joinCluster,
+            environment.fatalErrorHandler()::accept);
   }
 
   public PlacementMap getPlacementMap() {

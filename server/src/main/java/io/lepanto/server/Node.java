@@ -64,6 +64,7 @@ public final class Node implements AutoCloseable {
       NodeConfiguration configuration,
       Consumer<Throwable> fatalErrorHandler,
       int maxDirectCount,
+      Runnable beforeJoin,
       Deque<AutoCloseable> resources)
       throws IOException {
     this.configuration = configuration;
@@ -142,7 +143,7 @@ public final class Node implements AutoCloseable {
             credentials.password(), credentials.clusterSecret(), sessionManager.getCatalogCache());
     rpc.start();
     resources.push(network::stopListening);
-    replication.start();
+    replication.start(beforeJoin);
 
     resources.push(
         new StatusServer(
@@ -183,16 +184,23 @@ public final class Node implements AutoCloseable {
    */
   public static Node startNode(
       NodeConfiguration configuration, Consumer<Throwable> fatalErrorHandler) throws IOException {
-    return startNode(configuration, fatalErrorHandler, RelayGroups.MAX_DIRECT_COUNT);
+    return startNode(configuration, fatalErrorHandler, RelayGroups.MAX_DIRECT_COUNT, () -> {});
   }
 
-  /** Starts a node that relays the rounds of more than {@code maxDirectCount} requests. */
+  /**
+   * Starts a node that relays the rounds of more than {@code maxDirectCount} requests.
+   *
+   * @param beforeJoin runs once the data is recovered, while no other node depends on this one
+   */
   static Node startNode(
-      NodeConfiguration configuration, Consumer<Throwable> fatalErrorHandler, int maxDirectCount)
+      NodeConfiguration configuration,
+      Consumer<Throwable> fatalErrorHandler,
+      int maxDirectCount,
+      Runnable beforeJoin)
       throws IOException {
     Deque<AutoCloseable> resources = new ArrayDeque<>();
     try {
-      return new Node(configuration, fatalErrorHandler, maxDirectCount, resources);
+      return new Node(configuration, fatalErrorHandler, maxDirectCount, beforeJoin, resources);
     } catch (IOException | RuntimeException e) {
       closeResources(resources);
       throw e;

@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.lepanto.replication.ReplicationOptions;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Objects;
 
 /**
  * The resources that one node may use.
@@ -18,6 +19,7 @@ import java.time.Duration;
  *     default
  * @param scrubIntervalSeconds the time between two checks of all files; 0 means the default
  * @param scanCacheMegabytes the cache for scans outside the heap, in MiB; 0 means the default
+ * @param warmUpScope the code on whose compilation the node spends time before it joins
  */
 public record ResourceLimits(
     int memoryMegabytes,
@@ -26,13 +28,16 @@ public record ResourceLimits(
     int maxConnections,
     int suspicionTimeoutMillis,
     int scrubIntervalSeconds,
-    int scanCacheMegabytes) {
+    int scanCacheMegabytes,
+    WarmUpScope warmUpScope) {
   public static final int DEFAULT_MAX_CONNECTIONS = 50_000;
   public static final ResourceLimits DEFAULT = new ResourceLimits(0, 0, 0, DEFAULT_MAX_CONNECTIONS);
 
   private static final long BYTES_PER_MEGABYTE = 1_000_000;
 
   public ResourceLimits {
+    // The cluster.json of an earlier version has no scope.
+    warmUpScope = Objects.requireNonNullElse(warmUpScope, WarmUpScope.ALL);
     int maximum = Integer.MAX_VALUE;
     ConfigurationException.checkRange("memory_mb", memoryMegabytes, 0, maximum);
     ConfigurationException.checkRange("disk_mb_per_second", diskMegabytesPerSecond, 0, maximum);
@@ -56,7 +61,8 @@ public record ResourceLimits(
         maxConnections,
         0,
         0,
-        0);
+        0,
+        WarmUpScope.ALL);
   }
 
   public ResourceLimits withMemory(int megabytes) {
@@ -67,7 +73,8 @@ public record ResourceLimits(
         maxConnections,
         suspicionTimeoutMillis,
         scrubIntervalSeconds,
-        scanCacheMegabytes);
+        scanCacheMegabytes,
+        warmUpScope);
   }
 
   public ResourceLimits withSuspicionTimeout(int millis) {
@@ -78,7 +85,8 @@ public record ResourceLimits(
         maxConnections,
         millis,
         scrubIntervalSeconds,
-        scanCacheMegabytes);
+        scanCacheMegabytes,
+        warmUpScope);
   }
 
   ReplicationOptions getReplicationOptions() {

@@ -6,6 +6,7 @@ import io.lepanto.common.io.FileModes;
 import io.lepanto.common.io.LocalDisk;
 import io.lepanto.common.io.RateLimiter;
 import io.lepanto.common.io.ReservedPorts;
+import io.lepanto.server.pgwire.LoopbackClient;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -18,15 +19,12 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /**
- * The cluster of the {@link WarmUp}: three nodes inside this JVM, on loopback ports and with a
- * secret of their own. Closing it removes its files.
+ * A cluster of the {@link WarmUp}: nodes inside this JVM, on loopback ports and with a secret of
+ * their own. Closing it removes its files.
  */
 final class ScratchCluster implements AutoCloseable {
-  static final int NODE_COUNT = 3;
-
   private static final String DIRECTORY_NAME = "warm-up";
   private static final int PORTS_PER_NODE = 3;
-  private static final int MAX_CONNECTIONS = 100;
   private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
@@ -36,6 +34,7 @@ final class ScratchCluster implements AutoCloseable {
   private final Path directory;
   private final Disk disk;
   private final String password = UUID.randomUUID().toString();
+  private final LoopbackClient.Password clientPassword = new LoopbackClient.Password(password);
   private final List<NodeConfiguration> configurations = new ArrayList<>();
   private final List<Node> nodes = new ArrayList<>();
   private final ReservedPorts reservedPorts = new ReservedPorts();
@@ -49,12 +48,15 @@ final class ScratchCluster implements AutoCloseable {
     return password;
   }
 
-  int getClientPort(int nodeId) {
-    return configurations.get(nodeId).clientPort();
+  /** Returns a client that has logged in to the node with the cluster's password. */
+  LoopbackClient connectClient(int nodeId, String userName) throws IOException {
+    LoopbackClient client = new LoopbackClient(configurations.get(nodeId).clientPort());
+    client.logIn(userName, clientPassword);
+    return client;
   }
 
   /** Returns once every node serves. */
-  void startNodes(int memoryMegabytes) throws IOException {
+  void startNodes(int nodeCount, ResourceLimits limits) throws IOException {
     disk.deletePath(DIRECTORY_NAME);
     disk.createDirectories(DIRECTORY_NAME);
     Path secretFile =
@@ -62,24 +64,24 @@ final class ScratchCluster implements AutoCloseable {
             Files.createFile(directory.resolve("secret"), FileModes.PRIVATE_FILE), password);
     String host = NodeConfiguration.LOOPBACK_ADDRESS;
     // The client, HTTP and RPC ports of all nodes, in that order.
-    List<Integer> ports = reservedPorts.reservePorts(PORTS_PER_NODE * NODE_COUNT);
+    List<Integer> ports = reservedPorts.reservePorts(PORTS_PER_NODE * nodeCount);
     List<InetSocketAddress> rpcAddresses =
         ports.stream()
-            .skip(2 * NODE_COUNT)
+            .skip(2 * nodeCount)
             .map(port -> InetSocketAddress.createUnresolved(host, port))
             .toList();
-    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
       configurations.add(
           new NodeConfiguration(
               nodeId,
               rpcAddresses,
               host,
               ports.get(nodeId),
-              ports.get(NODE_COUNT + nodeId),
+              ports.get(nodeCount + nodeId),
               directory.resolve("node-" + nodeId),
               secretFile,
               secretFile,
-              new ResourceLimits(memoryMegabytes, 0, 0, MAX_CONNECTIONS),
+              limits,
               null));
       nodes.add(startNode(nodeId));
     }
@@ -118,8 +120,9 @@ final class ScratchCluster implements AutoCloseable {
 
   /** A failed scratch node shows as a timeout, and must not stop the process. */
   private Node startNode(int nodeId) throws IOException {
+    NodeConfiguration configuration = configurations.get(nodeId);
     // Rounds to all nodes are relayed, as on a large cluster.
-    return Node.startNode(configurations.get(nodeId), _ -> {}, NODE_COUNT - 1);
+    return Node.startNode(configuration, _ -> {}, configuration.getNodeCount() - 1, () -> {});
   }
 
   private static boolean waitUntil(BooleanSupplier condition, Duration timeout) {

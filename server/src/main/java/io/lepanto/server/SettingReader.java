@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
@@ -40,6 +41,21 @@ final class SettingReader {
 
   int readInt(String name) {
     return parseInt(name, readString(name));
+  }
+
+  <E extends Enum<E>> E readEnum(String name, E defaultValue) {
+    String value = readString(name, formatEnum(defaultValue));
+    E[] constants = defaultValue.getDeclaringClass().getEnumConstants();
+    List<String> values = Arrays.stream(constants).map(SettingReader::formatEnum).toList();
+    if (!values.contains(value)) {
+      throw new ConfigurationException(
+          "%s must be one of %s, but is \"%s\"".formatted(name, String.join(", ", values), value));
+    }
+    return constants[values.indexOf(value)];
+  }
+
+  static String formatEnum(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
   }
 
   Path readPath(String name) {

@@ -3,146 +3,137 @@ package io.lepanto.server;
 import io.lepanto.server.pgwire.LoopbackClient;
 import io.lepanto.session.SessionManager;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
- * Synthetic tables and queries that make the JVM compile scans, exchanges and operators before a
- * node's first analytic query (journal/first-query.md).
+ * The tables and queries with which the {@link WarmUp} runs scans, exchanges and operators. There
+ * is one template for each operator and one column for each representation and encoding, and the
+ * queries are their cross product, so they favor no workload (journal/first-query.md).
  */
 final class WarmUpQueries {
-  /** About what the JVM needs to run and compile the queries, over all its cores. */
-  private static final long CPU_MILLIS = 24_000;
+  /** {@code expression} computes the column's value from the row number {@code n}. */
+  private record Column(String name, String type, String expression) {}
 
-  private static final long MIN_DURATION_MILLIS = 8_000;
-  private static final long MAX_DURATION_MILLIS = 20_000;
-  private static final int MAX_ROUND_COUNT = 20;
+  private static final int NODE_COUNT = 2;
 
-  /**
-   * Has sorted, dense, sparse and nullable keys, every encoding, and more groups than a
-   * pre-aggregation keeps. Compiled code that meets a branch for the first time is discarded, so
-   * variety matters more than volume.
-   */
-  private static final String SCHEMA =
-      """
-      CREATE TABLE days (day integer PRIMARY KEY, flags bigint) DISTRIBUTED REPLICATED;
-      CREATE TABLE labels (id integer PRIMARY KEY, kind text, name text, note text);
-      CREATE TABLE events (
-        id bigint PRIMARY KEY, day integer, label integer, owner bigint, size integer);
-      CREATE TABLE parts (
-        id bigint, part smallint, day integer, code bigint, weight integer, price numeric(12, 2),
-        state text, PRIMARY KEY (id, part));
-      INSERT INTO days SELECT n, 1000003 * n * n FROM generate_series(0::bigint, 3) AS n;
-      INSERT INTO labels SELECT n, 'kind ' || n % 7, 'label ' || n % 31, 'the note on ' || n
-      FROM generate_series(0, 8999) AS n;
-      INSERT INTO events
-      SELECT CASE WHEN n % 20 > 0 THEN n * 3 ELSE n * 1000000007 END, n / 120000, n * n % 8999,
-        CASE WHEN n % 5 > 1 THEN n * n * 7919 % 60013 * 977 END, n * n % 10007 % 23 * 100
-      FROM generate_series(0::bigint, 299999) AS n;
-      INSERT INTO parts
-      SELECT n / 2 * 3, n % 2, n / 280000,
-        CASE WHEN n % 7 > 0 THEN n * n % 1000003 * 271828183 ELSE 5 END,
-        1 << (n * n % 1009 % 3 * 4)::integer, n * n % 99991 * 0.01, chr((65 + n * n % 11)::integer)
-      FROM generate_series(0::bigint, 399999) AS n
-      """;
+  /** Queries run on several drivers without spilling, and no failover interrupts them. */
+  private static final ResourceLimits NODE_LIMITS =
+      ResourceLimits.DEFAULT.withMemory(256).withSuspicionTimeout(30_000);
 
-  /** Adds deleted rows and rows in memtables. */
-  private static final String CHANGES =
-      """
-      UPDATE events SET size = 7 WHERE id < 3000;
-      UPDATE days SET flags = flags + 1 WHERE day = 1;
-      INSERT INTO parts SELECT n, 2, 1, n, 1, 1, 'A' FROM generate_series(0, 999) AS n
-      """;
+  private static final int ROW_COUNT = 70_000;
 
-  private static final List<String> QUERIES =
+  private static final List<Column> INTEGER_COLUMNS =
       List.of(
+          new Column("sorted", "bigint", "CASE WHEN n % 20 > 0 THEN n * 3 ELSE -n * 1000003 END"),
+          new Column("sparse", "bigint", "n * n % 1000003 * 271828183"),
+          new Column("dense", "integer", "n * n % 8999"),
+          new Column("nullable", "bigint", "CASE WHEN n % 5 > 0 THEN n * 7919 % 60013 * 977 END"),
+          new Column("clustered", "smallint", "n / 30000"),
+          new Column("skewed", "integer", "100000 / (n * n % 1009 + 1) * 100"));
+
+  private static final List<Column> OTHER_COLUMNS =
+      List.of(
+          new Column("pooled", "text", "'value ' || n % 31"),
+          new Column("exact", "numeric(12, 2)", "n * n % 99991 * 0.01"),
+          new Column("varied", "text", "'a longer value ' || n % 5003"),
+          new Column("inexact", "double precision", "n % 4001 / 7::float8"),
+          new Column("day", "date", "date '2000-01-01' + (n % 3001)::integer"));
+
+  private static final List<Column> COLUMNS = interleaveColumns();
+
+  /** After this many rounds, each template has run on each column. */
+  private static final int ROUND_COUNT = COLUMNS.size();
+
+  /** Each has a column of any type as argument 1, and an integer column as argument 2. */
+  private static final List<String> TEMPLATES =
+      List.of(
+          // Filters, expressions and aggregates without groups.
+          "SELECT count(%1$s), min(%1$s), max(%2$s), sum(%2$s) FROM large WHERE clustered = 1",
+          "SELECT count(*) FROM large WHERE %2$s BETWEEN 1 AND 5000 AND %1$s IS NOT NULL",
           """
-          SELECT kind, name, count(*), sum(size), count(DISTINCT owner)
-          FROM events JOIN labels ON labels.id = label WHERE day = 0 GROUP BY 1, 2 ORDER BY 1, 2
-          """,
+          SELECT sum((%2$s + 1) * 3 - dense / 7), avg(exact * %2$s), max(%2$s & sparse | 1),
+            min(bit_count(%2$s # sparse)) FROM large WHERE %2$s %% 9 > 0 OR dense IN (1, 4)""",
+          // Aggregations.
+          "SELECT %1$s FROM large GROUP BY 1 HAVING min(%2$s) > count(*) + sum(dense) + 1e18",
+          "SELECT count(*) FROM (SELECT DISTINCT %1$s, %2$s FROM large) AS t",
+          "SELECT %1$s, sum(%2$s) FROM large GROUP BY 1 ORDER BY 2 DESC LIMIT 5",
+          // Joins: replicated, co-located, broadcast, semi and outer.
+          "SELECT max(b.%1$s) FROM large a JOIN tiny b USING (clustered) WHERE a.%2$s <> b.%2$s",
+          "SELECT max(a.%1$s), max(b.%2$s) FROM large a JOIN large b USING (sorted)",
+          "SELECT count(b.pooled) FROM large a JOIN small b USING (%1$s) WHERE b.dense < 9",
+          "SELECT max(%2$s) FROM large WHERE %1$s IN (SELECT %1$s FROM small)",
           """
-          SELECT owner, count(*), sum(size) FROM events WHERE day < 3 AND owner IS NOT NULL
-          GROUP BY 1 ORDER BY 3 DESC, 1 LIMIT 10
-          """,
-          """
-          SELECT code, count(DISTINCT owner), max(weight) FROM parts JOIN events USING (id)
-          WHERE parts.day = 0 AND events.day < 2 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10
-          """,
-          """
-          SELECT count(*) FROM (
-            SELECT owner FROM events WHERE day = 0 INTERSECT SELECT owner FROM events WHERE day = 1
-            EXCEPT SELECT id FROM labels) AS t
-          """,
-          """
-          SELECT id, part, owner, note, kind FROM parts JOIN days USING (day) JOIN events USING (id)
-          LEFT JOIN (SELECT id * 2 AS label, kind, note FROM labels) AS notes USING (label)
-          WHERE (code # flags) & 1023 < 4 ORDER BY 5, 3, 1, 2
-          """,
-          """
-          SELECT a.weight, count(*), sum(b.id)
-          FROM parts a JOIN parts b ON a.code >> 29 << 9 = b.code >> 29 << 9
-          WHERE a.code > 5 AND b.code > 5 AND b.day = 0 GROUP BY 1
-          """,
-          """
-          SELECT least(((id + part) * 7919 + days.day * 104729) % 99991, 85000), count(*), sum(weight)
-          FROM parts, days WHERE days.day < 3 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10
-          """,
-          """
-          SELECT CASE WHEN id % 5 = 0 THEN code % 101 ELSE code END, sum(weight), count(*)
-          FROM parts GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 30
-          """,
-          """
-          SELECT CASE WHEN id % 7 = 0 THEN code % 53 ELSE code END, count(*), count(DISTINCT owner)
-          FROM parts JOIN events USING (id) GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10
-          """,
-          """
-          SELECT state, code <> flags, bit_count(code | flags) > 20, sum(price * (1 - price)),
-            avg(weight), min(code & flags)
-          FROM parts JOIN days USING (day) WHERE price BETWEEN 100 AND 700 AND state <> 'B'
-          GROUP BY 1, 2, 3
-          """,
-          """
-          SELECT a.kind, count(*), sum(size), count(DISTINCT a.name) FROM events
-          JOIN labels a ON a.id * 977 = owner JOIN labels b ON b.id = label
-          WHERE a.name IN ('label 1', 'label 2') AND b.note LIKE '%on%' GROUP BY 1
-          """);
+          SELECT sum(total) FROM large LEFT JOIN
+            (SELECT %1$s, count(*) AS total FROM large GROUP BY 1) AS t USING (%1$s)""",
+          // Set operations, sorts and windows.
+          "SELECT %1$s FROM large INTERSECT SELECT %1$s FROM small EXCEPT SELECT %1$s FROM tiny",
+          "SELECT %1$s, rank() OVER (PARTITION BY pooled ORDER BY %1$s) FROM small ORDER BY %2$s");
 
   private WarmUpQueries() {}
 
-  static boolean isHeapSufficient() {
-    return Runtime.getRuntime().maxMemory() >> 20 >= NodeMain.MIN_QUERY_WARM_UP_HEAP_MEGABYTES;
-  }
-
-  /** Returns the time limit, which the JVM option {@code -Dlepanto.queryWarmUpMillis} overrides. */
-  static Duration chooseDuration() {
-    long defaultMillis =
-        !isHeapSufficient()
-            ? 0
-            : Math.clamp(
-                CPU_MILLIS / Runtime.getRuntime().availableProcessors(),
-                MIN_DURATION_MILLIS,
-                MAX_DURATION_MILLIS);
-    return Duration.ofMillis(Long.getLong("lepanto.queryWarmUpMillis", defaultMillis));
-  }
-
-  /**
-   * Unless {@code duration} is zero, runs rounds of the queries on a scratch node until it ends. A
-   * failed query only ends this phase, since the warm-up of commits matters more.
-   */
-  static void runQueries(int port, String password, Duration duration) throws IOException {
-    if (duration.isZero()) {
-      return;
-    }
+  /** Returns the number of queries that succeeded. */
+  static int runQueries(Path parentDirectory, Duration timeout) throws IOException {
     WarmUpTimer timer = new WarmUpTimer();
-    try (LoopbackClient client = new LoopbackClient(port)) {
-      client.logIn(SessionManager.USER_NAME, password);
-      boolean hasSucceeded = client.runQuery(SCHEMA) && client.runQuery(CHANGES);
-      int roundCount = 0;
-      do {
-        for (String query : QUERIES) {
-          hasSucceeded = hasSucceeded && client.runQuery(query);
+    int successCount = 0;
+    try (ScratchCluster cluster = new ScratchCluster(parentDirectory)) {
+      cluster.startNodes(NODE_COUNT, NODE_LIMITS);
+      try (LoopbackClient client = cluster.connectClient(0, SessionManager.USER_NAME)) {
+        for (String statement : listSetupStatements()) {
+          client.runQuery(statement);
         }
-      } while (hasSucceeded && ++roundCount < MAX_ROUND_COUNT && !timer.hasElapsed(duration));
+        for (int round = 0; round < ROUND_COUNT && !timer.hasElapsed(timeout); round++) {
+          for (String query : listQueries(round)) {
+            successCount += client.runQuery(query) ? 1 : 0;
+          }
+        }
+      }
     }
+    return successCount;
+  }
+
+  /** Returns statements that leave rows in segments, rows in memtables and deleted rows. */
+  private static List<String> listSetupStatements() {
+    String definition =
+        "(%s, PRIMARY KEY (sorted))".formatted(joinColumns(c -> c.name() + " " + c.type()));
+    String rows = "SELECT " + joinColumns(Column::expression) + " FROM generate_series(0::bigint, ";
+    return List.of(
+        "CREATE TABLE large " + definition,
+        "CREATE TABLE small " + definition,
+        "CREATE TABLE tiny " + definition + " DISTRIBUTED REPLICATED",
+        "INSERT INTO large " + rows + ROW_COUNT + ") AS n",
+        "INSERT INTO small " + rows + ROW_COUNT + ", 11) AS n",
+        "INSERT INTO tiny " + rows + ROW_COUNT + ", 30001) AS n",
+        "UPDATE large SET dense = 7 WHERE sorted BETWEEN 0 AND 900");
+  }
+
+  /** Returns each template once, with other columns than in the previous round. */
+  private static List<String> listQueries(int roundIndex) {
+    List<String> queries = new ArrayList<>();
+    for (String template : TEMPLATES) {
+      int index = roundIndex + queries.size();
+      queries.add(
+          template.formatted(
+              COLUMNS.get(index % COLUMNS.size()).name(),
+              INTEGER_COLUMNS.get(index % INTEGER_COLUMNS.size()).name()));
+    }
+    return queries;
+  }
+
+  /** Any two successive rounds so give a template an integer column and another one. */
+  private static List<Column> interleaveColumns() {
+    List<Column> columns = new ArrayList<>(INTEGER_COLUMNS);
+    for (int index = 0; index < OTHER_COLUMNS.size(); index++) {
+      columns.add(2 * index + 1, OTHER_COLUMNS.get(index));
+    }
+    return columns;
+  }
+
+  private static String joinColumns(Function<Column, String> formatter) {
+    return COLUMNS.stream().map(formatter).collect(Collectors.joining(", "));
   }
 }

@@ -14,10 +14,17 @@ final class WarmUpTimer {
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
   /** Bounds the start-up time. A node that is too small for the whole warm-up starts quickly. */
-  private static final int MAX_SLOWDOWN = WarmUpQueries.isHeapSufficient() ? 3 : 1;
+  private static final int MAX_SLOWDOWN =
+      WarmUpScope.ALL.limitToHeap(Runtime.getRuntime().maxMemory() >> 20) == WarmUpScope.ALL
+          ? 3
+          : 1;
 
   private final long startNanos = System.nanoTime();
   private final long startCpuNanos = SYSTEM.getProcessCpuTime();
+
+  long getWallMillis() {
+    return Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+  }
 
   boolean hasElapsed(Duration duration) {
     long wallNanos = System.nanoTime() - startNanos;

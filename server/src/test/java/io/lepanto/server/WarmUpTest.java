@@ -9,10 +9,25 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class WarmUpTest {
+  @TempDir Path directory;
+
   @Test
-  void commitsTransactionsAndRemovesItsFiles(@TempDir Path directory) throws IOException {
-    assertThat(WarmUp.runTransactions(directory, Duration.ofMillis(1), Duration.ofMillis(500)))
-        .isPositive();
+  void commitsTransactionsAndRemovesItsFiles() throws IOException {
+    assertThat(WarmUpTransactions.runTransactions(directory)).isPositive();
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void runsEveryTemplateOnEveryColumn() throws IOException {
+    assertThat(WarmUpQueries.runQueries(directory, Duration.ofHours(1))).isEqualTo(13 * 11);
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void limitsScopeToHeap() {
+    assertThat(WarmUpScope.ALL.limitToHeap(499)).isEqualTo(WarmUpScope.NONE);
+    assertThat(WarmUpScope.ALL.limitToHeap(599)).isEqualTo(WarmUpScope.TRANSACTIONS);
+    assertThat(WarmUpScope.ALL.limitToHeap(600)).isEqualTo(WarmUpScope.ALL);
+    assertThat(WarmUpScope.NONE.limitToHeap(599)).isEqualTo(WarmUpScope.NONE);
   }
 }

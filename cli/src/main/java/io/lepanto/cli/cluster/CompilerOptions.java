@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Tells the JIT compiler how to treat the code of queries, so that a short warm-up compiles it and
- * the first real query does not undo that. See journal/first-query.md.
+ * Tells the JIT compiler how to treat a node's code, so that a short warm-up compiles it and real
+ * traffic does not undo that. See journal/first-query.md and journal/compilation.md.
  */
 final class CompilerOptions {
   private static final String SIMD_KERNELS = "*SimdKernels::*";
@@ -50,15 +50,60 @@ final class CompilerOptions {
           "io.lepanto.storage.*::openMorsel",
           "io.lepanto.storage.*::scanBlock");
 
-  /** Classes that are hot only while lambdas are linked and vector kernels are interpreted. */
+  /**
+   * Classes that are hot only in the warm-up, or while lambdas are linked and vector kernels are
+   * interpreted.
+   */
   private static final List<String> START_UP_CLASSES =
       List.of(
+          "com.ongres.scram.common.CryptoUtil::*",
+          "io.lepanto.server.WarmUp*::*",
+          "io.lepanto.server.pgwire.LoopbackClient::*",
           "java.lang.classfile.*::*",
+          "java.lang.invoke.DirectMethodHandle::*",
+          "java.lang.invoke.InnerClassLambdaMetafactory*::*",
+          "java.lang.invoke.LambdaForm::*",
+          "java.lang.invoke.LambdaForm$Name::*",
+          "java.lang.invoke.LambdaFormBuffer::*",
+          "java.lang.invoke.LambdaFormEditor*::*",
+          "java.lang.invoke.MethodHandleNatives::*",
+          "java.lang.invoke.TypeConvertingMethodAdapter::*",
+          "jdk.internal.constant.*::*",
           "java.lang.invoke.InvokerBytecodeGenerator*::*",
           "java.lang.invoke.MemberName::*",
           "java.lang.invoke.MethodType*::*",
           "jdk.incubator.vector.*::*",
           "jdk.internal.classfile.*::*");
+
+  private static final List<String> COMMON_OPTIONS =
+      List.of(
+          // Shallower inlining halves the compiler's CPU time in the first minute of traffic.
+          "-XX:MaxInlineLevel=6",
+          "-XX:InlineSmallCode=800",
+          // A method with a hot loop is compiled whole after a few calls. By default each of its
+          // loops is compiled first, for on-stack replacement, although a batch ends in
+          // microseconds.
+          "-XX:Tier3MinInvocationThreshold=2",
+          "-XX:Tier3CompileThreshold=4000",
+          "-XX:Tier4MinInvocationThreshold=4",
+          "-XX:Tier4CompileThreshold=50000",
+          "-XX:Tier4BackEdgeThreshold=3000000");
+
+  /**
+   * On one core, every millisecond of compilation is taken from requests. With more cores, the
+   * slower code that these options give would cost more than they save.
+   */
+  private static final List<String> ONE_CORE_OPTIONS =
+      List.of(
+          "-XX:FreqInlineSize=70",
+          "-XX:InlineSmallCode=500",
+          "-XX:C1MaxInlineSize=8",
+          // Branches that have not been taken are compiled too, so a new one discards no code.
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0",
+          // Less of the start-up code is compiled, and the commit path within the warm-up.
+          "-XX:Tier3InvocationThreshold=500",
+          "-XX:Tier4InvocationThreshold=2000");
 
   private CompilerOptions() {}
 
@@ -68,7 +113,7 @@ final class CompilerOptions {
    * @param warmsUpQueries whether the node runs every kernel before it serves, so that waiting for
    *     the compiler cannot stall a request
    */
-  static List<String> buildOptions(boolean warmsUpQueries) {
+  static List<String> buildOptions(int processorCount, boolean warmsUpQueries) {
     List<String> commands = new ArrayList<>(List.of("quiet"));
     BATCH_METHODS.forEach(methods -> commands.add("dontinline," + methods));
     // The optimizing compiler gives up at once on these, and leaves them to the quick one.
@@ -78,6 +123,11 @@ final class CompilerOptions {
     if (warmsUpQueries) {
       commands.add("BackgroundCompilation," + SIMD_KERNELS + ",false");
     }
-    return commands.stream().map(command -> "-XX:CompileCommand=" + command).toList();
+    List<String> options = new ArrayList<>(COMMON_OPTIONS);
+    if (processorCount == 1) {
+      options.addAll(ONE_CORE_OPTIONS);
+    }
+    commands.forEach(command -> options.add("-XX:CompileCommand=" + command));
+    return options;
   }
 }

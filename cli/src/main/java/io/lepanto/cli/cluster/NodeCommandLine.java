@@ -1,8 +1,11 @@
 package io.lepanto.cli.cluster;
 
 import io.lepanto.common.io.StatementThreads;
-import io.lepanto.server.NodeMain;
+import io.lepanto.server.NodeConfiguration;
+import io.lepanto.server.ResourceLimits;
+import io.lepanto.server.WarmUpScope;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,22 +26,18 @@ public final class NodeCommandLine {
 
   private NodeCommandLine() {}
 
-  /**
-   * Returns the command and its arguments.
-   *
-   * @param heapMegabytes the maximum heap, or 0 for half of the machine's memory up to 30 GiB
-   */
+  /** Returns the command and its arguments. */
   public static List<String> buildCommand(
-      Class<?> mainClass, Path configurationFile, int heapMegabytes, int processorCount) {
+      Class<?> mainClass, Path configurationFile, int processorCount) throws IOException {
+    ResourceLimits limits = NodeConfiguration.readFile(configurationFile).limits();
+    int heapMegabytes = limits.memoryMegabytes();
+    WarmUpScope warmUpScope =
+        heapMegabytes == 0 ? limits.warmUpScope() : limits.warmUpScope().limitToHeap(heapMegabytes);
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(buildIdentityOption(configurationFile));
-    command.addAll(buildHeapOptions(heapMegabytes));
-    // Shallower inlining halves the compiler's CPU time in the first minute of traffic.
-    command.addAll(List.of("-XX:MaxInlineLevel=6", "-XX:InlineSmallCode=800"));
-    command.addAll(
-        CompilerOptions.buildOptions(
-            heapMegabytes == 0 || heapMegabytes >= NodeMain.MIN_QUERY_WARM_UP_HEAP_MEGABYTES));
+    command.addAll(buildHeapOptions(heapMegabytes, processorCount));
+    command.addAll(CompilerOptions.buildOptions(processorCount, warmUpScope == WarmUpScope.ALL));
     // A node lowers the priority of the compiler threads that exist when it starts to serve.
     command.add("-XX:-UseDynamicNumberOfCompilerThreads");
     command.add("-XX:+UseCompactObjectHeaders");
@@ -68,9 +67,11 @@ public final class NodeCommandLine {
 
   /**
    * A page fault in a virtual machine can cost tens of microseconds, so the heap has huge pages and
-   * is touched before the node serves. See journal/garbage-collector.md.
+   * is touched before it is used. See journal/garbage-collector.md.
+   *
+   * @param heapMegabytes the maximum heap, or 0 for half of the machine's memory up to 30 GiB
    */
-  private static List<String> buildHeapOptions(int heapMegabytes) {
+  private static List<String> buildHeapOptions(int heapMegabytes, int processorCount) {
     if (heapMegabytes != 0 && heapMegabytes < MIN_G1_HEAP_MEGABYTES) {
       return List.of("-Xmx" + heapMegabytes + "m", "-XX:+UseSerialGC");
     }
@@ -95,7 +96,11 @@ public final class NodeCommandLine {
     options.add("-XX:-ClassUnloadingWithConcurrentMark");
     // Without that unloading, metaspace growing past its threshold would cause a full collection.
     options.add("-XX:MetaspaceSize=512m");
-    options.addAll(List.of("-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch"));
+    options.add("-XX:+UseTransparentHugePages");
+    // One core would need up to 10 s, so there HeapPopulator does it after the start.
+    if (processorCount > 1) {
+      options.add("-XX:+AlwaysPreTouch");
+    }
     return options;
   }
 

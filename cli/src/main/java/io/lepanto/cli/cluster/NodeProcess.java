@@ -60,7 +60,6 @@ final class NodeProcess {
         NodeCommandLine.buildCommand(
             isDetached ? NodeMain.class : TemporaryNodeMain.class,
             getConfigurationFile(),
-            configuration.limits().memoryMegabytes(),
             processorCount));
     FileModes.openChannel(getLogFile(), StandardOpenOption.CREATE, StandardOpenOption.APPEND)
         .close();

@@ -1,6 +1,7 @@
 package io.lepanto.cli.option;
 
 import io.lepanto.server.ResourceLimits;
+import io.lepanto.server.WarmUpScope;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -31,13 +32,23 @@ public final class LimitOptions {
       description = "Throttle on each node's traffic with other nodes; 0 means none.")
   @Nullable Integer networkMegabytesPerSecond;
 
+  @Option(
+      names = "--node-warm-up",
+      paramLabel = "SCOPE",
+      description = "What each node compiles before it joins: none, transactions or all (default).")
+  @Nullable WarmUpScope warmUpScope;
+
   /** Returns {@code limits} with the values of the options that were given. */
   public ResourceLimits overrideLimits(ResourceLimits limits) {
     return new ResourceLimits(
         Objects.requireNonNullElse(memoryMegabytes, limits.memoryMegabytes()),
         Objects.requireNonNullElse(diskMegabytesPerSecond, limits.diskMegabytesPerSecond()),
         Objects.requireNonNullElse(networkMegabytesPerSecond, limits.networkMegabytesPerSecond()),
-        limits.maxConnections());
+        limits.maxConnections(),
+        limits.suspicionTimeoutMillis(),
+        limits.scrubIntervalSeconds(),
+        limits.scanCacheMegabytes(),
+        Objects.requireNonNullElse(warmUpScope, limits.warmUpScope()));
   }
 
   /** Converts a size to MiB. A number without a unit is in MiB. */

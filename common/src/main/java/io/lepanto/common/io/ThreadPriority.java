@@ -54,11 +54,6 @@ public enum ThreadPriority {
     applyToThread(CALLING_THREAD_ID);
   }
 
-  /** Applies to this process's present threads whose native name starts with {@code prefix}. */
-  public void applyToNamedThreads(String prefix) {
-    listThreadIds(prefix).forEach(this::applyToThread);
-  }
-
   /** Returns the native ids of this process's threads whose name starts with {@code prefix}. */
   static List<Integer> listThreadIds(String prefix) {
     List<Integer> threadIds = new ArrayList<>();
@@ -75,8 +70,7 @@ public enum ThreadPriority {
     return threadIds;
   }
 
-  private void applyToThread(long threadId) {
-
+  void applyToThread(long threadId) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
       if (SystemCall.SCHED_GETATTR.invoke(PROCESS_ID, attributes.address(), ATTRIBUTES_BYTES)

@@ -22,7 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A statement that finds a damaged file before the scrub does continues on the other copy. */
 @Timeout(300)
 class DamagedScanTest {
-  private static final ResourceLimits LIMITS = new ResourceLimits(256, 0, 0, 10, 30_000, 0, 0);
+  private static final ResourceLimits LIMITS =
+      new ResourceLimits(256, 0, 0, 10).withSuspicionTimeout(30_000);
   private static final int ROW_COUNT = 100_000;
   private static final String QUERY = "SELECT sum(length(body)) FROM notes";
 

@@ -208,8 +208,7 @@ class DiskFaultTest {
     Path configurationFile = logFile.resolveSibling("node.properties");
     ProcessBuilder builder =
         new ProcessBuilder(
-                NodeCommandLine.buildCommand(
-                    TemporaryNodeMain.class, configurationFile, MEMORY_MEGABYTES, 2))
+                NodeCommandLine.buildCommand(TemporaryNodeMain.class, configurationFile, 2))
             .redirectOutput(Redirect.appendTo(logFile.toFile()))
             .redirectErrorStream(true);
     builder.environment().put("LD_PRELOAD", getLibraryFile().toString());

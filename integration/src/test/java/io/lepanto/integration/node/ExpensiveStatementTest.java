@@ -9,8 +9,8 @@ import io.lepanto.cli.cluster.ClusterSettings;
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.integration.Clusters;
 import io.lepanto.integration.Conditions;
-import io.lepanto.server.NodeMain;
 import io.lepanto.server.ResourceLimits;
+import io.lepanto.server.WarmUpScope;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -73,7 +73,7 @@ class ExpensiveStatementTest {
   void survivesWithProductionSettings() throws Exception {
     retriedErrors = FAILOVER_ERRORS;
     ResourceLimits limits =
-        ResourceLimits.DEFAULT.withMemory(NodeMain.MIN_QUERY_WARM_UP_HEAP_MEGABYTES + 40);
+        ResourceLimits.DEFAULT.withMemory(WarmUpScope.MIN_QUERIES_HEAP_MEGABYTES + 40);
     try (LocalCluster cluster =
         LocalCluster.startTemporaryCluster(
             directory, ClusterSettings.createOnFreePorts(NODE_COUNT, limits))) {

@@ -8,6 +8,7 @@ import io.lepanto.cli.cluster.ClusterSettings;
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.cli.cluster.NodeFiles;
 import io.lepanto.server.ResourceLimits;
+import io.lepanto.server.WarmUpScope;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -35,7 +36,7 @@ class RepairTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
-    ResourceLimits limits = new ResourceLimits(256, 0, 0, 10, 0, 1, 0);
+    ResourceLimits limits = new ResourceLimits(256, 0, 0, 10, 0, 1, 0, WarmUpScope.ALL);
     cluster =
         LocalCluster.startTemporaryCluster(directory, ClusterSettings.createOnFreePorts(2, limits));
     try (Connection connection = cluster.openConnection(0)) {

@@ -27,7 +27,8 @@ class WriteFailoverTest {
   @Test
   void repeatsOnlyTheLostFragmentsWritesWithinTheOpenTransaction(@TempDir Path directory)
       throws Exception {
-    ResourceLimits limits = new ResourceLimits(400, 0, 0, 100, SUSPICION_TIMEOUT_MILLIS, 0, 0);
+    ResourceLimits limits =
+        new ResourceLimits(400, 0, 0, 100).withSuspicionTimeout(SUSPICION_TIMEOUT_MILLIS);
     try (LocalCluster cluster =
             LocalCluster.startTemporaryCluster(
                 directory, ClusterSettings.createOnFreePorts(NODE_COUNT, limits));

@@ -111,7 +111,7 @@ final class Machines implements AutoCloseable {
     Path machine = getMachineDirectory(nodeId);
     List<String> command =
         NodeCommandLine.buildCommand(
-            TemporaryNodeMain.class, machine.resolve("node.properties"), MEMORY_MEGABYTES, 2);
+            TemporaryNodeMain.class, machine.resolve("node.properties"), 2);
     processes.put(
         nodeId,
         new ProcessBuilder(command)

@@ -39,6 +39,9 @@ public final class TlsContexts {
   private static final String TLS_1_3 = "TLSv1.3";
   private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
 
+  /** The store exists only in memory, where the key derivation of PKCS #12 protects nothing. */
+  private static final String KEY_STORE_TYPE = "JKS";
+
   private record Contexts(SslContext server, SslContext acceptor, SslContext dialer) {}
 
   private final Path directory;
@@ -114,13 +117,18 @@ public final class TlsContexts {
     try {
       Contexts contexts =
           new Contexts(
-              SslContextBuilder.forServer(chain, key).protocols(TLS_1_3, "TLSv1.2").build(),
               SslContextBuilder.forServer(chain, key)
+                  .keyStoreType(KEY_STORE_TYPE)
+                  .protocols(TLS_1_3, "TLSv1.2")
+                  .build(),
+              SslContextBuilder.forServer(chain, key)
+                  .keyStoreType(KEY_STORE_TYPE)
                   .protocols(TLS_1_3)
                   .trustManager(authorities)
                   .clientAuth(ClientAuth.REQUIRE)
                   .build(),
               SslContextBuilder.forClient()
+                  .keyStoreType(KEY_STORE_TYPE)
                   .protocols(TLS_1_3)
                   .keyManager(chain, key)
                   .trustManager(authorities)

@@ -18,7 +18,9 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The few client messages with which a node exercises its own server, since no driver is on its
@@ -32,6 +34,30 @@ public final class LoopbackClient implements AutoCloseable {
 
   private static final int COPY_MESSAGE_BYTES = 64 << 10;
   private static final ScramMechanism MECHANISM = ScramVerifier.MECHANISM;
+
+  /** A password with the keys derived from it, since each costs thousands of hashes. */
+  public static final class Password {
+    private final String text;
+    private final Map<String, byte[]> clientKeysBySalt = new HashMap<>();
+
+    public Password(String text) {
+      this.text = text;
+    }
+
+    private byte[] deriveClientKey(ServerFirstMessage challenge) {
+      return clientKeysBySalt.computeIfAbsent(
+          challenge.getSalt(),
+          salt ->
+              ScramFunctions.clientKey(
+                  MECHANISM,
+                  ScramFunctions.saltedPassword(
+                      MECHANISM,
+                      StringPreparation.POSTGRESQL_PREPARATION,
+                      text.toCharArray(),
+                      Base64.getDecoder().decode(salt),
+                      challenge.getIterationCount())));
+    }
+  }
 
   private final Socket socket;
   private final DataInputStream input;
@@ -47,7 +73,7 @@ public final class LoopbackClient implements AutoCloseable {
     output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
   }
 
-  public void logIn(String userName, String password) throws IOException {
+  public void logIn(String userName, Password password) throws IOException {
     body.writeInt(PROTOCOL_VERSION);
     writeStrings("user", userName, "");
     writeBody();
@@ -159,7 +185,7 @@ public final class LoopbackClient implements AutoCloseable {
     socket.close();
   }
 
-  private static String createClientFinal(String password, String clientFirst, String serverFirst)
+  private static String createClientFinal(Password password, String clientFirst, String serverFirst)
       throws IOException {
     ServerFirstMessage challenge;
     try {
@@ -167,15 +193,7 @@ public final class LoopbackClient implements AutoCloseable {
     } catch (ScramParseException failure) {
       throw new IOException("login failed: serverFirst=" + serverFirst, failure);
     }
-    byte[] clientKey =
-        ScramFunctions.clientKey(
-            MECHANISM,
-            ScramFunctions.saltedPassword(
-                MECHANISM,
-                StringPreparation.POSTGRESQL_PREPARATION,
-                password.toCharArray(),
-                Base64.getDecoder().decode(challenge.getSalt()),
-                challenge.getIterationCount()));
+    byte[] clientKey = password.deriveClientKey(challenge);
     String signed = "c=biws,r=" + challenge.getNonce();
     byte[] signature =
         ScramFunctions.clientSignature(
