@@ -67,9 +67,9 @@ record ColocatedJoin(
   private RowSource joinSlices(RowSource probeRows, SlicedBuildSide slicedBuild, SliceSet slices) {
     return consumers -> {
       LocalJoins roundJoins = new LocalJoins(task);
-      joinBuffered(roundJoins, probeRows, roundJoins.addBuffer(slicedBuild.takeRows(slices)))
-          .produce(consumers);
+      joinBuffered(roundJoins, probeRows, slicedBuild.getRows(slices)).produce(consumers);
       roundJoins.closeBuffers();
+      slicedBuild.takeRows(slices).close();
     };
   }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The build side of a co-located join, which is evaluated for the slices that the probe side is
- * about to read. Rows that were evaluated for a runtime filter are kept for the join. Thread-safe.
+ * about to read. The join and its runtime filter share one evaluation. Thread-safe.
  */
 final class SlicedBuildSide {
   private final TaskContext context;
@@ -38,6 +38,13 @@ final class SlicedBuildSide {
     return input.isLarge();
   }
 
+  /** Returns the rows of {@code slices}, which stay buffered until they are taken. */
+  synchronized RowBuffer getRows(SliceSet slices) {
+    RowBuffer rows = takeRows(slices);
+    buffers.put(slices, rows);
+    return rows;
+  }
+
   /** Returns the rows of {@code slices}, which the caller closes. */
   synchronized RowBuffer takeRows(SliceSet slices) {
     RowBuffer buffered = buffers.remove(slices);
@@ -49,12 +56,7 @@ final class SlicedBuildSide {
   /** Applies {@code factory} to the rows of {@code slices}, or returns null after the release. */
   synchronized @Nullable RuntimeFilter createFilter(
       SliceSet slices, Function<RowBuffer, @Nullable RuntimeFilter> factory) {
-    if (isReleased) {
-      return null;
-    }
-    RowBuffer rows = takeRows(slices);
-    buffers.put(slices, rows);
-    return factory.apply(rows);
+    return isReleased ? null : factory.apply(getRows(slices));
   }
 
   /** Frees the input and the rows that were not taken. */

@@ -220,6 +220,7 @@ class DistributedJoinTest {
 
     Jdbc.executeSql(lepanto, "RESET ALL; SET straggler_avoidance = aggressive");
     String plan = explainAnalyze(query);
+    assertThat(sumCounter(plan, "rows scanned")).isLessThanOrEqualTo(ROW_COUNT * 3 / 2 + 2);
     assertThat(sumCounter(plan, "slices stolen")).isGreaterThanOrEqualTo(3);
     assertThat(sumCounter(plan, "rows exchanged")).isLessThan(1000); // Only aggregate states.
 
