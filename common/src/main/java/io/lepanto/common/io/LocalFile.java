@@ -1,5 +1,6 @@
 package io.lepanto.common.io;
 
+import java.nio.file.StandardOpenOption;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import java.io.IOException;
@@ -50,6 +51,9 @@ final class LocalFile implements DiskFile {
 
   /** Only files that are scanned spend this one. */
   private volatile int directDescriptor = NOT_OPENED;
+
+  /** Only logs spend this one. */
+  private @Nullable DirectAppender appender;
 
   LocalFile(Path path, RateLimiter rateLimiter, Runnable fullListener, OpenOption... options) {
     this.fullListener = fullListener;
@@ -121,7 +125,11 @@ final class LocalFile implements DiskFile {
   }
 
   @Override
-  public void sync() {
+  public void appendUncached(long position, ByteBuffer source, IoPriority priority) {
+    getOrOpenAppender().appendBytes(position, source, priority);
+  }
+
+  @Override public void sync() {
     forceChannel(false);
   }
 
@@ -153,9 +161,7 @@ final class LocalFile implements DiskFile {
       SystemCall.closeFile(directDescriptor);
     }
     directDescriptor = SystemCall.FAILED;
-    if (cacheReader != null) {
-      cacheReader.close();
-    }
+    if (cacheReader != null) { cacheReader.close(); } if (appender != null) { appender.close(); }
     try {
       channel.close();
     } catch (IOException failure) {
@@ -166,6 +172,21 @@ final class LocalFile implements DiskFile {
   private synchronized void openDirectDescriptor() {
     if (directDescriptor == NOT_OPENED) {
       directDescriptor = SystemCall.openFile(path, SystemCall.O_DIRECT);
+    }
+  }
+
+  private synchronized DirectAppender getOrOpenAppender() {
+    if (appender == null) {
+      appender = new DirectAppender(this, openForDirectWrites());
+    }
+    return appender;
+  }
+
+  private LocalFile openForDirectWrites() {
+    try {
+      return new LocalFile(path, rateLimiter, fullListener, StandardOpenOption.WRITE, DirectAppender.findDirectOption());
+    } catch (DatabaseException | ReflectiveOperationException | UnsupportedOperationException _) {
+      return new LocalFile(path, rateLimiter, fullListener, StandardOpenOption.WRITE);
     }
   }
 

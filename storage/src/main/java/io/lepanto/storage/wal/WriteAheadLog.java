@@ -486,15 +486,28 @@ public final class WriteAheadLog {
       if (delayNanos > 0) {
         environment.eventLoop().schedule(Duration.ofNanos(delayNanos), this::continueWriting);
       } else {
-        writeStartNanos = nowNanos;
-        isWaitingForDisk = true;
-        writeGroup();
-      }
+        startWrite(nowNanos); return; } } syncListener.run(); }
+
+  private void startWrite(long nowNanos) {
+    writeStartNanos = nowNanos;
+    Runnable write = prepareGroup();
+    Runnable submission = () -> {
+      writeStartNanos = environment.clock().getNanos();
+      isWaitingForDisk = true;
+      LogWrites.submitWrite(environment, write, this::finishWrite);
+    };
+    if (isPaced) {
+      // On one core the write would delay the group's shipping, for which a commit waits longer.
+      syncListener.run();
+      environment.eventLoop().execute(submission);
+    } else {
+      submission.run();
+      syncListener.run();
     }
-    syncListener.run();
   }
 
-  private void writeGroup() {
+  /** Returns the blocking write of the next group. */
+private Runnable prepareGroup() {
     List<LogEntry> entries = getCachedEntries(writtenIndex + 1, Long.MAX_VALUE, MAX_GROUP_BYTES);
     boolean startsSegment =
         !canContinueSegment || !segments.getLast().hasCapacityFor(entries.getFirst());
@@ -530,14 +543,11 @@ public final class WriteAheadLog {
         segment.prepareWrite(entries.subList(0, entryCount), startsSegment, writeBuffer);
     LogPosition written = getPosition(writtenIndex);
     LogPosition committed = getCommittedPosition();
-    LogWrites.submitWrite(
-        environment,
-        () -> {
-          write.run();
-          endFile.recordSync(segment.getSequence(), written, committed);
-          isWaitingForDisk = false;
-        },
-        this::finishWrite);
+    return () -> {
+ write.run();
+ endFile.recordSync(segment.getSequence(), written, committed);
+ isWaitingForDisk = false;
+};
   }
 
   private void finishWrite() {
