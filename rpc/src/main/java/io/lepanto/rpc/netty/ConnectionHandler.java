@@ -60,9 +60,7 @@ abstract class ConnectionHandler extends ByteToMessageDecoder {
   /** Makes {@code channel} the one on which {@code peer} sends, and closes any earlier one. */
   final void startReceiving(Channel channel, Origin peer) {
     source = peer;
-    if (peer.trafficClass() == TrafficClass.COMMIT && Epoll.isAvailable()) {
-      channel.pipeline().addFirst(new ResponseAcknowledger());
-    }
+    if (peer.trafficClass() == TrafficClass.COMMIT) { channel.pipeline().addFirst(new ResponseAcknowledger(() -> TcpTuning.sendPendingAcknowledgement(channel))); }
 
     network.replaceInboundChannel(peer.nodeId(), peer.trafficClass(), channel);
     channel
@@ -91,9 +89,9 @@ abstract class ConnectionHandler extends ByteToMessageDecoder {
         context.executor().schedule(resumeReading, waitNanos, TimeUnit.NANOSECONDS);
       }
     }
-    if (source != null && source.trafficClass() == TrafficClass.CONTROL && Epoll.isAvailable()) {
-      // Linux otherwise answers every heartbeat with a packet. It resets this option by itself.
-      context.channel().config().setOption(EpollChannelOption.TCP_QUICKACK, false);
+    if (source != null && source.trafficClass() == TrafficClass.CONTROL) {
+// Linux otherwise answers every heartbeat with a packet.
+TcpTuning.delayAcknowledgements(context.channel());
     }
     super.channelRead(context, bytes);
   }
@@ -102,8 +100,7 @@ abstract class ConnectionHandler extends ByteToMessageDecoder {
     return isAuthenticated;
   }
 
-  final void markAuthenticated() {
-    isAuthenticated = true;
+  final void markAuthenticated(Channel channel, TrafficClass trafficClass) { isAuthenticated = true; if (trafficClass.isUrgent()) { TcpTuning.shortenRetransmissionTimeout(channel); }
   }
 
   @Override

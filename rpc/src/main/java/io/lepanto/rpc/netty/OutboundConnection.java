@@ -334,7 +334,7 @@ final class OutboundConnection {
         byte[] nonce = Frames.readBytes(input, Handshake.NONCE_BYTES);
         handshake.verifyProof(
             Side.ACCEPTOR, hello, nonce, Frames.readBytes(input, Handshake.PROOF_BYTES));
-        markAuthenticated();
+        markAuthenticated(context.channel(), trafficClass);
         context.write(Unpooled.wrappedBuffer(handshake.computeProof(Side.DIALER, hello, nonce)));
         isReady = true;
         isConnecting = false;
