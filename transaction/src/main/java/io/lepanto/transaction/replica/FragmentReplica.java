@@ -71,7 +71,7 @@ final class FragmentReplica implements StateMachine {
 
   @Override
   public void onBecomePrimary(long epoch) {
-    Term term = new Term(node, state, new RecordLog(log, node.getNodeId()));
+    Term term = new Term(node, state, new RecordLog(log, node.scheduler(), node.getNodeId()));
     primary = PrimaryServices.startTerm(term, snapshots, host.getHandler());
     heldRequests.releaseRequests();
   }

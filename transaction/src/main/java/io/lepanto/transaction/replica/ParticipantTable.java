@@ -244,6 +244,7 @@ final class ParticipantTable {
     if (blocker.inDoubtError != null) {
       return CompletableFuture.failedFuture(blocker.inDoubtError);
     }
+    term.log().appendDeferredRecords(); // One of them may be what ends the blocker.
     Wait wait = new Wait(waiter, new CompletableFuture<>(), scheduler.getNanos());
     blocker.waits.add(wait);
     blockers.add(blocker);
@@ -279,10 +280,17 @@ final class ParticipantTable {
 
   /** Logs the commit of a participant that has prepared, once, and ends it when that is applied. */
   CompletableFuture<Long> commitParticipant(Participant participant, long commitTimestamp) {
+    CompletableFuture<Long> applied = deferCommit(participant, commitTimestamp);
+    term.log().appendDeferredRecords();
+    return applied;
+  }
+
+  /** Like {@link #commitParticipant}, but the record may wait for another, or for a waiter. */
+  CompletableFuture<Long> deferCommit(Participant participant, long commitTimestamp) {
     CompletableFuture<Long> applied = participant.appliedDecision;
     if (applied == null) {
       participant.transitionTo(Phase.COMMITTING);
-      applied = term.log().appendRecord(new LogRecord.EndPrepared(participant.id, commitTimestamp));
+      applied = term.log().deferRecord(new LogRecord.EndPrepared(participant.id, commitTimestamp));
       participant.appliedDecision = applied;
       continueAfter(participant, applied, _ -> endParticipant(participant));
     }

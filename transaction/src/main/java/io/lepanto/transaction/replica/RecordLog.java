@@ -2,8 +2,13 @@ package io.lepanto.transaction.replica;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.EventLoop;
 import io.lepanto.replication.ReplicatedLog;
+import io.lepanto.transaction.protocol.Scheduler;
 import io.lepanto.transaction.protocol.TransactionErrors;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -11,13 +16,22 @@ import java.util.concurrent.CompletableFuture;
  * 57P03, so that a late callback cannot act in a later term, whose locks it does not hold.
  */
 final class RecordLog {
+  /** Short enough that the answer to a decision still carries the request's TCP acknowledgement. */
+  private static final Duration MAX_DEFERRAL = Duration.ofMillis(30);
+
+  private record DeferredRecord(LogRecord record, CompletableFuture<Long> applied) {}
+
   private final ReplicatedLog log;
+  private final Scheduler scheduler;
+  private final Queue<DeferredRecord> deferredRecords = new ArrayDeque<>();
   private final int nodeId;
   private final LogRecordCodec codec = new LogRecordCodec();
+  private EventLoop.Timer deferralTimer = () -> {};
   private boolean isOpen = true;
 
-  RecordLog(ReplicatedLog log, int nodeId) {
+  RecordLog(ReplicatedLog log, Scheduler scheduler, int nodeId) {
     this.log = log;
+    this.scheduler = scheduler;
     this.nodeId = nodeId;
   }
 
@@ -43,6 +57,35 @@ final class RecordLog {
 
   /** See {@link ReplicatedLog#appendEntry}. Also fails at once, with 54000, if it is too large. */
   CompletableFuture<Long> appendRecord(LogRecord record) {
+    appendDeferredRecords();
+    return appendEntry(record);
+  }
+
+  /**
+   * Appends a record for which no client waits just before the next one, whose messages and syncs
+   * it then shares, or after {@link #MAX_DEFERRAL}.
+   */
+  CompletableFuture<Long> deferRecord(LogRecord record) {
+    if (deferredRecords.isEmpty()) {
+      deferralTimer = scheduler.schedule(MAX_DEFERRAL, this::appendDeferredRecords);
+    }
+    DeferredRecord deferred = new DeferredRecord(record, new CompletableFuture<>());
+    deferredRecords.add(deferred);
+    return deferred.applied();
+  }
+
+  void appendDeferredRecords() {
+    while (!deferredRecords.isEmpty()) {
+      deferralTimer.cancel();
+      DeferredRecord deferred = deferredRecords.remove();
+      scheduler.addCallbacks(
+          appendEntry(deferred.record()),
+          deferred.applied()::complete,
+          deferred.applied()::completeExceptionally);
+    }
+  }
+
+  private CompletableFuture<Long> appendEntry(LogRecord record) {
     if (!isOpen) {
       return CompletableFuture.failedFuture(createNotPrimaryError());
     }

@@ -77,7 +77,7 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
         (primary, commit) ->
             primary
                 .commits()
-                .commitPrepared(commit.transactionId(), commit.commitTimestamp())
+                .receiveDecision(commit.transactionId(), commit.commitTimestamp())
                 .thenApply(_ -> ACKNOWLEDGEMENT));
     registerHandler(
         Messages.ABORT,
