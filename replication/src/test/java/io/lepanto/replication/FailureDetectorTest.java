@@ -17,9 +17,17 @@ class FailureDetectorTest {
 
   @Test
   void keepsRolesAfterRepeatedStallsOfObserver() {
-    stallAllNodes(3, 100);
+    stallAllNodes(3, 150);
 
     assertThat(causesFailover(250)).isFalse();
+  }
+
+  @Test
+  void keepsFailoverWithinLatencyBudgetAfterShortStalls() {
+    stallAllNodes(6, 90);
+
+    assertThat(causesFailover(90)).isFalse();
+    assertThat(causesFailover(140)).isTrue();
   }
 
   @Test
@@ -30,20 +38,18 @@ class FailureDetectorTest {
   }
 
   @Test
-  void keepsRolesAfterRepeatedStallsOfPeer() {
-    for (int stallIndex = 0; stallIndex < 3; stallIndex++) {
-      assertThat(causesFailover(230)).as("stallIndex=%d", stallIndex).isTrue();
+  void replacesOnePeerThatKeepsStalling() {
+    for (int stallIndex = 0; stallIndex < 4; stallIndex++) {
+      assertThat(causesFailover(200)).as("stallIndex=%d", stallIndex).isTrue();
       cluster.waitUntilRecovered();
       runFor(1_000);
     }
-
-    assertThat(causesFailover(230)).isFalse();
   }
 
   @Test
   void lowersRaisedTimeoutOverTime() {
-    stallAllNodes(3, 100);
-    runFor(30_000);
+    stallAllNodes(3, 150);
+    runFor(45_000);
 
     assertThat(causesFailover(250)).isTrue();
   }

@@ -7,15 +7,16 @@ import java.nio.file.OpenOption;
 
 /**
  * Turns the appends to a file into writes of whole blocks from aligned memory, as {@code O_DIRECT}
- * requires. It remembers the last partial block, which the next append writes again. One thread uses
- * it at a time. See journal/purchase-cost.md.
+ * requires. It remembers the last partial block, which the next append writes again. One thread
+ * uses it at a time. See journal/purchase-cost.md.
  */
 final class DirectAppender {
   private static final int BLOCK_BYTES = 4096;
   private static final int BUFFER_BYTES = 256 << 10;
   private static final byte[] ZERO_BLOCK = new byte[BLOCK_BYTES];
   private static final ThreadLocal<ByteBuffer> BUFFERS =
-      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(BUFFER_BYTES, BLOCK_BYTES).asByteBuffer());
+      ThreadLocal.withInitial(
+          () -> Arena.ofAuto().allocate(BUFFER_BYTES, BLOCK_BYTES).asByteBuffer());
 
   private final DiskFile bufferedFile;
   private final DiskFile directFile;
@@ -33,7 +34,8 @@ final class DirectAppender {
 
   /** Returns the JDK's option for {@code O_DIRECT}, which javac would flag as internal API. */
   static OpenOption findDirectOption() throws ReflectiveOperationException {
-    return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    return (OpenOption)
+        Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
   }
 
   /** See {@link DiskFile#appendUncached}. */
@@ -41,7 +43,8 @@ final class DirectAppender {
     if (position != endPosition) {
       endPosition = -1; // A failed read leaves the block undefined.
       int partialBytes = (int) (position % BLOCK_BYTES);
-      bufferedFile.read(position - partialBytes, ByteBuffer.wrap(partialBlock, 0, partialBytes), priority);
+      bufferedFile.read(
+          position - partialBytes, ByteBuffer.wrap(partialBlock, 0, partialBytes), priority);
       endPosition = position;
     }
     ByteBuffer buffer = BUFFERS.get();
@@ -49,7 +52,10 @@ final class DirectAppender {
       int partialBytes = (int) (endPosition % BLOCK_BYTES);
       int newBytes = Math.min(source.remaining(), BUFFER_BYTES - partialBytes);
       int usedBytes = partialBytes + newBytes;
-      buffer.clear().put(partialBlock, 0, partialBytes).put(source.slice(source.position(), newBytes));
+      buffer
+          .clear()
+          .put(partialBlock, 0, partialBytes)
+          .put(source.slice(source.position(), newBytes));
       buffer.put(ZERO_BLOCK, 0, Math.floorMod(-usedBytes, BLOCK_BYTES));
       writeBlocks(endPosition - partialBytes, buffer.flip(), priority);
       buffer.get(usedBytes - usedBytes % BLOCK_BYTES, partialBlock, 0, usedBytes % BLOCK_BYTES);
@@ -59,7 +65,8 @@ final class DirectAppender {
   }
 
   void close() {
-    directFile.close(); }
+    directFile.close();
+  }
 
   private void writeBlocks(long position, ByteBuffer blocks, IoPriority priority) {
     try {

@@ -27,9 +27,9 @@ public interface DiskFile extends AutoCloseable {
   void write(long position, ByteBuffer source, IoPriority priority);
 
   /**
-   * Like {@link #write}, for a file that is written only through this method, in ascending order, and
-   * synced often. It bypasses the page cache if it can. It may then zero, or add, up to 4 KiB after
-   * {@code source}. Calls must not overlap.
+   * Like {@link #write}, for a file that is written only through this method, in ascending order,
+   * and synced often. It bypasses the page cache if it can. It may then zero, or add, up to 4 KiB
+   * after {@code source}. Calls must not overlap.
    */
   default void appendUncached(long position, ByteBuffer source, IoPriority priority) {
     write(position, source, priority);

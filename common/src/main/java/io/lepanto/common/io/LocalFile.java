@@ -1,6 +1,5 @@
 package io.lepanto.common.io;
 
-import java.nio.file.StandardOpenOption;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.AbstractExecutorService;
@@ -129,7 +129,8 @@ final class LocalFile implements DiskFile {
     getOrOpenAppender().appendBytes(position, source, priority);
   }
 
-  @Override public void sync() {
+  @Override
+  public void sync() {
     forceChannel(false);
   }
 
@@ -161,7 +162,12 @@ final class LocalFile implements DiskFile {
       SystemCall.closeFile(directDescriptor);
     }
     directDescriptor = SystemCall.FAILED;
-    if (cacheReader != null) { cacheReader.close(); } if (appender != null) { appender.close(); }
+    if (cacheReader != null) {
+      cacheReader.close();
+    }
+    if (appender != null) {
+      appender.close();
+    }
     try {
       channel.close();
     } catch (IOException failure) {
@@ -184,7 +190,12 @@ final class LocalFile implements DiskFile {
 
   private LocalFile openForDirectWrites() {
     try {
-      return new LocalFile(path, rateLimiter, fullListener, StandardOpenOption.WRITE, DirectAppender.findDirectOption());
+      return new LocalFile(
+          path,
+          rateLimiter,
+          fullListener,
+          StandardOpenOption.WRITE,
+          DirectAppender.findDirectOption());
     } catch (DatabaseException | ReflectiveOperationException | UnsupportedOperationException _) {
       return new LocalFile(path, rateLimiter, fullListener, StandardOpenOption.WRITE);
     }

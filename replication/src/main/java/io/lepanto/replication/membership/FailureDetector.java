@@ -267,6 +267,10 @@ public final class FailureDetector {
     if (latenessNanos > TICK_NANOS) {
       peers.forEach(peer -> peer.heardNanos = Math.min(nowNanos, peer.heardNanos + latenessNanos));
     }
+    if (latenessNanos > timeout.getNanos()) {
+      LOGGER.info(
+          "The event loop was late: delayMillis={}", Duration.ofNanos(latenessNanos).toMillis());
+    }
     if (departureStartNanos.isPresent()) {
       schedule.raiseAlert(nowNanos);
     }
@@ -346,6 +350,7 @@ public final class FailureDetector {
             self,
             ++heartbeatCount,
             schedule.recordSend(peer, nowNanos),
+            timeout.getNanos(),
             host.getDiskStallNanos(),
             peer.getLatenessNanos(lastTickNanos) <= timeout.getNanos(),
             peer.isReportedSilent,
@@ -375,7 +380,7 @@ public final class FailureDetector {
       return;
     } else if (!peer.isDistant()) {
       // Measured at the last tick, so that a delay of this event loop does not count.
-      timeout.recordPeerStall(getNanos(), peer.getLatenessNanos(lastTickNanos));
+      timeout.recordPeerStall(sourceNodeId, getNanos(), peer.getLatenessNanos(lastTickNanos));
     }
     boolean wasLive = peer.isLive();
     schedule.recordReceipt(peer, heartbeat, getNanos());

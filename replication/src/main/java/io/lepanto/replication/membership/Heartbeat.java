@@ -8,6 +8,7 @@ import io.lepanto.rpc.MessageType;
  *
  * @param sequence orders the heartbeats of one sender, which travel on two connections
  * @param intervalNanos the time after which the next one is late
+ * @param timeoutNanos how late the sender lets the receiver's heartbeats be
  * @param isReceiverHealthy whether the receiver's own heartbeats arrive in time
  * @param requestsReply asks for a heartbeat at once, because the receiver is reported silent
  * @param requestsPromptHeartbeats asks the receiver for the short interval and the control class
@@ -18,6 +19,7 @@ record Heartbeat(
     NodeIdentity sender,
     long sequence,
     long intervalNanos,
+    long timeoutNanos,
     long diskStallNanos,
     boolean isReceiverHealthy,
     boolean requestsReply,

@@ -218,9 +218,10 @@ final class HeartbeatSchedule {
     if (!peer.isPartner) {
       return isPrompt ? nearbyIntervalNanos : RELAXED_NEARBY_INTERVAL_NANOS;
     }
+    long receiverTimeoutNanos = peer.heartbeat == null ? 0 : peer.heartbeat.timeoutNanos();
     // The extra tick is free, since an overdue heartbeat aligns the ticks with its timeout.
     return Math.max(
         partnerIntervalNanos + (isPrompt ? 0 : TICK_NANOS),
-        Math.min(timeout.getNanos() / HEARTBEATS_PER_RAISED_TIMEOUT, MAX_PARTNER_INTERVAL_NANOS));
+        Math.min(receiverTimeoutNanos / HEARTBEATS_PER_RAISED_TIMEOUT, MAX_PARTNER_INTERVAL_NANOS));
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -37,11 +38,29 @@ class SuspicionThresholdsTest {
     assertFailoverThreshold(isPeerIdle, expectedMillis);
   }
 
+  @Test
+  void keepsTimeoutWithinLatencyBudgetAfterRepeatedFalseAlarms() {
+    timeout.recordRecovery(0);
+    timeout.recordRecovery(0);
+
+    assertFailoverThreshold(false, 90);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 60", "3, 420"})
+  void raisesTimeoutOnlyForStallsOfThreePeers(int peerCount, long expectedMillis) {
+    for (int stallIndex = 0; stallIndex < 6; stallIndex++) {
+      timeout.recordPeerStall(stallIndex % peerCount, 0, MILLISECONDS.toNanos(100));
+    }
+
+    assertFailoverThreshold(false, expectedMillis);
+  }
+
   private void assertFailoverThreshold(boolean isPeerIdle, long expectedMillis) {
     NodeIdentity peer = new NodeIdentity(1, 1, 1);
     Heartbeat heartbeat =
         new Heartbeat(
-            peer, 1, 0, 0, true, false, false, isPeerIdle, false, false, Heartbeat.NO_DEPARTURE);
+            peer, 1, 0, 0, 0, true, false, false, isPeerIdle, false, false, Heartbeat.NO_DEPARTURE);
     long expectedNanos = MILLISECONDS.toNanos(expectedMillis);
     assertThat(thresholds.requiresFailover(heartbeat, expectedNanos)).isFalse();
     assertThat(thresholds.requiresFailover(heartbeat, expectedNanos + 1)).isTrue();

@@ -9,8 +9,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
@@ -60,7 +58,11 @@ abstract class ConnectionHandler extends ByteToMessageDecoder {
   /** Makes {@code channel} the one on which {@code peer} sends, and closes any earlier one. */
   final void startReceiving(Channel channel, Origin peer) {
     source = peer;
-    if (peer.trafficClass() == TrafficClass.COMMIT) { channel.pipeline().addFirst(new ResponseAcknowledger(() -> TcpTuning.sendPendingAcknowledgement(channel))); }
+    if (peer.trafficClass() == TrafficClass.COMMIT) {
+      channel
+          .pipeline()
+          .addFirst(new ResponseAcknowledger(() -> TcpTuning.sendPendingAcknowledgement(channel)));
+    }
 
     network.replaceInboundChannel(peer.nodeId(), peer.trafficClass(), channel);
     channel
@@ -90,8 +92,8 @@ abstract class ConnectionHandler extends ByteToMessageDecoder {
       }
     }
     if (source != null && source.trafficClass() == TrafficClass.CONTROL) {
-// Linux otherwise answers every heartbeat with a packet.
-TcpTuning.delayAcknowledgements(context.channel());
+      // Linux otherwise answers every heartbeat with a packet.
+      TcpTuning.delayAcknowledgements(context.channel());
     }
     super.channelRead(context, bytes);
   }
@@ -100,7 +102,11 @@ TcpTuning.delayAcknowledgements(context.channel());
     return isAuthenticated;
   }
 
-  final void markAuthenticated(Channel channel, TrafficClass trafficClass) { isAuthenticated = true; if (trafficClass.isUrgent()) { TcpTuning.shortenRetransmissionTimeout(channel); }
+  final void markAuthenticated(Channel channel, TrafficClass trafficClass) {
+    isAuthenticated = true;
+    if (trafficClass.isUrgent()) {
+      TcpTuning.shortenRetransmissionTimeout(channel);
+    }
   }
 
   @Override

@@ -34,7 +34,8 @@ final class ResponseAcknowledger extends ChannelDuplexHandler {
     long intervalNanos = Math.clamp(nowNanos - lastFlushNanos, 0, MAX_INTERVAL_NANOS);
     meanFlushIntervalNanos += (intervalNanos - meanFlushIntervalNanos) / SMOOTHING_DIVISOR;
     lastFlushNanos = nowNanos;
-    boolean isResponse = hasUnansweredRequest && nowNanos - lastReadNanos < ACKNOWLEDGEMENT_DELAY_NANOS;
+    boolean isResponse =
+        hasUnansweredRequest && nowNanos - lastReadNanos < ACKNOWLEDGEMENT_DELAY_NANOS;
     awaitsResponse = !isResponse && meanFlushIntervalNanos > ACKNOWLEDGEMENT_DELAY_NANOS;
     hasUnansweredRequest = false;
     context.flush();

@@ -13,11 +13,15 @@ class ResponseAcknowledgerTest {
   private final MockTicker ticker = Ticker.newMockTicker();
   private int acknowledgementCount;
   private final EmbeddedChannel channel =
-      EmbeddedChannel.builder().ticker(ticker).handlers(new ResponseAcknowledger(() -> acknowledgementCount++)).build();
+      EmbeddedChannel.builder()
+          .ticker(ticker)
+          .handlers(new ResponseAcknowledger(() -> acknowledgementCount++))
+          .build();
 
   @ParameterizedTest
   @CsvSource({"200, true, 20", "200, false, 0", "10, true, 0"})
-  void acknowledgesOnlyResponsesOnSeldomUsedConnection(int intervalMillis, boolean isRequester, int expectedCount) {
+  void acknowledgesOnlyResponsesOnSeldomUsedConnection(
+      int intervalMillis, boolean isRequester, int expectedCount) {
     runExchanges(intervalMillis, isRequester);
     acknowledgementCount = 0;
 

@@ -40,7 +40,7 @@ final class SegmentPool {
   private static final int FILL_CHUNK_BYTES = 1 << 20;
 
   /** Bounds the time for which a log write waits behind the filling in the device. */
-private static final int FILL_WRITE_BYTES = 256 << 10;
+  private static final int FILL_WRITE_BYTES = 256 << 10;
 
   /** The pause after a deletion, since freeing many blocks at once delays the log's syncs. */
   private static final long DELETION_NANOS_PER_BYTE = 8;

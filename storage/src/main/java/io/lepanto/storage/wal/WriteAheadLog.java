@@ -486,16 +486,22 @@ public final class WriteAheadLog {
       if (delayNanos > 0) {
         environment.eventLoop().schedule(Duration.ofNanos(delayNanos), this::continueWriting);
       } else {
-        startWrite(nowNanos); return; } } syncListener.run(); }
+        startWrite(nowNanos);
+        return;
+      }
+    }
+    syncListener.run();
+  }
 
   private void startWrite(long nowNanos) {
     writeStartNanos = nowNanos;
     Runnable write = prepareGroup();
-    Runnable submission = () -> {
-      writeStartNanos = environment.clock().getNanos();
-      isWaitingForDisk = true;
-      LogWrites.submitWrite(environment, write, this::finishWrite);
-    };
+    Runnable submission =
+        () -> {
+          writeStartNanos = environment.clock().getNanos();
+          isWaitingForDisk = true;
+          LogWrites.submitWrite(environment, write, this::finishWrite);
+        };
     if (isPaced) {
       // On one core the write would delay the group's shipping, for which a commit waits longer.
       syncListener.run();
@@ -507,7 +513,7 @@ public final class WriteAheadLog {
   }
 
   /** Returns the blocking write of the next group. */
-private Runnable prepareGroup() {
+  private Runnable prepareGroup() {
     List<LogEntry> entries = getCachedEntries(writtenIndex + 1, Long.MAX_VALUE, MAX_GROUP_BYTES);
     boolean startsSegment =
         !canContinueSegment || !segments.getLast().hasCapacityFor(entries.getFirst());
@@ -544,10 +550,10 @@ private Runnable prepareGroup() {
     LogPosition written = getPosition(writtenIndex);
     LogPosition committed = getCommittedPosition();
     return () -> {
- write.run();
- endFile.recordSync(segment.getSequence(), written, committed);
- isWaitingForDisk = false;
-};
+      write.run();
+      endFile.recordSync(segment.getSequence(), written, committed);
+      isWaitingForDisk = false;
+    };
   }
 
   private void finishWrite() {

@@ -131,16 +131,19 @@ final class CommitService {
   }
 
   /** Like {@link #commitPrepared}, for a decision that its client already knows. */
-CompletableFuture<?> receiveDecision(TransactionId id, long commitTimestamp) {
-Participant participant = participants.findParticipant(id);
-Prepared prepared = term.state().findPrepared(id);
-if (participant == null || prepared == null || prepared.transaction().usesRegister() || !participant.waits.isEmpty()) {
-return commitPrepared(id, commitTimestamp);
-}
-return participants.deferCommit(participant, commitTimestamp);
-}
+  CompletableFuture<?> receiveDecision(TransactionId id, long commitTimestamp) {
+    Participant participant = participants.findParticipant(id);
+    Prepared prepared = term.state().findPrepared(id);
+    if (participant == null
+        || prepared == null
+        || prepared.transaction().usesRegister()
+        || !participant.waits.isEmpty()) {
+      return commitPrepared(id, commitTimestamp);
+    }
+    return participants.deferCommit(participant, commitTimestamp);
+  }
 
-/** Ends the participant of a transaction that will not commit, unless its log says otherwise. */
+  /** Ends the participant of a transaction that will not commit, unless its log says otherwise. */
   void abortTransaction(TransactionId id) {
     Participant participant = participants.findParticipant(id);
     if (participant != null
