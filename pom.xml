@@ -201,7 +201,7 @@
       <dependency>
         <groupId>org.duckdb</groupId>
         <artifactId>duckdb_jdbc</artifactId>
-        <version>2.0.0.1</version>
+        <version>1.5.6.0</version>
       </dependency>
       <dependency>
         <groupId>org.hdrhistogram</groupId>

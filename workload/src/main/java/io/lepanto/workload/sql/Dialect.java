@@ -16,8 +16,10 @@ public enum Dialect {
   private static final Pattern TABLE_DEFINITION =
       Pattern.compile(
           "(CREATE TABLE (\\w+) .*) DISTRIBUTED (?:REPLICATED|BY \\((\\w+)\\))", Pattern.DOTALL);
-  private static final Pattern PRIMARY_KEY =
-      Pattern.compile(",\\s+PRIMARY KEY \\(.*\\)| PRIMARY KEY");
+  
+/** DuckDB would index a primary key in vain, and its appender fails a CHECK on valid rows. */
+private static final Pattern CONSTRAINT =
+      Pattern.compile(",\\s+PRIMARY KEY \\(.*\\)| PRIMARY KEY| CHECK \\(.*\\)");
   private static final Pattern OPEN_DRAW_SUBQUERY = Pattern.compile("\\(SELECT .* 'open'\\)");
 
   /** Citus cannot run the report's outer join unless these are replicated too. */
@@ -47,7 +49,7 @@ public enum Dialect {
           switch (this) {
             case LEPANTO -> table.group();
             case POSTGRESQL, CITUS -> table.group(1);
-            case DUCKDB -> PRIMARY_KEY.matcher(table.group(1)).replaceAll("");
+            case DUCKDB -> CONSTRAINT.matcher(table.group(1)).replaceAll("");
           });
       if (this == CITUS) {
         statements.add(
@@ -116,12 +118,7 @@ public enum Dialect {
 
   /** Returns the planner settings to apply before the report's query {@code queryName}. */
   List<String> getQuerySettings(String queryName) {
-    if (this == DUCKDB) {
-      // Its optimizer joins all tickets with their purchases before it finds the winners, which
-      // takes twice as long as the order in which this query is written.
-      String disabledOptimizers = queryName.equals("frequent_winners") ? "join_order" : "";
-      return List.of("SET disabled_optimizers = '%s'".formatted(disabledOptimizers));
-    } else if (this == LEPANTO) {
+    if (!isBasedOnPostgresql()) {
       return List.of();
     }
     // PostgreSQL's bigint hash folds the combinations into under a million values, which makes
