@@ -1,5 +1,7 @@
 package io.lepanto.cli.bench;
 
+import io.lepanto.workload.tpch.QuerySuite;
+import java.util.SequencedMap;
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.workload.sql.Database;
 import io.lepanto.workload.sql.DuckDbDatabase;
@@ -23,7 +25,7 @@ import picocli.CommandLine.Option;
 /** {@code lepanto bench tpch}. It exits with 1 if an answer differs from DuckDB's. */
 @Command(
     name = "tpch",
-    description = "Load TPC-H, time its 22 queries beside DuckDB and compare the answers.",
+    description = "Load TPC-H, time queries beside DuckDB and compare the answers.",
     sortOptions = false)
 final class TpchCommand implements Callable<Integer> {
   @Mixin TargetOptions target = new TargetOptions();
@@ -44,7 +46,10 @@ final class TpchCommand implements Callable<Integer> {
   @Option(names = "--no-duckdb", description = "Omit DuckDB, and with it the check of answers.")
   boolean omitsDuckDb;
 
-  @Option(names = "--queries", split = ",", paramLabel = "N", description = "Default: 1 to 22.")
+  @Option(names = "--suite", paramLabel = "NAME", description = "The queries: tpch (default), or analyst for ad hoc queries.")
+QuerySuite suite = QuerySuite.TPCH;
+
+@Option(names = "--queries", split = ",", paramLabel = "N", description = "Numbers within the suite. Default: all.")
   List<Integer> queryNumbers = new ArrayList<>();
 
   @Option(names = "--explain", description = "Print EXPLAIN ANALYZE of each query afterwards.")
@@ -57,9 +62,7 @@ final class TpchCommand implements Callable<Integer> {
     if (!(scaleFactor > 0)) {
       throw new IllegalArgumentException("--scale=%s must be positive".formatted(scaleFactor));
     }
-    if (queryNumbers.isEmpty()) {
-      IntStream.rangeClosed(1, TpchQueries.QUERY_COUNT).forEach(queryNumbers::add);
-    }
+    SequencedMap<String, String> queries = suite.selectQueries(queryNumbers, scaleFactor);
     try (LocalCluster cluster = target.openCluster();
         Database tested = target.openDatabase(cluster);
         Database peer = omitsDuckDb ? null : openDuckDb()) {
@@ -67,10 +70,10 @@ final class TpchCommand implements Callable<Integer> {
         loadTables(tested);
       }
       TpchBenchmark benchmark =
-          new TpchBenchmark(tested, peer, scaleFactor, runs.warmUpCount, runs.repeatCount);
-      boolean areAnswersEqual = benchmark.runQueries(queryNumbers, System.out);
+          new TpchBenchmark(tested, peer, runs.warmUpCount, runs.repeatCount);
+      boolean areAnswersEqual = benchmark.runQueries(queries, System.out);
       if (printsPlans) {
-        benchmark.explainQueries(queryNumbers, System.out);
+        benchmark.explainQueries(queries, System.out);
       }
       return areAnswersEqual ? ExitCode.OK : ExitCode.SOFTWARE;
     }
@@ -94,7 +97,7 @@ final class TpchCommand implements Callable<Integer> {
 
   private void loadTables(Database database) throws SQLException, InterruptedException {
     long startNanos = System.nanoTime();
-    new TpchData(scaleFactor).loadTables(database);
+    new TpchData(scaleFactor).loadTables(database, suite);
     System.err.printf(
         "Loaded %s in %.1f s%n", database.getDialect(), (System.nanoTime() - startNanos) / 1e9);
   }

@@ -1,5 +1,6 @@
 package io.lepanto.integration.query;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.cli.cluster.LocalCluster;
@@ -8,7 +9,9 @@ import io.lepanto.workload.sql.Database;
 import io.lepanto.workload.sql.Dialect;
 import io.lepanto.workload.sql.DuckDbDatabase;
 import io.lepanto.workload.sql.ServerDatabase;
+import io.lepanto.workload.tpch.QuerySuite;
 import io.lepanto.workload.tpch.TpchData;
+import org.junit.jupiter.api.Named;
 import io.lepanto.workload.tpch.TpchQueries;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -22,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Compares the answers to TPC-H with DuckDB's, under every {@link Strategy}. The system property
+ * Compares the answers to TPC-H with DuckDB's, under every {@link Strategy}, and those to the ad hoc queries under the default settings. The system property
  * {@code tpch.scale} sets the scale factor.
  */
 @ExtendWith(SharedServers.class)
@@ -39,9 +42,9 @@ class TpchTest {
     cluster = sharedCluster;
     duckDb = new DuckDbDatabase(DuckDbDatabase.IN_MEMORY_URL);
     TpchData data = new TpchData(SCALE_FACTOR);
-    data.loadTables(duckDb);
+    data.loadTables(duckDb, QuerySuite.ANALYST);
     data.loadTables(
-        new ServerDatabase(Dialect.LEPANTO, cluster.getEndpoints(), Duration.ofMinutes(10)));
+        new ServerDatabase(Dialect.LEPANTO, cluster.getEndpoints(), Duration.ofMinutes(10)), QuerySuite.ANALYST);
   }
 
   @AfterAll
@@ -57,11 +60,7 @@ class TpchTest {
   @MethodSource("listQueryNumbers")
   void answersLikeDuckDb(int queryNumber) throws Exception {
     String query = TpchQueries.getQuery(queryNumber, SCALE_FACTOR);
-    List<String> expected;
-    try (Database.Session session = duckDb.openSession(0)) {
-      expected = session.runTask(connection -> TpchQueries.fetchRows(connection, query));
-    }
-    assertThat(expected).isNotEmpty();
+    List<String> expected = fetchExpectedRows(query);
     try (Connection lepanto = cluster.openConnection(queryNumber % cluster.getNodeCount())) {
       for (Strategy strategy : Strategy.values()) {
         strategy.applySettings(lepanto);
@@ -71,4 +70,22 @@ class TpchTest {
       }
     }
   }
+
+static Stream<Named<String>> listAnalystQueries() {
+ return QuerySuite.ANALYST.selectQueries(List.of(), SCALE_FACTOR).entrySet().stream().map(query -> Named.of(query.getKey(), query.getValue()));
+}
+
+@ParameterizedTest(name = "{0}")
+@MethodSource("listAnalystQueries")
+void answersAnalystQueryLikeDuckDb(String query) throws Exception {
+ try (Connection lepanto = cluster.openConnection(0)) { assertThat(TpchQueries.fetchRows(lepanto, query)).containsExactlyInAnyOrderElementsOf(fetchExpectedRows(query)); }
+}
+
+private static List<String> fetchExpectedRows(String query) throws Exception {
+ try (Database.Session session = duckDb.openSession(0)) {
+  List<String> rows = session.runTask(connection -> TpchQueries.fetchRows(connection, query));
+  assertThat(rows).isNotEmpty();
+  return rows;
+ }
+}
 }

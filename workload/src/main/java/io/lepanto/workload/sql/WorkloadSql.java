@@ -33,7 +33,10 @@ public final class WorkloadSql {
     return Objects.requireNonNull(REPORT.getOrDefault(name, OTHER_STATEMENTS.get(name)), name);
   }
 
-  static List<String> getSchemaStatements() {
+  /** Returns the text of each ad hoc query over the TPC-H tables, by name. */
+public static SequencedMap<String, String> readAnalystQueries() { return readTexts("analyst.sql"); }
+
+static List<String> getSchemaStatements() {
     return readScript("schema.sql");
   }
 
@@ -49,15 +52,18 @@ public final class WorkloadSql {
   private static SequencedMap<String, SqlTemplate> readStatements(String... resourceNames) {
     SequencedMap<String, SqlTemplate> statements = new LinkedHashMap<>();
     for (String resourceName : resourceNames) {
-      Matcher matcher = NAMED_STATEMENT.matcher(readResource(resourceName));
-      while (matcher.find()) {
-        statements.put(matcher.group(1), SqlTemplate.parseStatement(matcher.group(2)));
-      }
-    }
+      readTexts(resourceName).forEach((name, text) -> statements.put(name, SqlTemplate.parseStatement(text))); }
     return Collections.unmodifiableSequencedMap(statements);
   }
 
-  private static String readResource(String name) {
+  private static SequencedMap<String, String> readTexts(String resourceName) {
+SequencedMap<String, String> texts = new LinkedHashMap<>();
+Matcher matcher = NAMED_STATEMENT.matcher(readResource(resourceName));
+while (matcher.find()) { texts.put(matcher.group(1), matcher.group(2)); }
+return texts;
+}
+
+private static String readResource(String name) {
     try (InputStream input =
         Objects.requireNonNull(WorkloadSql.class.getResourceAsStream(name), name)) {
       return new String(input.readAllBytes(), StandardCharsets.UTF_8);

@@ -1,5 +1,7 @@
 package io.lepanto.workload.tpch;
 
+import java.util.Map;
+import java.util.SequencedMap;
 import io.lepanto.workload.sql.Database;
 import java.io.PrintStream;
 import java.sql.SQLException;
@@ -8,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Times TPC-H queries on a loaded system and on a loaded peer, one system at a time, and compares
+ * Times queries on a loaded system and on a loaded peer, one system at a time, and compares
  * their answers.
  *
  * @param peer null to time {@code tested} alone, without a check of its answers
@@ -18,22 +20,22 @@ import org.jspecify.annotations.Nullable;
 public record TpchBenchmark(
     Database tested,
     @Nullable Database peer,
-    double scaleFactor,
     int warmUpCount,
     int repeatCount) {
 
   /** Prints a line for each query and a summary. Returns false if an answer differs. */
-  public boolean runQueries(List<Integer> queryNumbers, PrintStream output)
+  public boolean runQueries(SequencedMap<String, String> queries, PrintStream output)
       throws SQLException, InterruptedException {
     boolean areAnswersEqual = true;
     double logMillisSum = 0;
     double logPeerMillisSum = 0;
     double maxRatio = 0;
-    for (int queryNumber : queryNumbers) {
-      String query = TpchQueries.getQuery(queryNumber, scaleFactor);
+int nameWidth = queries.keySet().stream().mapToInt(String::length).max().orElseThrow();
+for (Map.Entry<String, String> entry : queries.entrySet()) { String query = entry.getValue();
       Measurement actual = measureQuery(tested, query);
       logMillisSum += Math.log(actual.millis());
-      output.printf("Q%-2d %8.0f ms", queryNumber, actual.millis());
+      output.print(entry.getKey() + " ".repeat(nameWidth - entry.getKey().length()));
+output.printf(" %8.0f ms", actual.millis());
       if (peer != null) {
         Measurement expected = measureQuery(peer, query);
         boolean isEqual = actual.sortedRows().equals(expected.sortedRows());
@@ -47,10 +49,10 @@ public record TpchBenchmark(
       }
       output.println();
     }
-    double meanMillis = Math.exp(logMillisSum / queryNumbers.size());
+    double meanMillis = Math.exp(logMillisSum / queries.size());
     output.printf("Geometric mean %.1f ms", meanMillis);
     if (peer != null) {
-      double peerMeanMillis = Math.exp(logPeerMillisSum / queryNumbers.size());
+      double peerMeanMillis = Math.exp(logPeerMillisSum / queries.size());
       output.printf(
           ", DuckDB %.1f ms, ratio %.2f, largest ratio %.2f",
           peerMeanMillis, meanMillis / peerMeanMillis, maxRatio);
@@ -60,12 +62,10 @@ public record TpchBenchmark(
   }
 
   /** Prints what EXPLAIN ANALYZE returns for each query on the tested system. */
-  public void explainQueries(List<Integer> queryNumbers, PrintStream output)
+  public void explainQueries(SequencedMap<String, String> queries, PrintStream output)
       throws SQLException, InterruptedException {
     try (Database.Session session = tested.openSession(0)) {
-      for (int queryNumber : queryNumbers) {
-        String query = "EXPLAIN ANALYZE " + TpchQueries.getQuery(queryNumber, scaleFactor);
-        output.println("Q" + queryNumber);
+      for (Map.Entry<String, String> entry : queries.entrySet()) { String query = "EXPLAIN ANALYZE " + entry.getValue(); output.println(entry.getKey());
         for (String row : session.runTask(connection -> TpchQueries.fetchRows(connection, query))) {
           output.println(row.substring(1, row.length() - 1)); // A row is printed as a list.
         }
