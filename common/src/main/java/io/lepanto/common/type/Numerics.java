@@ -100,16 +100,51 @@ public final class Numerics {
     if (divisor.signum() == 0) {
       throw createDivisionByZeroError();
     }
-    int quotientWeight = getWeight(dividend) - getWeight(divisor);
-    if (getLeadingGroup(dividend) <= getLeadingGroup(divisor)) {
-      quotientWeight--;
-    }
     int scale =
-        Math.max(
-            MIN_SIGNIFICANT_DIGITS - quotientWeight * DIGITS_PER_GROUP,
+        chooseQuotientScale(
+            getWeight(dividend) - getWeight(divisor),
+            getLeadingGroup(dividend) <= getLeadingGroup(divisor),
             Math.max(dividend.scale(), divisor.scale()));
-    return checkLimits(
-        dividend.divide(divisor, Math.clamp(scale, 0, MAX_RESULT_SCALE), RoundingMode.HALF_UP));
+    return checkLimits(dividend.divide(divisor, scale, RoundingMode.HALF_UP));
+  }
+
+  /** Returns the scale of {@link #divide}, for unscaled values that are not negative. */
+  static int computeQuotientScale(
+      long dividend, int dividendScale, long divisor, int divisorScale) {
+    int dividendWeight = getWeight(dividend, dividendScale);
+    int divisorWeight = getWeight(divisor, divisorScale);
+    boolean losesGroup =
+        dividend == 0
+            || dropDigits(dividend, dividendScale + dividendWeight * DIGITS_PER_GROUP)
+                <= dropDigits(divisor, divisorScale + divisorWeight * DIGITS_PER_GROUP);
+    return chooseQuotientScale(
+        dividendWeight - divisorWeight, losesGroup, Math.max(dividendScale, divisorScale));
+  }
+
+  private static int chooseQuotientScale(
+      int weightDifference, boolean losesGroup, int operandScale) {
+    int quotientWeight = weightDifference - (losesGroup ? 1 : 0);
+    return Math.clamp(
+        Math.max(MIN_SIGNIFICANT_DIGITS - quotientWeight * DIGITS_PER_GROUP, operandScale),
+        0,
+        MAX_RESULT_SCALE);
+  }
+
+  private static long dropDigits(long value, int digitCount) {
+    return digitCount < 0 ? value * POWERS_OF_TEN[-digitCount] : value / POWERS_OF_TEN[digitCount];
+  }
+
+  /** Returns the number of decimal digits of a positive {@code value}. */
+  private static int countDigits(long value) {
+    // 1233 / 4096 is slightly below the decimal logarithm of 2.
+    int leastCount = ((Long.SIZE - Long.numberOfLeadingZeros(value)) * 1233) >>> 12;
+    return leastCount + (value >= POWERS_OF_TEN[leastCount] ? 1 : 0);
+  }
+
+  private static int getWeight(long unscaledValue, int scale) {
+    return unscaledValue == 0
+        ? 0
+        : Math.floorDiv(countDigits(unscaledValue) - scale - 1, DIGITS_PER_GROUP);
   }
 
   /** Returns the power of 10,000 of the leading nonzero digit group, or 0 for zero. */

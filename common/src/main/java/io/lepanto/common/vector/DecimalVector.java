@@ -3,33 +3,45 @@ package io.lepanto.common.vector;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.memory.AllocationMeter;
+import io.lepanto.common.type.Decimal128;
 import io.lepanto.common.type.Hashing;
 import io.lepanto.common.type.Numerics;
 import io.lepanto.common.type.Representation;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Values of {@link Representation#DECIMAL}, each with its own display scale, as in PostgreSQL.
  *
  * <p>The vector is <em>compact</em> while all values share one scale and fit a long, and kernels
- * then work on {@link #getUnscaledValues}. The first value that does not fit converts the whole
- * vector to objects until the next reset.
+ * then work on {@link #getUnscaledValues}. After the first value that does not fit, and until the
+ * next reset, each value has its own scale and 127 bits, or else is an object.
  */
 public final class DecimalVector extends ColumnVector {
   private static final int NO_SCALE = -1;
-  private static final int WIDE_VALUE_BYTES = 96;
+
+  /** The scale that marks a value in {@link #objects}. */
+  private static final int OBJECT_SCALE = -1;
+
+  /** The high word and the scale. */
+  private static final int WIDE_VALUE_BYTES = Long.BYTES + Integer.BYTES;
+
+  /** An object without its digits. */
+  private static final int OBJECT_BYTES = 96;
 
   private long[] unscaledValues = new long[0];
   private int scale = NO_SCALE;
-  private BigDecimal @Nullable [] wideValues;
+  private boolean isWide;
+  private long[] highWords = new long[0];
+  private int[] scales = new int[0];
+  private @Nullable BigDecimal[] objects = new BigDecimal[0];
+  private long objectBytes;
 
-  /** The bytes of the values that are too long for {@link #WIDE_VALUE_BYTES}. */
-  private long digitBytes;
-
-  /** The most bytes that the objects have needed, which stay reserved over a reset. */
-  private long reservedWideBytes;
+  /** The most that {@link #objectBytes} has been, which stays reserved over a reset. */
+  private long reservedObjectBytes;
 
   @Override
   public Representation getRepresentation() {
@@ -37,7 +49,7 @@ public final class DecimalVector extends ColumnVector {
   }
 
   public boolean isCompact() {
-    return wideValues == null;
+    return !isWide;
   }
 
   /** Returns the scale of all values of a compact vector. */
@@ -63,35 +75,52 @@ public final class DecimalVector extends ColumnVector {
 
   /** Returns the value at {@code index}, which is not NULL. */
   public BigDecimal getDecimal(int index) {
-    if (wideValues == null) {
-      return BigDecimal.valueOf(unscaledValues[index], getScale());
+    Decimal128 value = new Decimal128();
+    if (tryLoadValue(index, value)) {
+      return value.toBigDecimal();
     }
-    BigDecimal value = wideValues[index];
-    if (!isNull(index)) {
-      // Whatever the caller does with it can take quadratic time. A digit has over three bits.
-      Numerics.addArithmeticWork(value.unscaledValue().bitLength() / 3);
+    BigDecimal object = Objects.requireNonNull(objects[index]);
+    // Whatever the caller does with it can take quadratic time. A digit has over three bits.
+    Numerics.addArithmeticWork(object.unscaledValue().bitLength() / 3);
+    return object;
+  }
+
+  /** Copies a value that is not NULL to {@code target}; returns false if it has too many bits. */
+  public boolean tryLoadValue(int index, Decimal128 target) {
+    long lowWord = unscaledValues[index];
+    if (!isWide) {
+      target.setWords(lowWord >> 63, lowWord, getScale());
+      return true;
     }
-    return value;
+    target.setWords(highWords[index], lowWord, scales[index]);
+    return scales[index] != OBJECT_SCALE;
+  }
+
+  /** Sets a value and leaves its NULL flag unchanged. */
+  public void setDecimal(int index, Decimal128 value) {
+    setWords(index, value.getHighWord(), value.getLowWord(), value.getScale());
   }
 
   /** Sets a value and leaves its NULL flag unchanged. */
   public void setDecimal(int index, BigDecimal value) {
     BigDecimal normalized = value.scale() < 0 ? value.setScale(0) : value;
-    if (normalized.unscaledValue().bitLength() < Long.SIZE && adoptScale(normalized.scale())) {
-      unscaledValues[index] = normalized.unscaledValue().longValue();
+    BigInteger unscaled = normalized.unscaledValue();
+    if (unscaled.bitLength() < Long.SIZE) {
+      setUnscaled(index, unscaled.longValue(), normalized.scale());
+    } else if (unscaled.bitLength() < 2 * Long.SIZE - 1) {
+      setWords(
+          index,
+          unscaled.shiftRight(Long.SIZE).longValue(),
+          unscaled.longValue(),
+          normalized.scale());
     } else {
-      convertToWide()[index] = normalized;
-      addDigitBytes(normalized);
+      setObject(index, normalized);
     }
   }
 
   /** Sets a value from its parts and leaves its NULL flag unchanged. */
   public void setUnscaled(int index, long unscaledValue, int valueScale) {
-    if (adoptScale(valueScale)) {
-      unscaledValues[index] = unscaledValue;
-    } else {
-      convertToWide()[index] = BigDecimal.valueOf(unscaledValue, valueScale);
-    }
+    setWords(index, unscaledValue >> 63, unscaledValue, valueScale);
   }
 
   @Override
@@ -99,18 +128,29 @@ public final class DecimalVector extends ColumnVector {
     DecimalVector that = (DecimalVector) other;
     return isCompact() && that.isCompact() && scale == that.scale
         ? Long.compare(unscaledValues[index], that.unscaledValues[otherIndex])
-        : getDecimal(index).compareTo(that.getDecimal(otherIndex));
+        : compareWide(index, that, otherIndex);
+  }
+
+  private int compareWide(int index, DecimalVector other, int otherIndex) {
+    Decimal128 left = new Decimal128();
+    Decimal128 right = new Decimal128();
+    return tryLoadValue(index, left)
+            && other.tryLoadValue(otherIndex, right)
+            && left.tryAlignScales(right)
+        ? left.compareAligned(right)
+        : getDecimal(index).compareTo(other.getDecimal(otherIndex));
   }
 
   @Override
   public void absorbInto(long[] hashes) {
+    Decimal128 value = new Decimal128();
     for (int index = 0; index < size; index++) {
       long word = Hashing.NULL_WORD;
       if (!nulls[index]) {
         word =
-            wideValues == null
-                ? Hashing.hashDecimal(unscaledValues[index], getScale())
-                : Hashing.hashDecimal(wideValues[index]);
+            tryLoadValue(index, value) && value.fitsLong()
+                ? Hashing.hashDecimal(value.getLowWord(), value.getScale())
+                : Hashing.hashDecimal(getDecimal(index));
       }
       hashes[index] += word;
     }
@@ -119,12 +159,15 @@ public final class DecimalVector extends ColumnVector {
 
   @Override
   public long getRetainedBytes() {
-    return (Long.BYTES + 1L) * nulls.length + (isCompact() ? 0 : getSizeInBytes());
+    return (Long.BYTES + 1L) * nulls.length
+        + (long) WIDE_VALUE_BYTES * scales.length
+        + (long) Integer.BYTES * objects.length
+        + objectBytes;
   }
 
   @Override
   public long getSizeInBytes() {
-    return (long) size * (isCompact() ? Long.BYTES : WIDE_VALUE_BYTES) + digitBytes;
+    return (long) size * (Long.BYTES + (isWide ? WIDE_VALUE_BYTES : 0)) + objectBytes;
   }
 
   /** Returns whether values of {@code valueScale} can be stored in compact form. */
@@ -132,35 +175,67 @@ public final class DecimalVector extends ColumnVector {
     if (scale == NO_SCALE) {
       scale = valueScale;
     }
-    return wideValues == null && scale == valueScale;
+    return !isWide && scale == valueScale;
   }
 
-  private void addDigitBytes(BigDecimal value) {
-    int byteCount = value.unscaledValue().bitLength() / Byte.SIZE;
-    if (byteCount > 2 * Long.BYTES) {
-      digitBytes += byteCount;
-      reserveWideBytes(nulls.length);
+  private void setWords(int index, long highWord, long lowWord, int valueScale) {
+    if (highWord == lowWord >> 63 && adoptScale(valueScale)) {
+      unscaledValues[index] = lowWord;
+      return;
+    }
+    prepareWideValue(index);
+    unscaledValues[index] = lowWord;
+    highWords[index] = highWord;
+    scales[index] = valueScale;
+  }
+
+  private void setObject(int index, BigDecimal value) {
+    prepareWideValue(index);
+    objectBytes += measureObject(value);
+    if (objectBytes > reservedObjectBytes) {
+      AllocationMeter.reserveBytes(this, objectBytes - reservedObjectBytes);
+      reservedObjectBytes = objectBytes;
+    }
+    if (objects.length < nulls.length) {
+      AllocationMeter.reserveBytes(this, (long) Integer.BYTES * (nulls.length - objects.length));
+      objects = Arrays.copyOf(objects, nulls.length);
+    }
+    objects[index] = value;
+    scales[index] = OBJECT_SCALE;
+  }
+
+  /** Makes this vector wide, and drops any object at {@code index}. */
+  private void prepareWideValue(int index) {
+    if (!isWide) {
+      convertToWide();
+    } else if (scales[index] == OBJECT_SCALE) {
+      // A repeated object was counted only once.
+      objectBytes -= Math.min(objectBytes, measureObject(Objects.requireNonNull(objects[index])));
+      objects[index] = null;
+      scales[index] = 0;
     }
   }
 
-  private void reserveWideBytes(int capacity) {
-    long requiredBytes = (long) capacity * WIDE_VALUE_BYTES + digitBytes;
-    if (requiredBytes > reservedWideBytes) {
-      AllocationMeter.reserveBytes(this, requiredBytes - reservedWideBytes);
-      reservedWideBytes = requiredBytes;
-    }
+  private static int measureObject(BigDecimal value) {
+    return OBJECT_BYTES + value.unscaledValue().bitLength() / Byte.SIZE;
   }
 
-  private BigDecimal[] convertToWide() {
-    if (wideValues == null) {
-      reserveWideBytes(nulls.length);
-      BigDecimal[] converted = new BigDecimal[nulls.length];
-      for (int index = 0; index < size; index++) {
-        converted[index] = getDecimal(index);
-      }
-      wideValues = converted;
+  private void convertToWide() {
+    growWideArrays(nulls.length);
+    for (int index = 0; index < size; index++) {
+      highWords[index] = unscaledValues[index] >> 63;
     }
-    return wideValues;
+    Arrays.fill(scales, 0, size, getScale());
+    isWide = true;
+  }
+
+  private void growWideArrays(int capacity) {
+    if (scales.length < capacity) {
+      AllocationMeter.reserveGrowth(
+          this, (long) WIDE_VALUE_BYTES * scales.length, (long) WIDE_VALUE_BYTES * capacity);
+      highWords = Arrays.copyOf(highWords, capacity);
+      scales = Arrays.copyOf(scales, capacity);
+    }
   }
 
   /** Returns whether the unscaled values of {@code source} can be copied unchanged. */
@@ -171,16 +246,19 @@ public final class DecimalVector extends ColumnVector {
   @Override
   void discardValues() {
     scale = NO_SCALE;
-    wideValues = null;
-    digitBytes = 0;
+    isWide = false;
+    if (objects.length > 0) {
+      Arrays.fill(scales, 0);
+      Arrays.fill(objects, null);
+      objectBytes = 0;
+    }
   }
 
   @Override
   void growValues(int capacity) {
     unscaledValues = Arrays.copyOf(unscaledValues, capacity);
-    if (wideValues != null) {
-      reserveWideBytes(capacity);
-      wideValues = Arrays.copyOf(wideValues, capacity);
+    if (isWide) {
+      growWideArrays(capacity);
     }
   }
 
@@ -199,8 +277,14 @@ public final class DecimalVector extends ColumnVector {
     DecimalVector decimals = (DecimalVector) source;
     if (decimals.isCompact()) {
       setUnscaled(index, decimals.unscaledValues[sourceIndex], decimals.getScale());
+    } else if (decimals.scales[sourceIndex] != OBJECT_SCALE) {
+      setWords(
+          index,
+          decimals.highWords[sourceIndex],
+          decimals.unscaledValues[sourceIndex],
+          decimals.scales[sourceIndex]);
     } else {
-      setDecimal(index, decimals.getDecimal(sourceIndex));
+      setObject(index, decimals.getDecimal(sourceIndex));
     }
   }
 
@@ -227,10 +311,13 @@ public final class DecimalVector extends ColumnVector {
 
   @Override
   void repeatFirstValue() {
-    if (wideValues == null) {
-      Arrays.fill(unscaledValues, 1, size, unscaledValues[0]);
-    } else {
-      Arrays.fill(wideValues, 1, size, wideValues[0]);
+    Arrays.fill(unscaledValues, 1, size, unscaledValues[0]);
+    if (isWide) {
+      Arrays.fill(highWords, 1, size, highWords[0]);
+      Arrays.fill(scales, 1, size, scales[0]);
+      if (scales[0] == OBJECT_SCALE) {
+        Arrays.fill(objects, 1, size, objects[0]);
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package io.lepanto.operator.aggregate;
 
 import io.lepanto.common.simd.ArrayKernels;
+import io.lepanto.common.type.Decimal128;
 import io.lepanto.common.type.Numerics;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.ColumnVector;
@@ -8,9 +9,8 @@ import io.lepanto.common.vector.DecimalVector;
 import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.vector.RowBatch;
 import java.math.BigDecimal;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +21,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class DecimalSumAccumulator implements Accumulator {
   private static final int NO_SCALE = -1;
-  private static final int WIDE_PART_BYTES = 96;
 
   private final boolean sumsSquares;
   private final GroupValues compactParts = new GroupValues(0);
-  private final Map<Integer, BigDecimal> wideParts = new HashMap<>();
+
+  /** It is NULL for a group without a wide part, and ends at the last group that has one. */
+  private final DecimalVector wideParts = new DecimalVector();
+
+  private final Decimal128 result = new Decimal128();
+  private final Decimal128 operand = new Decimal128();
+  private final DecimalVector overflowedPart = new DecimalVector();
   private final DecimalVector squares = new DecimalVector();
   private int scale = NO_SCALE;
 
@@ -80,14 +85,14 @@ final class DecimalSumAccumulator implements Accumulator {
   @Override
   public void writeResults(int startGroup, int count, ColumnVector results) {
     DecimalVector sums = (DecimalVector) results;
-    if (wideParts.isEmpty() && scale != NO_SCALE && sums.getSize() == 0) {
+    if (wideParts.getSize() == 0 && scale != NO_SCALE && sums.getSize() == 0) {
       sums.resetCompact(count, scale);
       System.arraycopy(compactParts.getValues(), startGroup, sums.getUnscaledValues(), 0, count);
       compactParts.markNulls(startGroup, count, sums);
       return;
     }
     for (int group = startGroup; group < startGroup + count; group++) {
-      BigDecimal sum = wideParts.get(group);
+      BigDecimal sum = group < wideParts.getSize() ? (BigDecimal) wideParts.getValue(group) : null;
       if (!compactParts.isEmpty(group)) {
         BigDecimal compactPart = BigDecimal.valueOf(compactParts.getValues()[group], scale);
         sum = sum == null ? compactPart : sum.add(compactPart);
@@ -98,7 +103,7 @@ final class DecimalSumAccumulator implements Accumulator {
 
   @Override
   public long getRetainedBytes() {
-    return compactParts.getRetainedBytes() + (long) WIDE_PART_BYTES * wideParts.size();
+    return compactParts.getRetainedBytes() + wideParts.getRetainedBytes();
   }
 
   private void addValues(int[] groups, ColumnVector values, int count) {
@@ -107,8 +112,26 @@ final class DecimalSumAccumulator implements Accumulator {
       addCompactValues(groups, compactValues, count);
     } else {
       for (int row = 0; row < count; row++) {
-        wideParts.merge(groups[row], getDecimal(values, row), BigDecimal::add);
+        addToWidePart(groups[row], values, row);
       }
+    }
+  }
+
+  private void addToWidePart(int group, ColumnVector values, int row) {
+    if (group >= wideParts.getSize()) {
+      int firstNewGroup = wideParts.extend(group + 1 - wideParts.getSize());
+      Arrays.fill(wideParts.getWritableNulls(), firstNewGroup, group + 1, true);
+    }
+    if (wideParts.isNull(group)) {
+      wideParts.getWritableNulls()[group] = false;
+      wideParts.setUnscaled(group, 0, 0);
+    }
+    if (wideParts.tryLoadValue(group, result)
+        && tryLoadValue(values, row, operand)
+        && result.tryAdd(operand)) {
+      wideParts.setDecimal(group, result);
+    } else {
+      wideParts.setDecimal(group, wideParts.getDecimal(group).add(getDecimal(values, row)));
     }
   }
 
@@ -135,7 +158,8 @@ final class DecimalSumAccumulator implements Accumulator {
       long previousSum = sums[groups[row]];
       long sum = previousSum + values[row];
       if (((previousSum ^ sum) & (values[row] ^ sum)) < 0) {
-        wideParts.merge(groups[row], BigDecimal.valueOf(previousSum, scale), BigDecimal::add);
+        overflowedPart.fill(BigDecimal.valueOf(previousSum, scale), 1);
+        addToWidePart(groups[row], overflowedPart, 0);
         sum = values[row];
       }
       sums[groups[row]] = sum;
@@ -146,9 +170,10 @@ final class DecimalSumAccumulator implements Accumulator {
   private DecimalVector computeSquares(ColumnVector values) {
     squares.reset(values.getSize());
     for (int row = 0; row < values.getSize(); row++) {
-      if (values instanceof LongVector longs
-          && longs.getValues()[row] == (int) longs.getValues()[row]) {
-        squares.setUnscaled(row, longs.getValues()[row] * longs.getValues()[row], 0);
+      if (tryLoadValue(values, row, result)
+          && tryLoadValue(values, row, operand)
+          && result.tryMultiply(operand)) {
+        squares.setDecimal(row, result);
       } else {
         squares.setDecimal(row, getDecimal(values, row).pow(2));
       }
@@ -160,5 +185,14 @@ final class DecimalSumAccumulator implements Accumulator {
     return values instanceof DecimalVector decimals
         ? decimals.getDecimal(row)
         : BigDecimal.valueOf(((LongVector) values).getValues()[row]);
+  }
+
+  private static boolean tryLoadValue(ColumnVector values, int row, Decimal128 target) {
+    if (values instanceof DecimalVector decimals) {
+      return decimals.tryLoadValue(row, target);
+    }
+    long value = ((LongVector) values).getValues()[row];
+    target.setWords(value >> 63, value, 0);
+    return true;
   }
 }

@@ -38,14 +38,22 @@ final class Arguments {
   /** A string and a builder of its size, both with up to two bytes for each byte of text. */
   private static final int TEXT_COPY_COUNT = 6;
 
+  /** Less work is collected, because each report looks up the thread's meter. */
+  private static final int MIN_REPORTED_WORK_UNITS = 1024;
+
   private final List<DataType> types;
   private final @Nullable TypeCodec[] codecs;
   private final @Nullable ByteString[] parsedTexts;
   private final @Nullable Object[] parsedValues;
+
+  /** Where in the current vector each parsed text lies, as it does in every row of a constant. */
+  private final long[] parsedRanges;
+
   private ColumnVector[] vectors = new ColumnVector[0];
   private StatementContext context = StatementContext.DEFAULT;
   private ZoneId timeZone = ZoneOffset.UTC;
   private int row;
+  private long unreportedWorkUnits;
 
   /** The temporary memory for the copies of the current row's arguments. */
   private long copiedBytes;
@@ -55,6 +63,7 @@ final class Arguments {
     codecs = new TypeCodec[types.size()];
     parsedTexts = new ByteString[types.size()];
     parsedValues = new Object[types.size()];
+    parsedRanges = new long[types.size()];
   }
 
   void bindVectors(ColumnVector[] newVectors, StatementContext newContext) {
@@ -63,6 +72,7 @@ final class Arguments {
       Arrays.fill(codecs, null);
       Arrays.fill(parsedTexts, null);
     }
+    Arrays.fill(parsedRanges, -1);
     vectors = newVectors;
     context = newContext;
   }
@@ -70,6 +80,20 @@ final class Arguments {
   void setRow(int row) {
     this.row = row;
     copiedBytes = 0;
+  }
+
+  /** Like {@link WorkMeter#addWork}, except that little work may wait for {@link #reportWork}. */
+  void addWork(long units) {
+    unreportedWorkUnits += units;
+    if (unreportedWorkUnits >= MIN_REPORTED_WORK_UNITS) {
+      reportWork();
+    }
+  }
+
+  void reportWork() {
+    long units = unreportedWorkUnits;
+    unreportedWorkUnits = 0;
+    WorkMeter.addWork(units);
   }
 
   StatementContext getContext() {
@@ -115,9 +139,28 @@ final class Arguments {
 
   /** Applies {@code function} to the bytes of an argument without copying them. */
   <T> T applyToBytes(int index, RangeFunction<T> function) {
+    int start = getStart(index);
+    return function.apply(readData(index), start, getEnd(index) - start);
+  }
+
+  /** Returns the array that holds a string, and reports the work of one pass over that string. */
+  byte[] readData(int index) {
     BytesVector vector = (BytesVector) vectors[index];
-    WorkMeter.addWork(vector.getLengths()[row]);
-    return function.apply(vector.getData(), vector.getStarts()[row], vector.getLengths()[row]);
+    addWork(vector.getLengths()[row]);
+    return vector.getData();
+  }
+
+  int getStart(int index) {
+    return ((BytesVector) vectors[index]).getStarts()[row];
+  }
+
+  int getEnd(int index) {
+    return getStart(index) + getLength(index);
+  }
+
+  /** Returns the length of a string in bytes. */
+  int getLength(int index) {
+    return ((BytesVector) vectors[index]).getLengths()[row];
   }
 
   ByteString getByteString(int index) {
@@ -169,12 +212,17 @@ final class Arguments {
     BytesVector vector = (BytesVector) vectors[index];
     int start = vector.getStarts()[row];
     int end = start + vector.getLengths()[row];
+    long range = ((long) start << Integer.SIZE) | end;
+    if (range == parsedRanges[index]) {
+      return (T) requireNonNull(parsedValues[index]);
+    }
     if (previous == null
         || !Arrays.equals(
             previous.getBytes(), 0, previous.getLength(), vector.getData(), start, end)) {
       parsedValues[index] = parser.apply(getText(index));
       parsedTexts[index] = getByteString(index);
     }
+    parsedRanges[index] = range;
     return (T) requireNonNull(parsedValues[index]);
   }
 

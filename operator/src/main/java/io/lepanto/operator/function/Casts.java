@@ -8,6 +8,7 @@ import io.lepanto.common.format.TypeCodec;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.DateTimes;
+import io.lepanto.common.type.Decimal128;
 import io.lepanto.common.type.Numerics;
 import io.lepanto.common.type.TypeKind;
 import io.lepanto.common.type.TypeOids;
@@ -83,7 +84,8 @@ public final class Casts {
     } else if (isNumber(source) && isNumber(target)) {
       return createNumberKernel(source, target);
     } else if (isDateTime(source) && isDateTime(target)) {
-      return new RowKernel(List.of(source), call -> convertDateTime(call, target));
+      return new RowKernel(
+          List.of(source), RowKernel.createLongWriter(call -> convertDateTime(call, target)));
     }
     throw new DatabaseException(
         SqlState.CANNOT_COERCE, "cannot cast type %s to %s".formatted(source, target));
@@ -95,12 +97,13 @@ public final class Casts {
     }
     boolean isReal = target.kind() == TypeKind.REAL;
     if (source.kind() == TypeKind.NUMERIC) {
-      return new RowKernel(
-          List.of(source),
-          call ->
-              isInteger(target)
-                  ? (Object) roundToInteger(call.getDecimal(0), target.kind())
-                  : (Object) convertToFloat(call.getDecimal(0), isReal));
+      return isInteger(target)
+          ? (arguments, result, _) ->
+              roundToIntegers(
+                  (DecimalVector) arguments[0], target.kind(), ((LongVector) result).getValues())
+          : (arguments, result, _) ->
+              convertToFloats(
+                  (DecimalVector) arguments[0], isReal, ((LongVector) result).getValues());
     } else if (isInteger(target)) {
       return IntegerArithmetic.addRangeCheck(
           target.kind(),
@@ -146,6 +149,38 @@ public final class Casts {
       throw DatabaseException.createUnsupported("numeric value " + value);
     }
     return new BigDecimal(value, digits).stripTrailingZeros();
+  }
+
+  private static void convertToFloats(DecimalVector source, boolean isReal, long[] results) {
+    Decimal128 value = new Decimal128();
+    for (int index = 0; index < source.getSize(); index++) {
+      // The quotient of two exact doubles is rounded correctly.
+      boolean areOperandsExact =
+          !isReal
+              && source.tryLoadValue(index, value)
+              && value.fitsLong()
+              && value.getLowWord() >> 53 == value.getHighWord()
+              && value.getScale() <= Numerics.MAX_LONG_DIGITS;
+      results[index] =
+          Values.encodeDouble(
+              areOperandsExact
+                  ? (double) value.getLowWord() / (double) Numerics.getPowerOfTen(value.getScale())
+                  : convertToFloat(source.getDecimal(index), isReal));
+    }
+  }
+
+  private static void roundToIntegers(DecimalVector source, TypeKind kind, long[] results) {
+    Decimal128 value = new Decimal128();
+    long maximum = Numerics.getMaximum(kind);
+    for (int index = 0; index < source.getSize(); index++) {
+      boolean isInRange =
+          source.tryLoadValue(index, value)
+              && value.tryRound(0, RoundingMode.HALF_UP)
+              && value.fitsLong()
+              && (value.getLowWord() ^ value.getHighWord()) <= maximum;
+      results[index] =
+          isInRange ? value.getLowWord() : roundToInteger(source.getDecimal(index), kind);
+    }
   }
 
   private static double convertToFloat(BigDecimal value, boolean isReal) {

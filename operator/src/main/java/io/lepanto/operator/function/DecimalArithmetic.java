@@ -1,16 +1,20 @@
 package io.lepanto.operator.function;
 
 import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.Decimal128;
 import io.lepanto.common.type.Numerics;
 import io.lepanto.common.vector.DecimalVector;
+import io.lepanto.common.vector.LongVector;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
 
 /**
- * The exact operators and rounding functions of numeric. Addition, subtraction, multiplication and
- * rescaling run on scaled longs, and repeat a batch with BigDecimal if one of its rows overflows.
+ * The exact operators and rounding functions of numeric. Each tries the cheapest form first: longs
+ * of one scale for a whole batch, then {@link Decimal128} for each row, and then BigDecimal.
  */
 final class DecimalArithmetic {
   /** Computes all rows from compact vectors, or throws ArithmeticException. */
@@ -19,22 +23,35 @@ final class DecimalArithmetic {
     void apply(DecimalVector left, DecimalVector right, DecimalVector result);
   }
 
+  /** Replaces {@code left} with the result, or returns false if that needs a BigDecimal. */
+  @FunctionalInterface
+  private interface RowOperator {
+    boolean tryApply(Decimal128 left, Decimal128 right);
+  }
+
   private DecimalArithmetic() {}
 
   static void define(Definitions functions) {
     functions.defineKernel(
         "+(numeric, numeric) numeric",
-        createKernel((left, right, result) -> addCompact(left, right, 1, result), BigDecimal::add));
+        createKernel(
+            (left, right, result) -> addCompact(left, right, 1, result),
+            Decimal128::tryAdd,
+            BigDecimal::add));
     functions.defineKernel(
         "-(numeric, numeric) numeric",
         createKernel(
-            (left, right, result) -> addCompact(left, right, -1, result), BigDecimal::subtract));
+            (left, right, result) -> addCompact(left, right, -1, result),
+            Decimal128::trySubtract,
+            BigDecimal::subtract));
     functions.defineKernel(
         "*(numeric, numeric) numeric",
-        createKernel(DecimalArithmetic::multiplyCompact, DecimalArithmetic::multiply));
-    functions.define(
-        "/(numeric, numeric) numeric",
-        call -> Numerics.divide(call.getDecimal(0), call.getDecimal(1)));
+        createKernel(
+            DecimalArithmetic::multiplyCompact,
+            Decimal128::tryMultiply,
+            DecimalArithmetic::multiply));
+    functions.defineKernel(
+        "/(numeric, numeric) numeric", createRowKernel(Decimal128::tryDivide, Numerics::divide));
     functions.define(
         "div(numeric, numeric) numeric",
         call -> divideToInteger(call.getDecimal(0), call.getDecimal(1)));
@@ -45,18 +62,21 @@ final class DecimalArithmetic {
           return call.getDecimal(0).subtract(quotient.multiply(call.getDecimal(1)));
         });
     functions.define("+(numeric) numeric", call -> call.getDecimal(0));
-    functions.define("-(numeric) numeric", call -> call.getDecimal(0).negate());
-    functions.define("@ abs(numeric) numeric", call -> call.getDecimal(0).abs());
+    functions.defineKernel(
+        "-(numeric) numeric", createSignKernel(Math::negateExact, BigDecimal::negate));
+    functions.defineKernel(
+        "@ abs(numeric) numeric", createSignKernel(Math::absExact, BigDecimal::abs));
     functions.define(
         "sign(numeric) numeric", call -> BigDecimal.valueOf(call.getDecimal(0).signum()));
     functions.define("scale(numeric) int4", call -> call.getDecimal(0).scale());
     functions.define(
         "trim_scale(numeric) numeric", call -> call.getDecimal(0).stripTrailingZeros());
-    functions.define("ceil ceiling(numeric) numeric", call -> round(call, RoundingMode.CEILING));
-    functions.define("floor(numeric) numeric", call -> round(call, RoundingMode.FLOOR));
+    functions.defineKernel(
+        "ceil ceiling(numeric) numeric", createRoundingKernel(RoundingMode.CEILING));
+    functions.defineKernel("floor(numeric) numeric", createRoundingKernel(RoundingMode.FLOOR));
     for (String arguments : List.of("(numeric) numeric", "(numeric, int4) numeric")) {
-      functions.define("round" + arguments, call -> round(call, RoundingMode.HALF_UP));
-      functions.define("trunc" + arguments, call -> round(call, RoundingMode.DOWN));
+      functions.defineKernel("round" + arguments, createRoundingKernel(RoundingMode.HALF_UP));
+      functions.defineKernel("trunc" + arguments, createRoundingKernel(RoundingMode.DOWN));
     }
   }
 
@@ -64,11 +84,36 @@ final class DecimalArithmetic {
   static Kernel createRescalingKernel(DataType type) {
     return createKernel(
         (source, _, result) -> rescaleCompact(source, type, result),
+        (value, _) ->
+            value.tryRound(type.scale(), RoundingMode.HALF_UP)
+                && value.fitsLong()
+                && value.getLowWord() > -getCompactLimit(type)
+                && value.getLowWord() < getCompactLimit(type),
         (value, _) -> Numerics.applyModifiers(value, type));
   }
 
-  private static Kernel createKernel(CompactOperator compact, BinaryOperator<BigDecimal> wide) {
-    return (arguments, output, _) -> {
+  private static long getCompactLimit(DataType type) {
+    return Numerics.getPowerOfTen(Math.min(type.precision(), Numerics.MAX_LONG_DIGITS));
+  }
+
+  private static Kernel createSignKernel(
+      LongUnaryOperator compact, UnaryOperator<BigDecimal> wide) {
+    return createRowKernel(
+        (value, _) -> {
+          if (!value.fitsLong() || value.getLowWord() == Long.MIN_VALUE) {
+            return false;
+          }
+          long result = compact.applyAsLong(value.getLowWord());
+          value.setWords(result >> 63, result, value.getScale());
+          return true;
+        },
+        (value, _) -> wide.apply(value));
+  }
+
+  private static Kernel createKernel(
+      CompactOperator compact, RowOperator operator, BinaryOperator<BigDecimal> wide) {
+    Kernel rowKernel = createRowKernel(operator, wide);
+    return (arguments, output, context) -> {
       DecimalVector left = (DecimalVector) arguments[0];
       DecimalVector right = (DecimalVector) arguments[arguments.length - 1];
       DecimalVector result = (DecimalVector) output;
@@ -80,11 +125,39 @@ final class DecimalArithmetic {
           result.reset(result.getSize());
         }
       }
-      for (int index = 0; index < result.getSize(); index++) {
-        BigDecimal value = wide.apply(left.getDecimal(index), right.getDecimal(index));
-        result.setDecimal(index, Numerics.checkLimits(value));
-      }
+      rowKernel.apply(arguments, result, context);
     };
+  }
+
+  private static Kernel createRowKernel(RowOperator operator, BinaryOperator<BigDecimal> wide) {
+    return (arguments, output, _) ->
+        computeRows(
+            operator,
+            wide,
+            (DecimalVector) arguments[0],
+            (DecimalVector) arguments[arguments.length - 1],
+            (DecimalVector) output);
+  }
+
+  private static void computeRows(
+      RowOperator operator,
+      BinaryOperator<BigDecimal> wide,
+      DecimalVector left,
+      DecimalVector right,
+      DecimalVector result) {
+    Decimal128 value = new Decimal128();
+    Decimal128 operand = new Decimal128();
+    for (int index = 0; index < result.getSize(); index++) {
+      if (left.tryLoadValue(index, value)
+          && right.tryLoadValue(index, operand)
+          && operator.tryApply(value, operand)) {
+        result.setDecimal(index, value);
+      } else {
+        result.setDecimal(
+            index,
+            Numerics.checkLimits(wide.apply(left.getDecimal(index), right.getDecimal(index))));
+      }
+    }
   }
 
   private static void addCompact(
@@ -142,7 +215,7 @@ final class DecimalArithmetic {
     }
     long factor = Math.powExact(10L, Math.max(0, scale - source.getScale()));
     long divisor = Math.powExact(10L, Math.max(0, source.getScale() - scale));
-    long limit = Numerics.getPowerOfTen(Math.min(type.precision(), Numerics.MAX_LONG_DIGITS));
+    long limit = getCompactLimit(type);
     int count = result.getSize();
     result.resetCompact(count, scale);
     long[] values = source.getUnscaledValues();
@@ -166,9 +239,25 @@ final class DecimalArithmetic {
     return dividend.divide(divisor, 0, RoundingMode.DOWN);
   }
 
-  private static BigDecimal round(Arguments call, RoundingMode mode) {
-    int scale = call.getCount() > 1 ? call.getInt(1) : 0;
-    return call.getDecimal(0)
-        .setScale(Math.clamp(scale, -Numerics.MAX_INTEGER_DIGITS - 1, Numerics.MAX_SCALE), mode);
+  private static Kernel createRoundingKernel(RoundingMode mode) {
+    return (arguments, output, _) -> {
+      DecimalVector source = (DecimalVector) arguments[0];
+      DecimalVector result = (DecimalVector) output;
+      long[] scales = arguments.length > 1 ? ((LongVector) arguments[1]).getValues() : null;
+      Decimal128 value = new Decimal128();
+      for (int index = 0; index < result.getSize(); index++) {
+        int scale =
+            scales == null
+                ? 0
+                : Math.clamp(scales[index], -Numerics.MAX_INTEGER_DIGITS - 1, Numerics.MAX_SCALE);
+        if (source.tryLoadValue(index, value) && value.tryRound(scale, mode)) {
+          result.setDecimal(index, value);
+        } else {
+          Numerics.addArithmeticWork(Math.abs(scale));
+          result.setDecimal(
+              index, Numerics.checkLimits(source.getDecimal(index).setScale(scale, mode)));
+        }
+      }
+    };
   }
 }

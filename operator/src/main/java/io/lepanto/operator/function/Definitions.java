@@ -50,6 +50,16 @@ final class Definitions {
     defineCostlyKernel(declaration, call -> RowKernel.create(call, function));
   }
 
+  /** Like {@link #define}, for a result that is a long. */
+  void defineLong(String declaration, RowKernel.LongRowFunction function) {
+    defineWriter(declaration, RowKernel.createLongWriter(function));
+  }
+
+  /** Like {@link #define}, for a function that stores its result itself. */
+  void defineWriter(String declaration, RowKernel.RowWriter writer) {
+    defineCostlyKernel(declaration, call -> RowKernel.create(call, writer));
+  }
+
   /** Defines a function that is NULL if an argument is, and costs more than a table lookup. */
   void defineCostlyKernel(String declaration, Function<Expression.Call, Kernel> kernelFactory) {
     add(
@@ -60,7 +70,12 @@ final class Definitions {
 
   /** Defines a function that is also called with NULL arguments. */
   void defineNullable(String declaration, RowKernel.RowFunction function) {
-    add(declaration, Kernel.NullHandling.VISIBLE, call -> RowKernel.create(call, function));
+    defineNullableKernel(declaration, call -> RowKernel.create(call, function));
+  }
+
+  /** Defines a function whose kernel also sees NULL arguments. */
+  void defineNullableKernel(String declaration, Function<Expression.Call, Kernel> kernelFactory) {
+    add(declaration, Kernel.NullHandling.VISIBLE, kernelFactory);
   }
 
   /** Defines a function of longs that is NULL if an argument is, and is quick on any input. */

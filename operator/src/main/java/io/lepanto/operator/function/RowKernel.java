@@ -11,6 +11,7 @@ import io.lepanto.common.type.Interval;
 import io.lepanto.common.type.Numerics;
 import io.lepanto.common.type.Values;
 import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.LongVector;
 import io.lepanto.sql.plan.Expression;
 import java.math.BigDecimal;
 import java.util.List;
@@ -36,16 +37,44 @@ final class RowKernel implements Kernel {
     @Nullable Object apply(Arguments arguments);
   }
 
+  /** The body of a function that stores its result itself, and so allocates nothing. */
+  @FunctionalInterface
+  interface RowWriter {
+    void writeResult(Arguments arguments, ColumnVector result, int row);
+  }
+
+  /** The body of a function whose result is a long. */
+  @FunctionalInterface
+  interface LongRowFunction {
+    long apply(Arguments arguments);
+  }
+
   private final Arguments arguments;
-  private final RowFunction function;
+  private final RowWriter writer;
 
   RowKernel(List<DataType> argumentTypes, RowFunction function) {
+    this(argumentTypes, createScalarWriter(function));
+  }
+
+  RowKernel(List<DataType> argumentTypes, RowWriter writer) {
     arguments = new Arguments(argumentTypes);
-    this.function = function;
+    this.writer = writer;
   }
 
   static RowKernel create(Expression.Call call, RowFunction function) {
-    return new RowKernel(call.arguments().stream().map(Expression::type).toList(), function);
+    return create(call, createScalarWriter(function));
+  }
+
+  static RowKernel create(Expression.Call call, RowWriter writer) {
+    return new RowKernel(call.arguments().stream().map(Expression::type).toList(), writer);
+  }
+
+  static RowWriter createLongWriter(LongRowFunction function) {
+    return (call, result, row) -> ((LongVector) result).getValues()[row] = function.apply(call);
+  }
+
+  private static RowWriter createScalarWriter(RowFunction function) {
+    return (call, result, row) -> result.setValue(row, convertToScalar(function.apply(call)));
   }
 
   /**
@@ -66,10 +95,11 @@ final class RowKernel implements Kernel {
   public void apply(ColumnVector[] vectors, ColumnVector result, StatementContext context) {
     arguments.bindVectors(vectors, context);
     for (int row = 0; row < result.getSize(); row++) {
-      WorkMeter.addWork(ROW_WORK_UNITS);
+      arguments.addWork(ROW_WORK_UNITS);
       arguments.setRow(row);
-      result.setValue(row, convertToScalar(function.apply(arguments)));
+      writer.writeResult(arguments, result, row);
     }
+    arguments.reportWork();
     AllocationMeter.releaseTemporaryBytes();
   }
 
