@@ -26,12 +26,12 @@ public final class ArrayKernels {
 
   /** Returns the smallest value, or {@link Long#MAX_VALUE} if there is none. */
   public static long findMinimum(long[] values, int count) {
-    return findExtreme(values, count, 0);
+    return findExtremes(values, count)[0];
   }
 
   /** Returns the largest value, or {@link Long#MIN_VALUE} if there is none. */
   public static long findMaximum(long[] values, int count) {
-    return findExtreme(values, count, -1);
+    return findExtremes(values, count)[1];
   }
 
   /** Returns the sum of the values, which wraps around on overflow. */
@@ -105,13 +105,28 @@ public final class ArrayKernels {
     }
   }
 
-  /** Inverting all bits reverses the order of longs, so one loop finds both extremes. */
-  private static long findExtreme(long[] values, int count, long inversion) {
+  /** Returns the results of {@link #findMinimum} and {@link #findMaximum}, from one pass. */
+  public static long[] findExtremes(long[] values, int count) {
+    long[] extremes = {Long.MAX_VALUE, Long.MIN_VALUE};
     int start = SimdSupport.getPrefixLength(count);
-    long minimum = start == 0 ? Long.MAX_VALUE : SimdKernels.findMinimum(values, start, inversion);
-    for (int index = start; index < count; index++) {
-      minimum = Math.min(minimum, values[index] ^ inversion);
+    if (start > 0) {
+      SimdKernels.findExtremes(values, start, extremes);
     }
-    return minimum ^ inversion;
+    for (int index = start; index < count; index++) {
+      extremes[0] = Math.min(extremes[0], values[index]);
+      extremes[1] = Math.max(extremes[1], values[index]);
+    }
+    return extremes;
+  }
+
+  /** Returns whether no value exceeds its successor. A random order is rejected at once. */
+  public static boolean isSorted(long[] values, int count) {
+    int start = SimdSupport.getPrefixLength(count - SimdSupport.STEP_SIZE);
+    for (int index = start + 1; index < count; index++) {
+      if (values[index] < values[index - 1]) {
+        return false;
+      }
+    }
+    return start == 0 || SimdKernels.countDescents(values, start) == 0;
   }
 }

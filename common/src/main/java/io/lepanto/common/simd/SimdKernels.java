@@ -157,16 +157,29 @@ final class SimdKernels {
     return bits.reduceLanes(VectorOperators.OR);
   }
 
-  /** Returns the minimum of the values, each inverted first if {@code inversion} is -1. */
-  static long findMinimum(long[] values, int count, long inversion) {
+  /** Stores the minimum and the maximum of the values in {@code extremes}. */
+  static void findExtremes(long[] values, int count, long[] extremes) {
     LongVector minimum = LongVector.broadcast(LONGS, Long.MAX_VALUE);
+    LongVector maximum = LongVector.broadcast(LONGS, Long.MIN_VALUE);
     for (int index = 0; index < count; index += LONG_LANES) {
-      minimum =
-          LongVector.fromArray(LONGS, values, index)
-              .lanewise(VectorOperators.XOR, inversion)
-              .min(minimum);
+      LongVector next = LongVector.fromArray(LONGS, values, index);
+      minimum = next.min(minimum);
+      maximum = next.max(maximum);
     }
-    return minimum.reduceLanes(VectorOperators.MIN);
+    extremes[0] = minimum.reduceLanes(VectorOperators.MIN);
+    extremes[1] = maximum.reduceLanes(VectorOperators.MAX);
+  }
+
+  /** Counts the values that exceed their successor. It reads one value beyond {@code count}. */
+  static int countDescents(long[] values, int count) {
+    int descentCount = 0;
+    for (int index = 0; index < count; index += LONG_LANES) {
+      descentCount +=
+          LongVector.fromArray(LONGS, values, index + 1)
+              .lt(LongVector.fromArray(LONGS, values, index))
+              .trueCount();
+    }
+    return descentCount;
   }
 
   static long sumValues(long[] values, int count) {

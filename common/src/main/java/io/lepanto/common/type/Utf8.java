@@ -2,10 +2,18 @@ package io.lepanto.common.type;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.HexFormat;
 
 /** Operations on text in its stored form, a range of UTF-8 bytes. */
 public final class Utf8 {
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final long HIGH_BITS = LOW_BITS << 7;
+
   private Utf8() {}
 
   /** Returns whether {@code value} is a byte after the first of its character. */
@@ -14,15 +22,57 @@ public final class Utf8 {
   }
 
   public static int countCharacters(byte[] bytes, int offset, int length) {
-    int characterCount = 0;
-    for (int index = offset; index < offset + length; index++) {
-      characterCount += isContinuation(bytes[index]) ? 0 : 1;
+    int characterCount = length;
+    for (int index = offset, end = offset + length; index < end; index += Long.BYTES) {
+      long word = loadWord(bytes, index, end);
+      characterCount -= Long.bitCount(word & ~(word << 1) & HIGH_BITS);
     }
     return characterCount;
   }
 
+  public static boolean isAscii(byte[] bytes, int offset, int end) {
+    long bits = 0;
+    for (int index = offset; index < end; index += Long.BYTES) {
+      bits |= loadWord(bytes, index, end);
+    }
+    return (bits & HIGH_BITS) == 0;
+  }
+
+  /** Gives the 26 letters from {@code firstLetter} the other case, in a range of ASCII. */
+  public static void invertAsciiCase(byte[] bytes, int offset, int end, char firstLetter) {
+    long lowerBias = LOW_BITS * (0x80 - firstLetter);
+    long upperBias = lowerBias - LOW_BITS * 26;
+    int index = offset;
+    for (; index < end && index <= bytes.length - Long.BYTES; index += Long.BYTES) {
+      long word = loadWord(bytes, index, end);
+      long letters = (word + lowerBias) & ~(word + upperBias) & HIGH_BITS;
+      LONG.set(bytes, index, (long) LONG.get(bytes, index) ^ (letters >>> 2));
+    }
+    for (; index < end; index++) {
+      bytes[index] ^=
+          (byte) (bytes[index] >= firstLetter && bytes[index] < firstLetter + 26 ? 0x20 : 0);
+    }
+  }
+
+  /** Returns up to eight bytes from {@code index}, with zeros for those from {@code end} on. */
+  private static long loadWord(byte[] bytes, int index, int end) {
+    int length = Math.min(Long.BYTES, end - index);
+    if (index <= bytes.length - Long.BYTES) {
+      return (long) LONG.get(bytes, index) & (-1L >>> -(length * Byte.SIZE));
+    }
+    long word = 0;
+    for (int position = index + length - 1; position >= index; position--) {
+      word = (word << Byte.SIZE) | (bytes[position] & 0xff);
+    }
+    return word;
+  }
+
   /** Returns the index {@code characterCount} characters after {@code offset}, at most end. */
   public static int skipCharacters(byte[] bytes, int offset, int end, long characterCount) {
+    int asciiEnd = offset + Math.clamp(characterCount, 0, Math.max(0, end - offset));
+    if (isAscii(bytes, offset, asciiEnd)) {
+      return asciiEnd;
+    }
     int index = offset;
     for (long remaining = characterCount; remaining > 0 && index < end; remaining--) {
       do {

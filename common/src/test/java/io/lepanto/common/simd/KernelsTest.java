@@ -93,6 +93,7 @@ class KernelsTest {
       assertThat(ArrayKernels.hasNegative(ints, count)).isTrue();
       assertThat(ArrayKernels.findMinimum(values, count)).isEqualTo(-5);
       assertThat(ArrayKernels.sumValues(values, count)).isEqualTo(-5);
+      assertThat(ArrayKernels.isSorted(values, count)).isEqualTo(position == 0);
       values[position] = Long.MAX_VALUE;
       assertThat(ArrayKernels.findMaximum(values, count)).isEqualTo(Long.MAX_VALUE);
     }

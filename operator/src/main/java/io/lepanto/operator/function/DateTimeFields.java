@@ -9,6 +9,7 @@ import io.lepanto.common.type.Interval;
 import io.lepanto.common.type.Numerics;
 import io.lepanto.common.type.TimeField;
 import io.lepanto.common.type.TypeKind;
+import io.lepanto.common.type.Values;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
@@ -16,6 +17,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.IsoFields;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** {@code extract}, {@code date_part} and {@code date_trunc}. */
@@ -28,25 +30,86 @@ final class DateTimeFields {
   static void define(Definitions functions) {
     for (String type : List.of("date", "timestamp", "timestamptz", "interval")) {
       String volatility = type.equals("timestamptz") ? " stable" : "";
-      functions.define(
+      defineWithUnit(
+          functions,
           "extract(text, %s) numeric%s".formatted(type, volatility),
-          call -> extract(call, type.equals("date")));
-      functions.define(
+          call -> extract(call, type.equals("date")),
+          (unit, _) -> resolveWholeField(unit, value -> value));
+      defineWithUnit(
+          functions,
           "date_part(text, %s) float8%s".formatted(type, volatility),
           call -> {
             BigDecimal value = extract(call, false);
             return value == null ? null : value.doubleValue();
-          });
+          },
+          (unit, _) -> resolveWholeField(unit, value -> Values.encodeDouble((double) value)));
     }
-    functions.define(
-        "date_trunc(text, timestamp) timestamp", call -> truncateTimestamp(call, ZoneOffset.UTC));
-    functions.define(
+    defineWithUnit(
+        functions,
+        "date_trunc(text, timestamp) timestamp",
+        call -> truncateTimestamp(call, ZoneOffset.UTC),
+        DateTimeFields::resolveTruncation);
+    defineWithUnit(
+        functions,
         "date_trunc(text, timestamptz) timestamptz stable",
-        call -> truncateTimestamp(call, call.getTimeZone()));
+        call -> truncateTimestamp(call, call.getTimeZone()),
+        DateTimeFields::resolveTruncation);
     functions.define(
         "date_trunc(text, timestamptz, text) timestamptz stable",
         call -> truncateTimestamp(call, call.getZone(2).zone()));
     functions.define("date_trunc(text, interval) interval", DateTimeFields::truncateInterval);
+  }
+
+  private static void defineWithUnit(
+      Definitions functions,
+      String declaration,
+      RowKernel.RowFunction rowFunction,
+      TimeUnitKernel.Resolver resolver) {
+    functions.defineCostlyKernel(
+        declaration, call -> TimeUnitKernel.create(call, rowFunction, resolver));
+  }
+
+  /** Returns the function of a field of the local time that has no fraction, or null. */
+  private static TimeUnitKernel.@Nullable UnitFunction resolveWholeField(
+      TimeField field, LongUnaryOperator encoder) {
+    return switch (field) {
+      case MICROSECOND,
+          MILLISECOND,
+          SECOND,
+          EPOCH,
+          JULIAN,
+          TIME_ZONE,
+          TIME_ZONE_HOUR,
+          TIME_ZONE_MINUTE ->
+          null;
+      case MINUTE ->
+          (_, local) ->
+              encoder.applyAsLong(
+                  Math.floorMod(local, DateTimes.MICROS_PER_HOUR) / DateTimes.MICROS_PER_MINUTE);
+      case HOUR ->
+          (_, local) ->
+              encoder.applyAsLong(
+                  Math.floorMod(local, DateTimes.MICROS_PER_DAY) / DateTimes.MICROS_PER_HOUR);
+      default ->
+          cacheByDay(
+              date -> encoder.applyAsLong(extractFromDate(field, DateTimes.decodeDate(date))));
+    };
+  }
+
+  private static TimeUnitKernel.@Nullable UnitFunction resolveTruncation(
+      TimeField field, ZoneId zone) {
+    Interval unit = field.getLength();
+    if (unit == null) {
+      return null;
+    }
+    return unit.microseconds() != 0
+        ? (timestamp, local) -> timestamp - Math.floorMod(local, unit.microseconds())
+        : cacheByDay(date -> truncateDate(date, field, unit, zone));
+  }
+
+  private static TimeUnitKernel.UnitFunction cacheByDay(LongUnaryOperator function) {
+    DayCache cache = new DayCache(function);
+    return (_, local) -> cache.getResult(Math.floorDiv(local, DateTimes.MICROS_PER_DAY));
   }
 
   private static TimeField getField(Arguments call) {
@@ -213,11 +276,15 @@ final class DateTimeFields {
     if (unit.microseconds() != 0) {
       return timestamp - Math.floorMod(local, unit.microseconds());
     }
-    LocalDate date = DateTimes.decodeDate(DateTimes.convertTimestampToDate(local));
+    return truncateDate(DateTimes.convertTimestampToDate(local), getField(call), unit, zone);
+  }
+
+  private static long truncateDate(long localDate, TimeField field, Interval unit, ZoneId zone) {
+    LocalDate date = DateTimes.decodeDate(localDate);
     int year = date.getYear();
     int yearCount = unit.months() / Interval.MONTHS_PER_YEAR;
     LocalDate start =
-        switch (getField(call)) {
+        switch (field) {
           case DAY -> date;
           case WEEK -> date.with(DayOfWeek.MONDAY);
           case MONTH -> date.withDayOfMonth(1);

@@ -8,9 +8,6 @@ import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.Utf8;
 import java.io.ByteArrayOutputStream;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class LikePattern {
   private static final int ANY_CHARACTER = 0x100;
   private static final int ANY_SEQUENCE = 0x101;
-  private static final VarHandle LONG =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long LOW_BITS = 0x0101010101010101L;
 
   /** Each token is a signed byte to match, or one of the two wildcards. */
   private final int[] tokens;
@@ -91,52 +85,15 @@ final class LikePattern {
       return false;
     }
     for (int index = 1; index < literals.length - 1 && start >= 0; index++) {
-      start = literals[index].length == 0 ? start : findEnd(literals[index], text, start, limit);
+      int length = literals[index].length;
+      start = ByteSearch.findBytes(text, start, limit, literals[index], 0, length);
+      start += start < 0 ? 0 : length;
     }
     return start >= 0;
   }
 
-  /**
-   * Returns the end of the first occurrence of {@code literal} in {@code text[start, limit)}, or
-   * -1. It tests eight positions at a time for the first and the last byte.
-   */
-  private static int findEnd(byte[] literal, byte[] text, int start, int limit) {
-    int lastOffset = literal.length - 1;
-    int startLimit = limit - lastOffset;
-    long firstBytes = LOW_BITS * (literal[0] & 0xFF);
-    long lastBytes = LOW_BITS * (literal[lastOffset] & 0xFF);
-    int index = start;
-    for (int wordLimit = Math.min(startLimit, text.length - lastOffset - 7);
-        index < wordLimit;
-        index += Long.BYTES) {
-      long difference =
-          ((long) LONG.get(text, index) ^ firstBytes)
-              | ((long) LONG.get(text, index + lastOffset) ^ lastBytes);
-      for (long candidates = (difference - LOW_BITS) & ~difference & (LOW_BITS << 7);
-          candidates != 0;
-          candidates &= candidates - 1) {
-        int candidate = index + Long.numberOfTrailingZeros(candidates) / Byte.SIZE;
-        if (candidate < startLimit && isAt(literal, text, candidate)) {
-          return candidate + literal.length;
-        }
-        WorkMeter.addWork(literal.length);
-      }
-    }
-    for (; index < startLimit; index++) {
-      if (isAt(literal, text, index)) {
-        return index + literal.length;
-      }
-    }
-    return -1;
-  }
-
   private static boolean isAt(byte[] literal, byte[] text, int offset) {
-    for (int index = 0; index < literal.length; index++) {
-      if (text[offset + index] != literal[index]) {
-        return false;
-      }
-    }
-    return true;
+    return ByteSearch.isAt(text, offset, literal, 0, literal.length);
   }
 
   private boolean matchTokens(byte[] text, int offset, int end) {

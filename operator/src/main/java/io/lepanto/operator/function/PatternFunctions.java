@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.Utf8;
 import io.lepanto.operator.regex.SimilarPatterns;
 import java.util.List;
 import java.util.function.Predicate;
@@ -36,12 +37,17 @@ final class PatternFunctions {
   /** Defines an operator and its negation. */
   private static void defineOperator(
       Definitions functions, String symbol, Predicate<Arguments> predicate) {
-    functions.define(symbol + "(text, text) bool", predicate::test);
-    functions.define("!" + symbol + "(text, text) bool", call -> !predicate.test(call));
+    functions.defineLong(symbol + "(text, text) bool", call -> predicate.test(call) ? 1 : 0);
+    functions.defineLong("!" + symbol + "(text, text) bool", call -> predicate.test(call) ? 0 : 1);
   }
 
   private static boolean matchesIgnoringCase(Arguments call) {
-    byte[] text = StringFunctions.convertToLowerCase(call.getText(0)).getBytes(UTF_8);
+    byte[] text = call.getBytes(0);
+    if (Utf8.isAscii(text, 0, text.length)) {
+      Utf8.invertAsciiCase(text, 0, text.length, 'A');
+    } else {
+      text = StringFunctions.convertToLowerCase(call.getText(0)).getBytes(UTF_8);
+    }
     return call.getParsed(
             1, pattern -> new LikePattern(StringFunctions.convertToLowerCase(pattern)))
         .matches(text, 0, text.length);

@@ -83,7 +83,16 @@ final class RegexFunctions {
   }
 
   static boolean matches(Arguments call, String flags) {
-    return compilePattern(call, flags).occursIn(call.getText(0));
+    RegularExpression pattern = compilePattern(call, flags);
+    byte[] literal = pattern.getLiteral();
+    if (literal != null) {
+      return ByteSearch.findBytes(
+              call.readData(0), call.getStart(0), call.getEnd(0), literal, 0, literal.length)
+          >= 0;
+    }
+    return pattern.canScanBytes()
+        ? pattern.occursIn(call.readData(0), call.getStart(0), call.getEnd(0))
+        : pattern.occursIn(call.getText(0));
   }
 
   private static RegularExpression compilePattern(Arguments call, String flags) {
@@ -94,9 +103,11 @@ final class RegexFunctions {
   private static RegularExpression getCachedPattern(
       Arguments call, String options, Function<String, RegularExpression> compiler) {
     Map<String, RegularExpression> cache = call.getParsed(1, _ -> new HashMap<>());
-    if (!cache.containsKey(options)) {
-      cache.clear();
+    RegularExpression pattern = cache.get(options);
+    if (pattern != null) {
+      return pattern;
     }
+    cache.clear();
     return cache.computeIfAbsent(options, compiler);
   }
 

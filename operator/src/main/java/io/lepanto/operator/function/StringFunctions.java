@@ -8,29 +8,33 @@ import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Utf8;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
-import io.lepanto.common.vector.LongVector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** The functions of text. Positions and lengths count Unicode code points. */
 final class StringFunctions {
   private static final int MAX_SEARCH_STEP_COMPARISONS = 1 << 20;
 
+  /** A shorter text is copied in about the time that reporting its work would take. */
+  private static final int MAX_UNMETERED_LENGTH = 128;
+
   private StringFunctions() {}
 
   static void define(Definitions functions) {
     defineConcatenation(functions);
-    defineSlicing(functions);
-    defineSearching(functions);
+    SubstringFunctions.define(functions);
+    functions.defineLong(
+        "length char_length character_length(text) int4", call -> countCharacters(call, 0));
+    functions.defineLong("octet_length(text) int4", call -> call.getLength(0));
+    functions.define("bit_length(text) int4", call -> call.getLength(0) * Byte.SIZE);
+    functions.defineWriter("lower(text) text", createCaseConverter('A', Character::toLowerCase));
+    functions.defineWriter("upper(text) text", createCaseConverter('a', Character::toUpperCase));
     functions.define(
-        "length char_length character_length(text) int4",
-        call -> call.applyToBytes(0, Utf8::countCharacters));
-    functions.define("octet_length(text) int4", call -> call.getBytes(0).length);
-    functions.define("bit_length(text) int4", call -> call.getBytes(0).length * Byte.SIZE);
-    functions.define("lower(text) text", call -> convertToLowerCase(call.getText(0)));
-    functions.define(
-        "upper(text) text", call -> join(call.getText(0).codePoints().map(Character::toUpperCase)));
+        "overlay(text, text, int4) text", call -> overlay(call, countCharacters(call, 1)));
+    functions.define("overlay(text, text, int4, int4) text", call -> overlay(call, call.getInt(3)));
+    functions.define("translate(text, text, text) text", StringFunctions::translate);
     functions.define("initcap(text) text", call -> capitalizeWords(call.getText(0)));
     functions.define(
         "reverse(text) text", call -> new StringBuilder(call.getText(0)).reverse().toString());
@@ -44,11 +48,9 @@ final class StringFunctions {
     functions.define(
         "ascii(text) int4", call -> call.getText(0).codePoints().findFirst().orElse(0));
     functions.define("chr(int4) text", call -> createCharacter(call.getInt(0)));
-    for (String arguments : List.of("(text) text", "(text, text) text")) {
-      functions.define("btrim" + arguments, call -> trim(call, true, true));
-      functions.define("ltrim" + arguments, call -> trim(call, true, false));
-      functions.define("rtrim" + arguments, call -> trim(call, false, true));
-    }
+    functions.define("btrim(text, text) text", call -> trim(call, true, true));
+    functions.define("ltrim(text, text) text", call -> trim(call, true, false));
+    functions.define("rtrim(text, text) text", call -> trim(call, false, true));
     for (String arguments : List.of("(text, int4) text", "(text, int4, text) text")) {
       functions.define("lpad" + arguments, call -> createPadding(call) + truncateForPadding(call));
       functions.define("rpad" + arguments, call -> truncateForPadding(call) + createPadding(call));
@@ -76,36 +78,25 @@ final class StringFunctions {
         call -> call.isNull(0) ? null : joinArguments(call, 1, call.getText(0)));
   }
 
-  private static void defineSlicing(Definitions functions) {
-    functions.define(
-        "substr substring(text, int4) text", call -> slice(call, call.getLong(1), Long.MAX_VALUE));
-    functions.defineKernel(
-        "substr substring(text, int4, int4) text", StringFunctions::copySubstrings);
-    functions.define("left(text, int4) text", call -> slice(call, 1, getKeptLength(call) + 1));
-    functions.define(
-        "right(text, int4) text",
-        call -> slice(call, countCharacters(call, 0) - getKeptLength(call) + 1, Long.MAX_VALUE));
-    functions.define(
-        "overlay(text, text, int4) text", call -> overlay(call, countCharacters(call, 1)));
-    functions.define("overlay(text, text, int4, int4) text", call -> overlay(call, call.getInt(3)));
-  }
-
-  private static void defineSearching(Definitions functions) {
-    functions.define(
-        "strpos position(text, text) int4",
-        call -> {
-          String text = call.getText(0);
-          int index = findText(text, call.getText(1), 0);
-          return index < 0 ? 0 : text.codePointCount(0, index) + 1;
-        });
-    functions.define(
-        "^@ starts_with(text, text) bool",
-        call -> call.getByteString(0).startsWith(call.getByteString(1)));
-    functions.define(
-        "replace(text, text, text) text",
-        call -> joinWithLimit(split(call.getText(0), call.getText(1)), call.getText(2)));
-    functions.define("split_part(text, text, int4) text", StringFunctions::getPart);
-    functions.define("translate(text, text, text) text", StringFunctions::translate);
+  /**
+   * Returns a function that applies {@code mapping}, which changes the ASCII letters from {@code
+   * firstLetter}.
+   */
+  private static RowKernel.RowWriter createCaseConverter(
+      char firstLetter, IntUnaryOperator mapping) {
+    return (call, output, row) -> {
+      BytesVector result = (BytesVector) output;
+      byte[] text = call.readData(0);
+      if (Utf8.isAscii(text, call.getStart(0), call.getEnd(0))) {
+        result.setBytes(row, text, call.getStart(0), call.getLength(0));
+        int start = result.getStarts()[row];
+        Utf8.invertAsciiCase(result.getData(), start, start + call.getLength(0), firstLetter);
+      } else {
+        ByteString converted =
+            ByteString.encodeUtf8(join(call.getText(0).codePoints().map(mapping)));
+        result.setBytes(row, converted.getBytes(), 0, RowKernel.checkLength(converted.getLength()));
+      }
+    };
   }
 
   static String convertToLowerCase(String text) {
@@ -165,26 +156,6 @@ final class StringFunctions {
     return new DatabaseException(SqlState.SUBSTRING_ERROR, "negative substring length not allowed");
   }
 
-  private static void copySubstrings(
-      ColumnVector[] arguments, ColumnVector output, StatementContext context) {
-    BytesVector texts = (BytesVector) arguments[0];
-    long[] positions = ((LongVector) arguments[1]).getValues();
-    long[] counts = ((LongVector) arguments[2]).getValues();
-    byte[] data = texts.getData();
-    int[] lengths = texts.getLengths();
-    for (int row = 0; row < output.getSize(); row++) {
-      if (counts[row] < 0) {
-        throw createNegativeLengthError();
-      }
-      long firstPosition = Math.max(1, positions[row]);
-      int limit = texts.getStarts()[row] + lengths[row];
-      int start = Utf8.skipCharacters(data, texts.getStarts()[row], limit, firstPosition - 1);
-      int end =
-          Utf8.skipCharacters(data, start, limit, positions[row] + counts[row] - firstPosition);
-      ((BytesVector) output).setBytes(row, data, start, end - start);
-    }
-  }
-
   private static void concatenate(
       ColumnVector[] arguments, ColumnVector output, StatementContext context) {
     BytesVector left = (BytesVector) arguments[0];
@@ -193,7 +164,10 @@ final class StringFunctions {
     for (int row = 0; row < result.getSize(); row++) {
       int leftLength = left.getLengths()[row];
       int rightLength = right.getLengths()[row];
-      int start = result.allocateValue(row, RowKernel.checkLength((long) leftLength + rightLength));
+      long length = (long) leftLength + rightLength;
+      int start =
+          result.allocateValue(
+              row, length <= MAX_UNMETERED_LENGTH ? (int) length : RowKernel.checkLength(length));
       System.arraycopy(left.getData(), left.getStarts()[row], result.getData(), start, leftLength);
       System.arraycopy(
           right.getData(),
@@ -225,8 +199,8 @@ final class StringFunctions {
     return text.codePoints().toArray();
   }
 
-  private static int countCharacters(Arguments call, int index) {
-    return call.applyToBytes(index, Utf8::countCharacters);
+  static int countCharacters(Arguments call, int index) {
+    return Utf8.countCharacters(call.readData(index), call.getStart(index), call.getLength(index));
   }
 
   /** Returns the characters of argument 0 from one-based {@code start} to before {@code end}. */
@@ -241,11 +215,6 @@ final class StringFunctions {
         });
   }
 
-  /** Returns the length of {@code left} or {@code right}; a negative count drops characters. */
-  private static long getKeptLength(Arguments call) {
-    return call.getLong(1) < 0 ? countCharacters(call, 0) + call.getLong(1) : call.getLong(1);
-  }
-
   private static String overlay(Arguments call, int replacedLength) {
     long start = call.getLong(2);
     if (start < 1) {
@@ -258,7 +227,7 @@ final class StringFunctions {
 
   private static String trim(Arguments call, boolean trimsStart, boolean trimsEnd) {
     String text = call.getText(0);
-    String removed = call.getText(1, " ");
+    String removed = call.getText(1);
     int start = 0;
     int end = text.length();
     while (trimsStart && start < end && removed.indexOf(text.codePointAt(start)) >= 0) {
@@ -303,17 +272,6 @@ final class StringFunctions {
           "requested character not valid for encoding: " + codePoint);
     }
     return Character.toString(codePoint);
-  }
-
-  private static String getPart(Arguments call) {
-    int position = call.getInt(2);
-    if (position == 0) {
-      throw new DatabaseException(
-          SqlState.INVALID_PARAMETER_VALUE, "field position must not be zero");
-    }
-    List<String> parts = split(call.getText(0), call.getText(1));
-    int index = position > 0 ? position - 1 : parts.size() + position;
-    return index >= 0 && index < parts.size() ? parts.get(index) : "";
   }
 
   private static String translate(Arguments call) {

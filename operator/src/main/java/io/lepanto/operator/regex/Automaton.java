@@ -1,11 +1,13 @@
 package io.lepanto.operator.regex;
 
 import io.lepanto.common.io.WorkMeter;
+import io.lepanto.common.type.Utf8;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,8 @@ final class Automaton {
     final Map<Long, Closure> constrainedClosures = new HashMap<>();
 
     @Nullable Closure plainClosure;
+    @Nullable Closure lastConstrainedClosure;
+    long lastConstraints;
 
     /** This state, with the entry of the program added. */
     @Nullable State entered;
@@ -68,13 +72,19 @@ final class Automaton {
   private final boolean isBackward;
 
   private final AutomatonCache cache;
+  private final long textStartMask;
+  private final long textEndMask;
 
   private final Map<BitSet, State> states = new HashMap<>();
+
+  private @Nullable State initialState;
 
   Automaton(Term term, Direction direction, AutomatonCache cache) {
     this.cache = cache;
     isBackward = direction == Direction.BACKWARD;
     program = new Program(term, isBackward);
+    textStartMask = getMask(Term.Anchor.TEXT_START);
+    textEndMask = getMask(Term.Anchor.TEXT_END);
     reserveBytes((long) TRANSITION_BYTES * program.instructions.size());
   }
 
@@ -84,7 +94,7 @@ final class Automaton {
    */
   boolean scanText(Subject subject, int origin, int limit, Entries entries, IntPredicate listener) {
     String text = subject.text;
-    State state = states.computeIfAbsent(NO_TARGETS, State::new);
+    State state = getInitialState();
     int position = origin;
     int stepCount = 0;
     boolean isStopped = false;
@@ -101,17 +111,74 @@ final class Automaton {
       }
       int character = isBackward ? text.codePointBefore(position) : text.codePointAt(position);
       position += isBackward ? -Character.charCount(character) : Character.charCount(character);
-      State successor =
-          character < ASCII_COUNT
-              ? closure.asciiSuccessors[character]
-              : closure.otherSuccessors.get(character);
-      state = successor == null ? addSuccessor(closure, character) : successor;
+      state = getSuccessor(closure, character);
       if (++stepCount % STEPS_PER_REPORT == 0) {
         reportSteps(STEPS_PER_REPORT);
       }
     }
     reportSteps(stepCount % STEPS_PER_REPORT + 10);
     return isStopped;
+  }
+
+  boolean hasOnlyTextAnchors() {
+    return Long.bitCount(textStartMask | textEndMask) == program.constraints.size();
+  }
+
+  /**
+   * Returns whether a forward automaton that {@link #hasOnlyTextAnchors} finds a match in UTF-8.
+   */
+  @SuppressWarnings("ReferenceEquality") // Each state has one instance.
+  boolean scanBytes(byte[] text, int start, int end, boolean isAnchored) {
+    State state = enterProgram(getInitialState());
+    Closure closure = getClosure(state, textStartMask | (start == end ? textEndMask : 0));
+    int position = start;
+    int reportedPosition = start;
+    while (!closure.isAccepting && position < end) {
+      int character = text[position++];
+      if (character < 0) {
+        character &= 0xff >> Integer.numberOfLeadingZeros(~character << 24);
+        for (; position < end && Utf8.isContinuation(text[position]); position++) {
+          character = (character << 6) | (text[position] & 0x3f);
+        }
+      }
+      State successor = getSuccessor(closure, character);
+      if (isAnchored && successor.targets.isEmpty()) {
+        return false;
+      }
+      closure =
+          getClosure(
+              isAnchored ? successor : enterProgram(successor), position == end ? textEndMask : 0);
+      // Characters that keep the state need no load that depends on the one before.
+      for (@Nullable State[] successors = closure.asciiSuccessors;
+          position < end - 1 && text[position] >= 0 && successors[text[position]] == successor; ) {
+        position++;
+      }
+      if (position - reportedPosition >= STEPS_PER_REPORT) {
+        reportSteps(position - reportedPosition);
+        reportedPosition = position;
+      }
+    }
+    return closure.isAccepting;
+  }
+
+  private long getMask(Term.Anchor anchor) {
+    int index = program.constraints.indexOf(anchor);
+    return index < 0 ? 0 : 1L << index;
+  }
+
+  private State getInitialState() {
+    if (initialState == null) {
+      initialState = states.computeIfAbsent(NO_TARGETS, State::new);
+    }
+    return initialState;
+  }
+
+  private State getSuccessor(Closure closure, int character) {
+    State successor =
+        character < ASCII_COUNT
+            ? closure.asciiSuccessors[character]
+            : closure.otherSuccessors.get(character);
+    return successor == null ? addSuccessor(closure, character) : successor;
   }
 
   private State enterProgram(State state) {
@@ -129,8 +196,13 @@ final class Automaton {
 
   private Closure getClosure(State state, long trueConstraints) {
     if (trueConstraints != 0) {
-      return state.constrainedClosures.computeIfAbsent(
-          trueConstraints, mask -> computeClosure(state, mask));
+      if (state.lastConstraints != trueConstraints) {
+        state.lastConstrainedClosure =
+            state.constrainedClosures.computeIfAbsent(
+                trueConstraints, mask -> computeClosure(state, mask));
+        state.lastConstraints = trueConstraints;
+      }
+      return Objects.requireNonNull(state.lastConstrainedClosure);
     } else if (state.plainClosure == null) {
       state.plainClosure = computeClosure(state, 0);
     }
@@ -183,6 +255,7 @@ final class Automaton {
   private void reserveBytes(long byteCount) {
     if (!cache.tryReserveBytes(byteCount)) {
       states.clear();
+      initialState = null;
     }
   }
 }

@@ -34,7 +34,7 @@ final class Subject {
             _ -> true);
   }
 
-  private static boolean isAnchored(Term term) {
+  static boolean isAnchored(Term term) {
     return term == Term.Anchor.TEXT_START
         || (term instanceof Term.Sequence(List<Term> parts, _)
             && !parts.isEmpty()

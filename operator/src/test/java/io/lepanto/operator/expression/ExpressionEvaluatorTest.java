@@ -9,6 +9,7 @@ import io.lepanto.common.format.TypeCodec;
 import io.lepanto.common.table.ColumnConstraint;
 import io.lepanto.common.table.ScanConstraint;
 import io.lepanto.common.table.ValueRange;
+import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.operator.function.StatementContext;
@@ -20,6 +21,7 @@ import io.lepanto.sql.plan.PlanNode;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -97,7 +99,14 @@ class ExpressionEvaluatorTest {
         "(n / 7)::numeric(30,1) + n::numeric(19,1)",
         "bit_count(a & 6) + (b << 2)",
         "upper(s) || substr(s, b)",
-        "greatest(a, b)"
+        "greatest(a, b)",
+        "least(n / 7, b, 0.5)",
+        "round(n / 7, b) - floor(n / 3) * -abs(n)",
+        "(n / 7) ^ 3 * CASE WHEN f THEN 0 ELSE n END",
+        "lower(upper(s || 'A long text, Z[`z{') || s)",
+        "split_part(s || ' x ' || s, ' ', coalesce(nullif(b, 0), 1)) || replace(s, 'a', 'éé')",
+        "strpos(s || 'é and more b', 'b') + length(right(s || s, b))",
+        "(s || b) ~ '^(a|é)b?[0-9]$'"
       })
   void evaluatesEachRowIndependently(String sql) {
     PlanNode.Project project = analyzeExpression(sql);
@@ -197,6 +206,34 @@ class ExpressionEvaluatorTest {
     assertThat(constraints.derive(CONTEXT.withParameters(List.of(6L))).columns())
         .containsExactly(
             new ColumnConstraint(0, List.of(ValueRange.createPoint(1L), upperRange), false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"minute", "hour", "day", "week", "month", "quarter", "year", "century"})
+  void extractsAndTruncatesBatchesLikeSingleRows(String unit) {
+    StatementContext context =
+        new StatementContext(List.of(), 0, 0, "Australia/Lord_Howe", 1, Map.of());
+    for (String function : List.of("\"extract\"", "date_part", "date_trunc")) {
+      for (String type : List.of("timestamp", "timestamptz")) {
+        PlanNode.Project project =
+            analyzeExpression("%s('%s', to_timestamp(a)::%s)".formatted(function, unit, type));
+        ExpressionEvaluator evaluator =
+            ExpressionEvaluator.compile(
+                project.expressions().getLast(), project.input().getOutputs().subList(0, 1));
+        RowBatch batch = RowBatch.create(List.of(Representation.LONG));
+        random
+            .longs(1000, -3_000_000_000L, 3_000_000_000L)
+            .forEach(seconds -> batch.appendValues(List.of(seconds)));
+        ColumnVector results = evaluator.evaluate(batch, context);
+        List<?> actual =
+            IntStream.range(0, batch.getRowCount()).mapToObj(results::getValue).toList();
+        RowBatch single = RowBatch.create(batch.getRepresentations());
+        for (int row = 0; row < batch.getRowCount(); row++) {
+          single.gather(batch, new int[] {row}, 1);
+          assertThat(actual.get(row)).isEqualTo(evaluator.evaluate(single, context).getValue(0));
+        }
+      }
+    }
   }
 
   @Test
