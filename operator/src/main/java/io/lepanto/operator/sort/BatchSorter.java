@@ -5,7 +5,9 @@ import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.DecimalVector;
 import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.vector.RowBatch;
-import java.util.Arrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -16,13 +18,16 @@ import java.util.stream.IntStream;
  * the significant bits of each value and its position into one long and sorts those primitives.
  */
 public final class BatchSorter {
-  private static final int MAX_INSERTION_SORT_COUNT = 12;
+  private static final int MAX_INSERTION_SORT_COUNT = 3;
 
   /** A string's word has this many of its bytes, and then its remaining length up to one more. */
   private static final int WORD_PREFIX_BYTES = 7;
 
   /** Bounds the recursion, which is one level deeper for each word. */
   private static final int MAX_DEPTH = 64;
+
+  private static final VarHandle BIG_ENDIAN_LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private final Runnable checkpoint;
   private final RowBatch batch;
@@ -31,6 +36,7 @@ public final class BatchSorter {
   private final int[] rows;
   private final int[] rowScratch;
   private final long[] words;
+  private final RadixSorter wordSorter = new RadixSorter();
 
   private BatchSorter(RowBatch batch, List<SortColumn> ordering, Runnable checkpoint) {
     this.checkpoint = checkpoint;
@@ -54,7 +60,7 @@ public final class BatchSorter {
 
   /** Returns the working memory of {@link #sortRows}. */
   static long estimateBytes(int rowCount) {
-    return (long) rowCount * (2 * Integer.BYTES + Long.BYTES);
+    return (long) rowCount * 2 * (Integer.BYTES + Long.BYTES);
   }
 
   /** Sorts rows that are tied before {@code keyIndex}, and before {@code byteOffset} within it. */
@@ -126,15 +132,17 @@ public final class BatchSorter {
       int end,
       int byteOffset,
       int positionBits) {
+    long[] values =
+        column instanceof LongVector longs
+            ? longs.getValues()
+            : column instanceof DecimalVector decimals ? decimals.getUnscaledValues() : null;
     long minimum = Long.MAX_VALUE;
     long maximum = Long.MIN_VALUE;
     for (int index = start; index < end; index++) {
       long word =
-          switch (column) {
-            case LongVector longs -> longs.getValues()[rows[index]];
-            case DecimalVector decimals -> decimals.getUnscaledValues()[rows[index]];
-            case BytesVector strings -> computeStringWord(strings, rows[index], byteOffset);
-          };
+          values == null
+              ? computeStringWord((BytesVector) column, rows[index], byteOffset)
+              : values[rows[index]];
       words[index] = isDescending ? ~word : word;
       minimum = Math.min(minimum, words[index]);
       maximum = Math.max(maximum, words[index]);
@@ -143,7 +151,8 @@ public final class BatchSorter {
     for (int index = start; index < end; index++) {
       words[index] = ((words[index] - minimum) >>> droppedBits << positionBits) | (index - start);
     }
-    Arrays.sort(words, start, end);
+    int keyBits = Long.SIZE - Long.numberOfLeadingZeros((maximum - minimum) >>> droppedBits);
+    wordSorter.sortWords(words, start, end, positionBits, positionBits + keyBits);
     System.arraycopy(rows, start, rowScratch, 0, end - start);
     for (int index = start; index < end; index++) {
       rows[index] = rowScratch[(int) (words[index] & ((1L << positionBits) - 1))];
@@ -154,6 +163,11 @@ public final class BatchSorter {
   private static long computeStringWord(BytesVector strings, int row, int byteOffset) {
     int start = strings.getStarts()[row] + byteOffset;
     int length = Math.min(strings.getLengths()[row] - byteOffset, WORD_PREFIX_BYTES + 1);
+    if (start <= strings.getData().length - Long.BYTES) {
+      long prefixMask = ~(-1L >>> (Byte.SIZE * Math.min(length, WORD_PREFIX_BYTES)));
+      return (((long) BIG_ENDIAN_LONG.get(strings.getData(), start) & prefixMask) | length)
+          ^ Long.MIN_VALUE;
+    }
     long word = length;
     for (int index = 0; index < Math.min(length, WORD_PREFIX_BYTES); index++) {
       word |=

@@ -4,18 +4,22 @@ import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.operator.BatchConsumer;
 import io.lepanto.operator.OperatorContext;
+import java.util.ArrayList;
 import java.util.List;
 
-/** Merges sorted runs. Tied rows keep the order of their runs. */
+/**
+ * Merges sorted runs. Tied rows keep the order of their runs.
+ *
+ * <p>Each round looks at a window of every run, and takes all rows up to the earliest end of a
+ * window. Copying those as ranges and sorting them costs less than a heap operation for each row.
+ */
 public final class SortedMerge {
   private static final long MAX_OUTPUT_BYTES = 1 << 20;
 
+  private final List<SortColumn> ordering;
   private final RowComparator comparator;
-
-  /** A binary min-heap in {@code heap[0, heapSize)}. */
-  private final Cursor[] heap;
-
-  private int heapSize;
+  private final List<Cursor> cursors = new ArrayList<>();
+  private final RowBatch roundRows;
 
   /** A sequence of batches whose rows are in order. */
   @FunctionalInterface
@@ -27,16 +31,9 @@ public final class SortedMerge {
   private SortedMerge(
       List<Representation> representations, List<SortColumn> ordering, List<Run> runs) {
     comparator = new RowComparator(ordering);
-    heap = new Cursor[runs.size()];
-    for (Run run : runs) {
-      Cursor cursor = new Cursor(run, heapSize, RowBatch.create(representations));
-      if (cursor.advanceRow()) {
-        heap[heapSize++] = cursor;
-      }
-    }
-    for (int index = heapSize / 2 - 1; index >= 0; index--) {
-      siftDown(index);
-    }
+    this.ordering = ordering;
+    roundRows = RowBatch.create(representations);
+    runs.forEach(run -> cursors.add(new Cursor(run, RowBatch.create(representations))));
   }
 
   /** Emits the rows in order until {@code consumer} is satisfied, and finishes it. */
@@ -48,70 +45,93 @@ public final class SortedMerge {
       BatchConsumer consumer) {
     SortedMerge merge = new SortedMerge(representations, ordering, runs);
     RowBatch output = RowBatch.create(representations);
-    while (merge.heapSize > 0 && !consumer.isSatisfied()) {
+    while (!consumer.isSatisfied() && merge.loadRuns()) {
       context.checkpoint();
-      output.clear();
-      merge.fillBatch(output);
+      merge.appendRound(output);
+      if (2 * output.getRowCount() >= RowBatch.TARGET_ROW_COUNT
+          || 2 * output.getSizeInBytes() >= MAX_OUTPUT_BYTES) {
+        consumer.accept(output);
+        output.clear();
+      }
+    }
+    if (output.getRowCount() > 0) {
       consumer.accept(output);
     }
     consumer.finish();
   }
 
-  private void fillBatch(RowBatch output) {
-    int rowCount = 0;
-    long sizeInBytes = 0;
-    for (;
-        heapSize > 0 && rowCount < RowBatch.TARGET_ROW_COUNT && sizeInBytes < MAX_OUTPUT_BYTES;
-        rowCount++) {
-      Cursor first = heap[0];
-      sizeInBytes += first.meanRowBytes;
-      for (int column = 0; column < output.getColumnCount(); column++) {
-        output.getColumn(column).appendFrom(first.batch.getColumn(column), first.row);
-      }
-      if (!first.advanceRow()) {
-        heap[0] = heap[--heapSize];
-      }
-      siftDown(0);
-    }
-    output.setRowCount(rowCount);
+  /** Gives every run a current row or drops it; returns whether any is left. */
+  private boolean loadRuns() {
+    cursors.removeIf(cursor -> !cursor.loadRow());
+    return !cursors.isEmpty();
   }
 
-  private void siftDown(int index) {
-    Cursor cursor = heap[index];
-    for (int child = 2 * index + 1; child < heapSize; child = 2 * index + 1) {
-      if (child + 1 < heapSize && isBefore(heap[child + 1], heap[child])) {
-        child++;
+  private void appendRound(RowBatch output) {
+    int windowRowCount =
+        Math.max(1, (RowBatch.TARGET_ROW_COUNT - output.getRowCount()) / cursors.size());
+    int boundIndex = 0;
+    for (int index = 0; index < cursors.size(); index++) {
+      Cursor cursor = cursors.get(index);
+      int rowCount =
+          Math.clamp(
+              MAX_OUTPUT_BYTES / 2 / cursors.size() / (cursor.meanRowBytes + 1), 1, windowRowCount);
+      cursor.lastRow = Math.min(cursor.row + rowCount, cursor.batch.getRowCount()) - 1;
+      if (compareWithBound(cursor, cursor.lastRow, cursors.get(boundIndex)) < 0) {
+        boundIndex = index;
       }
-      if (isBefore(cursor, heap[child])) {
-        break;
-      }
-      heap[index] = heap[child];
-      index = child;
     }
-    heap[index] = cursor;
+    roundRows.clear();
+    for (int index = 0; index < cursors.size(); index++) {
+      Cursor cursor = cursors.get(index);
+      int end = findEnd(cursor, cursors.get(boundIndex), index <= boundIndex);
+      if (end > cursor.row) {
+        roundRows.appendRange(cursor.batch, cursor.row, end - cursor.row);
+        cursor.row = end;
+      }
+    }
+    int[] sortedRows = BatchSorter.sortRows(roundRows, ordering, () -> {});
+    output.appendSelected(roundRows, sortedRows, 0, sortedRows.length);
   }
 
-  private boolean isBefore(Cursor left, Cursor right) {
-    int order = comparator.compareRows(left.batch, left.row, right.batch, right.row);
-    return order < 0 || (order == 0 && left.runIndex < right.runIndex);
+  /** Returns the end of the rows in a window that precede the last row of {@code bound}'s. */
+  private int findEnd(Cursor cursor, Cursor bound, boolean includesTies) {
+    int low = cursor.row;
+    int high = cursor.lastRow + 1;
+    // The first row comes first, because runs often do not overlap.
+    for (int row = low; low < high; row = (low + high) >>> 1) {
+      if (compareWithBound(cursor, row, bound) < (includesTies ? 1 : 0)) {
+        low = row + 1;
+      } else {
+        high = row;
+      }
+    }
+    return low;
+  }
+
+  private int compareWithBound(Cursor cursor, int row, Cursor bound) {
+    return comparator.compareRows(cursor.batch, row, bound.batch, bound.lastRow);
   }
 
   private static final class Cursor {
     private final Run run;
-    private final int runIndex;
+
     private final RowBatch batch;
     private int row;
+
+    /** The last row of the current window. */
+    private int lastRow;
+
     private long meanRowBytes;
 
-    Cursor(Run run, int runIndex, RowBatch emptyBatch) {
+    Cursor(Run run, RowBatch emptyBatch) {
       this.run = run;
-      this.runIndex = runIndex;
+
       this.batch = emptyBatch;
     }
 
     /** Returns false at the end of the run. */
-    boolean advanceRow() {
-      for (row++; row >= batch.getRowCount(); row = 0) {
+    boolean loadRow() {
+      for (; row >= batch.getRowCount(); row = 0) {
         if (!run.readBatch(batch)) {
           return false;
         }
