@@ -241,10 +241,10 @@ public final class RowBuffer implements RowSource, AutoCloseable {
     public void accept(RowBatch batch) {
 
       int count = batch.getRowCount();
-      if (pending.getRowCount() == 0
-          && count > chunkRowCount / 2
+      if (count > chunkRowCount / 2
           && count <= chunkRowCount
           && batch.getSizeInBytes() <= chunkBytes) {
+        finish();
         appendBlock(batch, encoder, 0);
       } else {
         appendRows(batch, null, 0, count);

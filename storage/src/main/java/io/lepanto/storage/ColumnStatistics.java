@@ -4,7 +4,9 @@ import io.lepanto.common.type.Values;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Approximate statistics of a column. They include deleted rows until compaction removes them.
+ * Approximate statistics of a column. They include deleted rows until compaction removes them. The
+ * bounds of a segment's column of longs enclose all its values, so scans may skip the segment by
+ * them.
  *
  * @param minimum null, like {@code maximum}, if no bound is known
  * @param sketch the registers of a {@link DistinctSketch}

@@ -1,21 +1,19 @@
 package io.lepanto.cli.bench;
 
-import io.lepanto.workload.tpch.QuerySuite;
-import java.util.SequencedMap;
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.workload.sql.Database;
 import io.lepanto.workload.sql.DuckDbDatabase;
+import io.lepanto.workload.tpch.QuerySuite;
 import io.lepanto.workload.tpch.TpchBenchmark;
 import io.lepanto.workload.tpch.TpchData;
-import io.lepanto.workload.tpch.TpchQueries;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -46,10 +44,17 @@ final class TpchCommand implements Callable<Integer> {
   @Option(names = "--no-duckdb", description = "Omit DuckDB, and with it the check of answers.")
   boolean omitsDuckDb;
 
-  @Option(names = "--suite", paramLabel = "NAME", description = "The queries: tpch (default), or analyst for ad hoc queries.")
-QuerySuite suite = QuerySuite.TPCH;
+  @Option(
+      names = "--suite",
+      paramLabel = "NAME",
+      description = "The queries: tpch (default), or analyst for ad hoc queries.")
+  QuerySuite suite = QuerySuite.TPCH;
 
-@Option(names = "--queries", split = ",", paramLabel = "N", description = "Numbers within the suite. Default: all.")
+  @Option(
+      names = "--queries",
+      split = ",",
+      paramLabel = "N",
+      description = "Numbers within the suite. Default: all.")
   List<Integer> queryNumbers = new ArrayList<>();
 
   @Option(names = "--explain", description = "Print EXPLAIN ANALYZE of each query afterwards.")
@@ -69,8 +74,7 @@ QuerySuite suite = QuerySuite.TPCH;
       if (!runs.skipsLoad) {
         loadTables(tested);
       }
-      TpchBenchmark benchmark =
-          new TpchBenchmark(tested, peer, runs.warmUpCount, runs.repeatCount);
+      TpchBenchmark benchmark = new TpchBenchmark(tested, peer, runs.warmUpCount, runs.repeatCount);
       boolean areAnswersEqual = benchmark.runQueries(queries, System.out);
       if (printsPlans) {
         benchmark.explainQueries(queries, System.out);

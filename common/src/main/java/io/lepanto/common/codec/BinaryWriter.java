@@ -184,8 +184,9 @@ public final class BinaryWriter {
    * the largest needs. This costs little CPU, which suits exchanges and spills.
    */
   public void writeLongs(long[] values, int count) {
-    long minimum = ArrayKernels.findMinimum(values, count);
-    long range = ArrayKernels.findMaximum(values, count) - minimum;
+    long[] extremes = ArrayKernels.findExtremes(values, count);
+    long minimum = extremes[0];
+    long range = extremes[1] - minimum;
     int width = (Long.SIZE - Long.numberOfLeadingZeros(range) + 7) / 8;
     writeVarLong(minimum);
     writeByte(width);

@@ -75,6 +75,14 @@ public final class LongVector extends ColumnVector {
     }
   }
 
+  /** Stores the hash of each value as a key by itself. None may be NULL. */
+  void computeHashes(long[] hashes) {
+    long[] words = values;
+    for (int index = 0, count = size; index < count; index++) {
+      hashes[index] = Hashing.absorbWord(Hashing.SEED, words[index]);
+    }
+  }
+
   @Override
   public long getRetainedBytes() {
     return (Long.BYTES + 1L) * values.length;

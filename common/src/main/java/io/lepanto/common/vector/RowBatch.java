@@ -159,9 +159,17 @@ public final class RowBatch {
 
   /** Stores the hash of each row's {@code keyColumns} in {@code hashes[0, rowCount)}. */
   public void computeHashes(int[] keyColumns, long[] hashes) {
-    Arrays.fill(hashes, 0, rowCount, Hashing.SEED);
-    for (int keyColumn : keyColumns) {
-      getColumn(keyColumn).absorbInto(hashes);
+    int absorbedCount = 0;
+    if (keyColumns.length > 0
+        && getColumn(keyColumns[0]) instanceof LongVector longs
+        && !longs.mayHaveNulls()) {
+      longs.computeHashes(hashes);
+      absorbedCount = 1;
+    } else {
+      Arrays.fill(hashes, 0, rowCount, Hashing.SEED);
+    }
+    for (int index = absorbedCount; index < keyColumns.length; index++) {
+      getColumn(keyColumns[index]).absorbInto(hashes);
     }
   }
 

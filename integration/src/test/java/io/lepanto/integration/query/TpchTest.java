@@ -1,6 +1,5 @@
 package io.lepanto.integration.query;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.cli.cluster.LocalCluster;
@@ -11,22 +10,24 @@ import io.lepanto.workload.sql.DuckDbDatabase;
 import io.lepanto.workload.sql.ServerDatabase;
 import io.lepanto.workload.tpch.QuerySuite;
 import io.lepanto.workload.tpch.TpchData;
-import org.junit.jupiter.api.Named;
 import io.lepanto.workload.tpch.TpchQueries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Compares the answers to TPC-H with DuckDB's, under every {@link Strategy}, and those to the ad hoc queries under the default settings. The system property
- * {@code tpch.scale} sets the scale factor.
+ * Compares the answers to TPC-H with DuckDB's, under every {@link Strategy}, and those to the ad
+ * hoc queries under the default settings. The system property {@code tpch.scale} sets the scale
+ * factor.
  */
 @ExtendWith(SharedServers.class)
 class TpchTest {
@@ -44,7 +45,8 @@ class TpchTest {
     TpchData data = new TpchData(SCALE_FACTOR);
     data.loadTables(duckDb, QuerySuite.ANALYST);
     data.loadTables(
-        new ServerDatabase(Dialect.LEPANTO, cluster.getEndpoints(), Duration.ofMinutes(10)), QuerySuite.ANALYST);
+        new ServerDatabase(Dialect.LEPANTO, cluster.getEndpoints(), Duration.ofMinutes(10)),
+        QuerySuite.ANALYST);
   }
 
   @AfterAll
@@ -71,21 +73,25 @@ class TpchTest {
     }
   }
 
-static Stream<Named<String>> listAnalystQueries() {
- return QuerySuite.ANALYST.selectQueries(List.of(), SCALE_FACTOR).entrySet().stream().map(query -> Named.of(query.getKey(), query.getValue()));
-}
+  static Stream<Named<String>> listAnalystQueries() {
+    return QuerySuite.ANALYST.selectQueries(List.of(), SCALE_FACTOR).entrySet().stream()
+        .map(query -> Named.of(query.getKey(), query.getValue()));
+  }
 
-@ParameterizedTest(name = "{0}")
-@MethodSource("listAnalystQueries")
-void answersAnalystQueryLikeDuckDb(String query) throws Exception {
- try (Connection lepanto = cluster.openConnection(0)) { assertThat(TpchQueries.fetchRows(lepanto, query)).containsExactlyInAnyOrderElementsOf(fetchExpectedRows(query)); }
-}
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listAnalystQueries")
+  void answersAnalystQueryLikeDuckDb(String query) throws Exception {
+    try (Connection lepanto = cluster.openConnection(0)) {
+      assertThat(TpchQueries.fetchRows(lepanto, query))
+          .containsExactlyInAnyOrderElementsOf(fetchExpectedRows(query));
+    }
+  }
 
-private static List<String> fetchExpectedRows(String query) throws Exception {
- try (Database.Session session = duckDb.openSession(0)) {
-  List<String> rows = session.runTask(connection -> TpchQueries.fetchRows(connection, query));
-  assertThat(rows).isNotEmpty();
-  return rows;
- }
-}
+  private static List<String> fetchExpectedRows(String query) throws Exception {
+    try (Database.Session session = duckDb.openSession(0)) {
+      List<String> rows = session.runTask(connection -> TpchQueries.fetchRows(connection, query));
+      assertThat(rows).isNotEmpty();
+      return rows;
+    }
+  }
 }

@@ -152,9 +152,8 @@ enum LongFold {
 
   /** Returns true only if the sum of {@code values[0, count)} cannot overflow. */
   static boolean areAllSmall(long[] values, int count) {
-    long magnitudeBits =
-        Math.max(0, ArrayKernels.findMaximum(values, count))
-            | Math.max(0, ~ArrayKernels.findMinimum(values, count));
+    long[] extremes = ArrayKernels.findExtremes(values, count);
+    long magnitudeBits = Math.max(0, extremes[1]) | Math.max(0, ~extremes[0]);
     return Long.numberOfLeadingZeros(magnitudeBits) + Integer.numberOfLeadingZeros(count)
         > Integer.SIZE;
   }

@@ -2,6 +2,7 @@ package io.lepanto.operator.filter;
 
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.simd.ArrayKernels;
 import io.lepanto.common.type.Values;
 import io.lepanto.common.vector.ColumnVector;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +36,10 @@ record KeyRange(@Nullable Object minimum, @Nullable Object maximum, boolean hasN
 
   /** Returns the range of {@code values[0, count)}. */
   static KeyRange measureLongs(long[] values, int count, boolean hasNull) {
-    long minimum = Long.MAX_VALUE;
-    long maximum = Long.MIN_VALUE;
-    for (int index = 0; index < count; index++) {
-      minimum = Math.min(minimum, values[index]);
-      maximum = Math.max(maximum, values[index]);
-    }
-    return count == 0 ? new KeyRange(null, null, hasNull) : new KeyRange(minimum, maximum, hasNull);
+    long[] extremes = ArrayKernels.findExtremes(values, count);
+    return count == 0
+        ? new KeyRange(null, null, hasNull)
+        : new KeyRange(extremes[0], extremes[1], hasNull);
   }
 
   static KeyRange read(BinaryReader reader) {

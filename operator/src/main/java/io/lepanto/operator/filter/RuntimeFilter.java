@@ -29,7 +29,7 @@ public final class RuntimeFilter {
   private static final int MAX_SENT_EXACT_KEY_COUNT = 2048;
 
   /** Lets about 1% of absent keys pass. */
-  private static final int BITS_PER_KEY = 14;
+  private static final int BITS_PER_KEY = 16;
 
   private final List<KeyRange> ranges;
   private final boolean isSingleLong;

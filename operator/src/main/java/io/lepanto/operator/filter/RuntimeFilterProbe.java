@@ -50,9 +50,12 @@ public final class RuntimeFilterProbe {
   static RuntimeFilterProbe createApproximate(BloomFilter filter, int[] keyColumns) {
     return new RuntimeFilterProbe(
         new HashTest(keyColumns) {
+          private int[] lowHashes = new int[0];
+
           @Override
           int selectHashes(long[] keyHashes, int count, int[] selection) {
-            return filter.selectHashes(keyHashes, count, selection);
+            lowHashes = Batches.ensureLength(lowHashes, count);
+            return filter.selectHashes(keyHashes, count, selection, lowHashes);
           }
         });
   }

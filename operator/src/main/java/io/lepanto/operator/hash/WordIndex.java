@@ -270,7 +270,11 @@ public final class WordIndex {
     int addedCount = 0;
     for (int index = 0; index < absentCount; index++) {
       int row = rows[index];
-      int slotIndex = findSlot(keys[row], positions[row]);
+      // The lookup ended at an empty slot, which is usually empty still.
+      int slotIndex = positions[row] >>> -slotBits;
+      if (slots[slotIndex] != 0) {
+        slotIndex = findSlot(keys[row], positions[row]);
+      }
       int wordIndex = slots[slotIndex] & (slots.length - 1);
       if (wordIndex == 0) {
         wordIndex = size + addedCount + 1;
@@ -325,7 +329,11 @@ public final class WordIndex {
     for (int id = 0; id < size; id++) {
       if (id != nullId) {
         int hash = computeHash(words[id + 1]);
-        slots[findSlot(words[id + 1], hash)] = (hash << slotBits) | (id + 1);
+        int slotIndex = hash >>> -slotBits;
+        while (slots[slotIndex] != 0) {
+          slotIndex = (slotIndex + 1) & (slots.length - 1);
+        }
+        slots[slotIndex] = (hash << slotBits) | (id + 1);
       }
     }
     return true;
@@ -344,7 +352,7 @@ public final class WordIndex {
   }
 
   /** One multiplication would cluster strided keys and bit masks, so there are two. */
-  private static int computeHash(long word) {
+  public static int computeHash(long word) {
     long mixed = word * 0x9e3779b97f4a7c15L;
     return (int) (((mixed ^ (mixed >>> 32)) * 0xd6e8feb86659fd93L) >>> 32);
   }

@@ -81,8 +81,9 @@ final class DenseIndex {
         || samples[samples.length - 1 - samples.length / 8] > median + limit) {
       return null;
     }
-    long minimum = ArrayKernels.findMinimum(words, rowCount);
-    long maximum = ArrayKernels.findMaximum(words, rowCount);
+    long[] extremes = ArrayKernels.findExtremes(words, rowCount);
+    long minimum = extremes[0];
+    long maximum = extremes[1];
     if (minimum < median - limit || maximum > median + limit) {
       minimum = median;
       maximum = median;

@@ -89,6 +89,10 @@ final class JoinProbe extends ForwardingConsumer {
    * @param matchedRows the rows of {@code batch} that matched an earlier block; it is updated
    */
   void probeBlock(RowBatch batch, BitSet matchedRows, boolean isLastBlock) {
+    if (type == JoinType.INNER) {
+      accept(batch);
+      return;
+    }
     startBatch(batch.getRowCount());
     matchedRows.stream().forEach(row -> matches[row] = 0);
     matchRows(batch);
@@ -104,11 +108,14 @@ final class JoinProbe extends ForwardingConsumer {
     int pairCapacity =
         table.hasDuplicates() ? Math.max(rowCount, RowBatch.TARGET_ROW_COUNT) : rowCount;
     heads = Batches.ensureLength(heads, rowCount);
-    matches = Batches.ensureLength(matches, rowCount);
+
     probeRows = Batches.ensureLength(probeRows, pairCapacity);
     buildRows = Batches.ensureLength(buildRows, pairCapacity);
-    selection = Batches.ensureLength(selection, pairCapacity);
+    if (type != JoinType.INNER || residual != null) {
+      selection = Batches.ensureLength(selection, pairCapacity);
+    }
     if (type != JoinType.INNER) {
+      matches = Batches.ensureLength(matches, rowCount);
       Arrays.fill(matches, 0, rowCount, NO_ROW);
     }
   }

@@ -12,7 +12,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * For each bucket, the sum of the {@link Contributions} of some rows. Over all rows, that is an
@@ -77,13 +77,18 @@ public final class BucketBounds {
     RowBatch rows = RowBatch.create(REPRESENTATIONS);
     LongVector buckets = (LongVector) rows.getColumn(0);
     LongVector codes = (LongVector) rows.getColumn(1);
-    for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
-      if (bounds[bucket] > 0) {
-        buckets.appendLong(bucket);
-        codes.appendLong(encodeBound(bounds[bucket]));
-      }
+    int rowCount = 0;
+    for (double bound : bounds) {
+      rowCount += bound > 0 ? 1 : 0;
     }
-    rows.setRowCount(buckets.getSize());
+    buckets.reset(rowCount);
+    codes.reset(rowCount);
+    for (int bucket = 0, row = 0; row < rowCount; bucket++) {
+      buckets.getValues()[row] = bucket;
+      codes.getValues()[row] = encodeBound(bounds[bucket]);
+      row += bounds[bucket] > 0 ? 1 : 0;
+    }
+    rows.setRowCount(rowCount);
     return RowSource.of(rows);
   }
 
@@ -91,10 +96,13 @@ public final class BucketBounds {
    * Returns the entries, as {@link TopBuckets} takes them, of all buckets with a positive bound.
    */
   public long[] listEntries() {
-    return IntStream.range(0, Buckets.COUNT)
-        .filter(bucket -> bounds[bucket] > 0)
-        .mapToLong(bucket -> (encodeBound(bounds[bucket]) << Buckets.BIT_COUNT) | bucket)
-        .toArray();
+    LongStream.Builder entries = LongStream.builder();
+    for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
+      if (bounds[bucket] > 0) {
+        entries.add((encodeBound(bounds[bucket]) << Buckets.BIT_COUNT) | bucket);
+      }
+    }
+    return entries.build().toArray();
   }
 
   static int decodeBucket(long entry) {

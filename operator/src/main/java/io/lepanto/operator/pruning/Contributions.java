@@ -49,6 +49,19 @@ final class Contributions {
     return contributions;
   }
 
+  boolean hasInfiniteContribution(RowBatch batch) {
+    if (isCount) {
+      return false;
+    }
+    double[] values = computeContributions(batch);
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      if (values[row] == Double.POSITIVE_INFINITY) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void convertAddends(ColumnVector addends, int rowCount) {
     if (!(addends instanceof DecimalVector decimals)) {
       convertLongs(((LongVector) addends).getValues(), 1, rowCount);

@@ -28,9 +28,17 @@ public final class SkewSampler {
   private final Contributions contributions;
   private final byte[] counters = new byte[Buckets.COUNT << COUNTER_BIT_COUNT];
 
+  /**
+   * The counters of rows that are not counted yet. Drivers take turns, and so would move all
+   * counters between their caches for each batch.
+   */
+  private final int[] pendingIndexes = new int[EARLY_ROW_COUNT];
+
+  private int pendingCount;
   private long sampledRowCount;
   private long sampledBytes;
   private int usedCounterCount;
+  private int repeatedCounterCount;
   private int frequentCounterCount;
   private volatile boolean hasEnded;
 
@@ -43,7 +51,8 @@ public final class SkewSampler {
   /** Adds {@code batch} to the sample, unless that has ended, and returns it. */
   public RowBatch sampleRows(RowBatch batch) {
     if (!hasEnded && batch.getRowCount() > 0) {
-      countRows(batch);
+      // Measuring the batch loads its columns, which must not happen under the lock.
+      countRows(batch, batch.getSizeInBytes());
     }
     return batch;
   }
@@ -59,6 +68,7 @@ public final class SkewSampler {
       return false;
     }
     hasEnded = true;
+    incrementCounters();
     int[] bucketCountsByRowCount = new int[(Byte.MAX_VALUE << COUNTER_BIT_COUNT) + 1];
     for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
       int rowCount = 0;
@@ -82,22 +92,46 @@ public final class SkewSampler {
     return frequentKeyCount >= groupLimit;
   }
 
-  private synchronized void countRows(RowBatch batch) {
-    int[] indexes = counterIndexes.assignBuckets(batch);
-    double[] values = contributions.computeContributions(batch);
-    // If a sample has an infinite contribution, many bounds of the whole input will be infinite.
-    boolean hasUnboundedRow = false;
-    for (int row = 0; row < batch.getRowCount(); row++) {
-      int count = counters[indexes[row]] + 1;
-      counters[indexes[row]] = (byte) Math.min(Byte.MAX_VALUE, count);
-      usedCounterCount += count == 1 ? 1 : 0;
-      frequentCounterCount += count == EARLY_FREQUENT_ROW_COUNT ? 1 : 0;
-      hasUnboundedRow |= values[row] == Double.POSITIVE_INFINITY;
+  private void addPendingIndexes(int[] indexes, int rowCount) {
+    for (int row = 0; row < rowCount; ) {
+      int count = Math.min(rowCount - row, pendingIndexes.length - pendingCount);
+      System.arraycopy(indexes, row, pendingIndexes, pendingCount, count);
+      row += count;
+      pendingCount += count;
+      if (pendingCount == pendingIndexes.length) {
+        incrementCounters();
+      }
     }
+  }
+
+  private void incrementCounters() {
+    int firstCount = 0;
+    int secondCount = 0;
+    int frequentCount = 0;
+    for (int row = 0; row < pendingCount; row++) {
+      int count = counters[pendingIndexes[row]] + 1;
+      counters[pendingIndexes[row]] = (byte) (count - (count >>> 7));
+      // These comparisons are arithmetic, because their results are unpredictable.
+      firstCount += ((count ^ 1) - 1) >>> 31;
+      secondCount += ((count ^ 2) - 1) >>> 31;
+      frequentCount += ((count ^ EARLY_FREQUENT_ROW_COUNT) - 1) >>> 31;
+    }
+    pendingCount = 0;
+    usedCounterCount += firstCount;
+    repeatedCounterCount += secondCount;
+    frequentCounterCount += frequentCount;
+  }
+
+  private synchronized void countRows(RowBatch batch, long sizeInBytes) {
+    addPendingIndexes(counterIndexes.assignBuckets(batch), batch.getRowCount());
+    // If a sample has an infinite contribution, many bounds of the whole input will be infinite.
+    boolean hasUnboundedRow = contributions.hasInfiniteContribution(batch);
     sampledRowCount += batch.getRowCount();
-    sampledBytes += batch.getSizeInBytes();
+    sampledBytes += sizeInBytes;
+    // The share of rows whose key has occurred once estimates the share with unseen keys.
     boolean lacksKeys =
-        usedCounterCount < EARLY_ROW_COUNT / 8
+        (usedCounterCount < MIN_USED_BUCKET_COUNT
+                && usedCounterCount - repeatedCounterCount < sampledRowCount / 8)
             || frequentCounterCount < Math.ceilDiv(groupLimit, 8);
     if (hasUnboundedRow
         || sampledBytes > MAX_MEAN_ROW_BYTES * Math.max(sampledRowCount, RowBatch.TARGET_ROW_COUNT)

@@ -1,5 +1,6 @@
 package io.lepanto.operator.pruning;
 
+import io.lepanto.common.simd.Selections;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.common.vector.RowView;
@@ -76,9 +77,10 @@ public final class TopBuckets {
   /** Returns those of {@code rows} that are in these buckets. */
   public RowSource filterRows(RowSource rows) {
     List<Representation> representations = ranking.aggregation().inputRepresentations();
-    byte[] isSelected = new byte[Buckets.COUNT];
+    int[] bitmap = new int[Buckets.COUNT / Integer.SIZE];
     for (long entry : entries) {
-      isSelected[BucketBounds.decodeBucket(entry)] = 1;
+      int bucket = BucketBounds.decodeBucket(entry);
+      bitmap[bucket >>> 5] |= Integer.MIN_VALUE >>> bucket;
     }
     return rows.addOperator(
         consumer ->
@@ -91,17 +93,22 @@ public final class TopBuckets {
               @Override
               public void accept(RowBatch batch) {
                 selection = Batches.ensureLength(selection, batch.getRowCount());
-                int[] rowBuckets = buckets.assignBuckets(batch);
-                int selectedCount = 0;
-                for (int row = 0; row < batch.getRowCount(); row++) {
-                  selection[selectedCount] = row;
-                  selectedCount += isSelected[rowBuckets[row]];
-                }
+                int selectedCount =
+                    selectRows(
+                        bitmap, buckets.assignBuckets(batch), batch.getRowCount(), selection);
                 if (selectedCount > 0) {
                   downstream.accept(view.selectRows(batch, selection, selectedCount));
                 }
               }
             });
+  }
+
+  private static int selectRows(int[] bitmap, int[] rowBuckets, int rowCount, int[] selection) {
+    // The mask changes no index, but spares the bounds check.
+    for (int row = 0; row < rowCount; row++) {
+      selection[row] = bitmap[(rowBuckets[row] >>> 5) & (bitmap.length - 1)] << rowBuckets[row];
+    }
+    return Selections.selectNegative(selection, rowCount, selection);
   }
 
   private int countAtLeast(double bound) {

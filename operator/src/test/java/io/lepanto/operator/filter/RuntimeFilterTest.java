@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -95,6 +97,27 @@ class RuntimeFilterTest {
     batch.appendValues(keys.get(7));
     assertThat(copyFilter(buildFilter(keys, true)).createProbe(KEY).selectRows(batch, new int[1]))
         .isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 30, 100, 3000})
+  void selectsExactlyTheKeysOfSortedBatches(int keyCount) {
+    Random random = new Random(keyCount);
+    List<Long> keys = random.longs(keyCount, -2000, 2000).boxed().toList();
+    Set<Long> keySet = Set.copyOf(keys);
+    RuntimeFilter filter = buildFilter(keys.stream().map(key -> createRow(key)).toList(), false);
+    for (long start = -3000; start < 3000; start += 97) {
+      long[] values = random.longs(random.nextInt(4096), start, start + 700).sorted().toArray();
+      RowBatch batch = RowBatch.create(COLUMNS);
+      Arrays.stream(values).forEach(value -> batch.appendValues(List.of(value)));
+      int[] selection = new int[values.length];
+      int count = filter.createProbe(KEY).selectRows(batch, selection);
+      assertThat(Arrays.copyOf(selection, count))
+          .isEqualTo(
+              IntStream.range(0, values.length)
+                  .filter(row -> keySet.contains(values[row]))
+                  .toArray());
+    }
   }
 
   private RuntimeFilter buildFilter(List<List<Object>> keys, boolean keepsNulls) {

@@ -63,12 +63,13 @@ final class SimdKernels {
     return stepCount * LANE_COUNT;
   }
 
-  /** Replaces the codes from {@code values[from]} if the dictionary fits one vector. */
+  /** Replaces the codes from {@code values[from]} if the dictionary fits two vectors. */
   static int replaceCodes(long[] entries, int entryCount, long[] values, int from, int count) {
-    int replacedCount = entryCount <= LANE_COUNT ? count & -LANE_COUNT : 0;
-    LongVector dictionary = LongVector.fromArray(LONGS, entries, 0);
+    int replacedCount = entryCount <= 2 * LANE_COUNT ? count & -LANE_COUNT : 0;
+    LongVector low = LongVector.fromArray(LONGS, entries, 0);
+    LongVector high = LongVector.fromArray(LONGS, entries, LANE_COUNT);
     for (int index = from; index < from + replacedCount; index += LANE_COUNT) {
-      LongVector.fromArray(LONGS, values, index).selectFrom(dictionary).intoArray(values, index);
+      LongVector.fromArray(LONGS, values, index).selectFrom(low, high).intoArray(values, index);
     }
     return replacedCount;
   }

@@ -83,6 +83,11 @@ record TableScan(TableSchema schema, List<ColumnPredicate> predicates, VersionFi
   }
 
   private boolean mayMatchRun(Run run, int[] slices) {
+    for (ColumnPredicate predicate : predicates) {
+      if (!run.mayMatch(predicate)) {
+        return false;
+      }
+    }
     for (int slice : slices) {
       for (int group = run.getFirstGroup(slice); group < run.getFirstGroup(slice + 1); group++) {
         if (mayMatchGroup(run, group)) {

@@ -122,6 +122,9 @@ public final class ColumnPredicate {
    */
   private boolean overlapsLongs(long minimum, long maximum) {
     long[] bounds = requireNonNull(lows);
+    if (bounds.length == 1) {
+      return bounds[0] <= maximum && highs[0] >= minimum;
+    }
     int rangeCount = KeyEncoder.findFirst(0, bounds.length, index -> bounds[index] > maximum);
     return rangeCount > 0 && highs[rangeCount - 1] >= minimum;
   }

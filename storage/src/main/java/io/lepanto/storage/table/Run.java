@@ -73,6 +73,11 @@ public abstract sealed class Run permits Memtable, SegmentRun {
         : predicate.allowsValue(schema.columns().get(column).missingValue());
   }
 
+  /** Returns false only if no row of any group satisfies {@code predicate}. It reads no group. */
+  public boolean mayMatch(ColumnPredicate predicate) {
+    return true;
+  }
+
   /** Returns the schema with which the rows were written. */
   public abstract TableSchema getSchema();
 

@@ -138,6 +138,18 @@ public final class SegmentRun extends Run {
   }
 
   @Override
+  public boolean mayMatch(ColumnPredicate predicate) {
+    int column = predicate.getColumnIndex();
+    if (!predicate.isLongColumn() || column >= segment.getColumnCount()) {
+      return true;
+    }
+    ColumnStatistics statistics = segment.getFooter().statistics().get(column);
+    return predicate.mayMatch(
+        new ZoneMap(
+            statistics.minimum(), statistics.maximum(), Long.signum(statistics.nullCount()), true));
+  }
+
+  @Override
   ZoneMap getZoneMap(int group, int column) {
     return segment.getGroup(group).zoneMaps()[column];
   }

@@ -16,10 +16,11 @@ public enum Dialect {
   private static final Pattern TABLE_DEFINITION =
       Pattern.compile(
           "(CREATE TABLE (\\w+) .*) DISTRIBUTED (?:REPLICATED|BY \\((\\w+)\\))", Pattern.DOTALL);
-  
-/** DuckDB would index a primary key in vain, and its appender fails a CHECK on valid rows. */
-private static final Pattern CONSTRAINT =
+
+  /** DuckDB would index a primary key in vain, and its appender fails a CHECK on valid rows. */
+  private static final Pattern CONSTRAINT =
       Pattern.compile(",\\s+PRIMARY KEY \\(.*\\)| PRIMARY KEY| CHECK \\(.*\\)");
+
   private static final Pattern OPEN_DRAW_SUBQUERY = Pattern.compile("\\(SELECT .* 'open'\\)");
 
   /** Citus cannot run the report's outer join unless these are replicated too. */

@@ -34,9 +34,11 @@ public final class WorkloadSql {
   }
 
   /** Returns the text of each ad hoc query over the TPC-H tables, by name. */
-public static SequencedMap<String, String> readAnalystQueries() { return readTexts("analyst.sql"); }
+  public static SequencedMap<String, String> readAnalystQueries() {
+    return readTexts("analyst.sql");
+  }
 
-static List<String> getSchemaStatements() {
+  static List<String> getSchemaStatements() {
     return readScript("schema.sql");
   }
 
@@ -52,18 +54,22 @@ static List<String> getSchemaStatements() {
   private static SequencedMap<String, SqlTemplate> readStatements(String... resourceNames) {
     SequencedMap<String, SqlTemplate> statements = new LinkedHashMap<>();
     for (String resourceName : resourceNames) {
-      readTexts(resourceName).forEach((name, text) -> statements.put(name, SqlTemplate.parseStatement(text))); }
+      readTexts(resourceName)
+          .forEach((name, text) -> statements.put(name, SqlTemplate.parseStatement(text)));
+    }
     return Collections.unmodifiableSequencedMap(statements);
   }
 
   private static SequencedMap<String, String> readTexts(String resourceName) {
-SequencedMap<String, String> texts = new LinkedHashMap<>();
-Matcher matcher = NAMED_STATEMENT.matcher(readResource(resourceName));
-while (matcher.find()) { texts.put(matcher.group(1), matcher.group(2)); }
-return texts;
-}
+    SequencedMap<String, String> texts = new LinkedHashMap<>();
+    Matcher matcher = NAMED_STATEMENT.matcher(readResource(resourceName));
+    while (matcher.find()) {
+      texts.put(matcher.group(1), matcher.group(2));
+    }
+    return texts;
+  }
 
-private static String readResource(String name) {
+  private static String readResource(String name) {
     try (InputStream input =
         Objects.requireNonNull(WorkloadSql.class.getResourceAsStream(name), name)) {
       return new String(input.readAllBytes(), StandardCharsets.UTF_8);

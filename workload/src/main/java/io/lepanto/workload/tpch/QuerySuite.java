@@ -1,11 +1,12 @@
 package io.lepanto.workload.tpch;
 
-import java.util.stream.IntStream;
+import io.lepanto.workload.sql.WorkloadSql;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import io.lepanto.workload.sql.WorkloadSql;
+import java.util.stream.IntStream;
+
 /** A set of queries over the tables of {@link TpchData}. */
 public enum QuerySuite {
   /** The 22 queries of the specification. */
@@ -29,16 +30,27 @@ public enum QuerySuite {
     return this == ANALYST ? List.of(PAYMENTS_DEFINITION) : List.of();
   }
 
-  /** Returns the texts by name of the queries at {@code queryNumbers}, from 1, or all if it is empty. */
-  public SequencedMap<String, String> selectQueries(List<Integer> queryNumbers, double scaleFactor) {
-    List<Map.Entry<String, String>> queries = this == ANALYST
-        ? List.copyOf(WorkloadSql.readAnalystQueries().entrySet())
-        : IntStream.rangeClosed(1, TpchQueries.QUERY_COUNT)
-            .mapToObj(number -> Map.entry("Q" + number, TpchQueries.getQuery(number, scaleFactor))).toList();
+  /**
+   * Returns the texts by name of the queries at {@code queryNumbers}, from 1, or all if it is
+   * empty.
+   */
+  public SequencedMap<String, String> selectQueries(
+      List<Integer> queryNumbers, double scaleFactor) {
+    List<Map.Entry<String, String>> queries =
+        this == ANALYST
+            ? List.copyOf(WorkloadSql.readAnalystQueries().entrySet())
+            : IntStream.rangeClosed(1, TpchQueries.QUERY_COUNT)
+                .mapToObj(
+                    number -> Map.entry("Q" + number, TpchQueries.getQuery(number, scaleFactor)))
+                .toList();
     SequencedMap<String, String> selected = new LinkedHashMap<>();
-    for (int number : queryNumbers.isEmpty() ? IntStream.rangeClosed(1, queries.size()).boxed().toList() : queryNumbers) {
+    for (int number :
+        queryNumbers.isEmpty()
+            ? IntStream.rangeClosed(1, queries.size()).boxed().toList()
+            : queryNumbers) {
       if (number < 1 || number > queries.size()) {
-        throw new IllegalArgumentException("queryNumber=%d is not between 1 and %d".formatted(number, queries.size()));
+        throw new IllegalArgumentException(
+            "queryNumber=%d is not between 1 and %d".formatted(number, queries.size()));
       }
       selected.put(queries.get(number - 1).getKey(), queries.get(number - 1).getValue());
     }

@@ -1,27 +1,24 @@
 package io.lepanto.workload.tpch;
 
-import java.util.Map;
-import java.util.SequencedMap;
 import io.lepanto.workload.sql.Database;
 import java.io.PrintStream;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Times queries on a loaded system and on a loaded peer, one system at a time, and compares
- * their answers.
+ * Times queries on a loaded system and on a loaded peer, one system at a time, and compares their
+ * answers.
  *
  * @param peer null to time {@code tested} alone, without a check of its answers
  * @param warmUpCount the untimed runs of each query
  * @param repeatCount the timed runs of each query, whose median is reported
  */
 public record TpchBenchmark(
-    Database tested,
-    @Nullable Database peer,
-    int warmUpCount,
-    int repeatCount) {
+    Database tested, @Nullable Database peer, int warmUpCount, int repeatCount) {
 
   /** Prints a line for each query and a summary. Returns false if an answer differs. */
   public boolean runQueries(SequencedMap<String, String> queries, PrintStream output)
@@ -30,12 +27,13 @@ public record TpchBenchmark(
     double logMillisSum = 0;
     double logPeerMillisSum = 0;
     double maxRatio = 0;
-int nameWidth = queries.keySet().stream().mapToInt(String::length).max().orElseThrow();
-for (Map.Entry<String, String> entry : queries.entrySet()) { String query = entry.getValue();
+    int nameWidth = queries.keySet().stream().mapToInt(String::length).max().orElseThrow();
+    for (Map.Entry<String, String> entry : queries.entrySet()) {
+      String query = entry.getValue();
       Measurement actual = measureQuery(tested, query);
       logMillisSum += Math.log(actual.millis());
       output.print(entry.getKey() + " ".repeat(nameWidth - entry.getKey().length()));
-output.printf(" %8.0f ms", actual.millis());
+      output.printf(" %8.0f ms", actual.millis());
       if (peer != null) {
         Measurement expected = measureQuery(peer, query);
         boolean isEqual = actual.sortedRows().equals(expected.sortedRows());
@@ -65,7 +63,9 @@ output.printf(" %8.0f ms", actual.millis());
   public void explainQueries(SequencedMap<String, String> queries, PrintStream output)
       throws SQLException, InterruptedException {
     try (Database.Session session = tested.openSession(0)) {
-      for (Map.Entry<String, String> entry : queries.entrySet()) { String query = "EXPLAIN ANALYZE " + entry.getValue(); output.println(entry.getKey());
+      for (Map.Entry<String, String> entry : queries.entrySet()) {
+        String query = "EXPLAIN ANALYZE " + entry.getValue();
+        output.println(entry.getKey());
         for (String row : session.runTask(connection -> TpchQueries.fetchRows(connection, query))) {
           output.println(row.substring(1, row.length() - 1)); // A row is printed as a list.
         }

@@ -26,7 +26,8 @@ public record TpchData(double scaleFactor) {
   private static final Map<String, Integer> PART_COUNTS = Map.of("lineitem", 6, "orders", 2);
 
   /** Creates the tables, which must not exist, and loads them through parallel sessions. */
-  public void loadTables(Database database, QuerySuite suite) throws SQLException, InterruptedException {
+  public void loadTables(Database database, QuerySuite suite)
+      throws SQLException, InterruptedException {
     List<TablePart> parts = new ArrayList<>();
     List<String> definitions = new ArrayList<>();
     for (TpchTable<?> table : TpchTable.getTables()) {
@@ -54,13 +55,21 @@ public record TpchData(double scaleFactor) {
                       connection,
                       part.table().getTableName(),
                       writer -> writeRows(part.table(), part, writer));
-                  return true; }));
-executeStatements(database, suite.listDefinitions());
-}
+                  return true;
+                }));
+    executeStatements(database, suite.listDefinitions());
+  }
 
-private static void executeStatements(Database database, List<String> statements) throws SQLException, InterruptedException {
-try (Database.Session session = database.openSession(0)) { session.runTask( connection -> { Database.executeStatements(connection, statements); return true; }); }
-}
+  private static void executeStatements(Database database, List<String> statements)
+      throws SQLException, InterruptedException {
+    try (Database.Session session = database.openSession(0)) {
+      session.runTask(
+          connection -> {
+            Database.executeStatements(connection, statements);
+            return true;
+          });
+    }
+  }
 
   private <E extends TpchEntity> void writeRows(
       TpchTable<E> table, TablePart part, RowWriter writer) {
