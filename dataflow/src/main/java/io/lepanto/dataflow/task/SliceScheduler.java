@@ -38,8 +38,8 @@ import java.util.function.Supplier;
  * So in a query that succeeds, each slice has run once. See journal/stragglers.md.
  */
 public final class SliceScheduler {
-  /** A stage that has run for less time sends no request. */
-  private static final long MIN_STAGE_NANOS = Duration.ofMillis(10).toNanos();
+  /** In a shorter stage, a request and a cold read cost more than they save. */
+  private static final long MIN_STAGE_NANOS = SliceQueue.ROUND_NANOS;
 
   /** How long an idle thief waits for its copy to reach the snapshot. */
   private static final Duration VIEW_TIMEOUT = Duration.ofMillis(20);
