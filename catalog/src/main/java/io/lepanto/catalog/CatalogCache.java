@@ -62,7 +62,7 @@ public final class CatalogCache {
       CompletableFuture<CatalogSnapshot> current,
       CompletableFuture<CatalogSnapshot> catalog) {}
 
-  /** {@link TransactionManager#readLatest} or {@link TransactionManager#readApplied}. */
+  /** {@link TransactionManager#readAcknowledged} or {@link TransactionManager#readApplied}. */
   private interface Reader extends Function<ProcedureCall, CompletableFuture<ProcedureResult>> {}
 
   private final NodeEnvironment environment;
@@ -109,7 +109,7 @@ public final class CatalogCache {
    * changed, that costs one point read.
    */
   public CompletableFuture<CatalogSnapshot> confirmEntry(String key) {
-    return sendRequest(transactions::readLatest, new CatalogRequest.ReadVersion(key))
+    return sendRequest(transactions::readAcknowledged, new CatalogRequest.ReadVersion(key))
         .thenApply(RecordCodec.of(CatalogRequest.Version.class)::decode)
         .thenCompose(
             version ->
@@ -168,7 +168,7 @@ public final class CatalogCache {
     Load load = lastLoad;
     if (load == null || !isUsable(load)) {
       long currentGeneration = generation.get();
-      CompletableFuture<CatalogSnapshot> current = readCatalog(transactions::readLatest);
+      CompletableFuture<CatalogSnapshot> current = readCatalog(transactions::readAcknowledged);
       load =
           new Load(currentGeneration, current, current.exceptionallyCompose(this::readIfRefused));
       lastLoad = load;

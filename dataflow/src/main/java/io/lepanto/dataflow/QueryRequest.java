@@ -1,5 +1,10 @@
 package io.lepanto.dataflow;
 
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.catalog.CatalogTable;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import io.lepanto.transaction.ReadTarget;
 import io.lepanto.catalog.RelationVersion;
 import io.lepanto.operator.function.StatementContext;
 import io.lepanto.sql.plan.Plan;
@@ -34,4 +39,12 @@ public record QueryRequest(
    * @param endsTransaction whether no statement follows in the transaction
    */
   public record TargetFragment(int fragmentId, boolean endsTransaction) {}
+
+ /** Lists the catalog rows whose versions the statement checks, and the tables that it scans. */
+ public List<ReadTarget> listReadTargets() {
+  Set<ReadTarget> targets = new LinkedHashSet<>();
+  relations.forEach(relation -> targets.add(new ReadTarget(CatalogTable.SCHEMA.tableId(), relation.key())));
+  for (PlanNode node : PlanNodes.listNodes(plan)) { if (node instanceof PlanNode.Scan scan) { targets.add(ReadTarget.createForTable(scan.table().schema().tableId())); } }
+  return List.copyOf(targets);
+ }
 }

@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 public interface FragmentAccess {
   /**
    * Opens the transaction's snapshot on this node's copy of a fragment, primary or backup, with the
-   * writes of its finished statements if the fragment is a participant. The caller closes the view.
-   * Fails with 57P03 if this node cannot serve it, in which case the other copy may.
+   * writes of its finished statements if the fragment is a participant. The caller reads only the
+   * handle's read targets, and closes the view. Fails with 57P03 if this node cannot serve it, in
+   * which case the other copy may.
    */
   ReadView openReadView(TransactionHandle handle, int fragmentId);
 

@@ -38,7 +38,8 @@ public interface Transaction {
 
   /**
    * Records a scan of the snapshot. If the transaction also writes, it commits only if no matching
-   * row has changed since. For a replicated table, one fragment is enough.
+   * row has changed since, or if nobody has since read what it writes. For a replicated table, one
+   * fragment is enough.
    */
   void recordScan(long tableId, ScanConstraint constraint, Collection<Integer> fragmentIds);
 

@@ -43,6 +43,14 @@ public interface TransactionManager {
   CompletableFuture<ProcedureResult> readLatest(ProcedureCall call);
 
   /**
+   * Like {@link #readLatest}, but does not prevent a backdated commit of the rows that it reads. It
+   * suits a cache whose every use is validated.
+   */
+  default CompletableFuture<ProcedureResult> readAcknowledged(ProcedureCall call) {
+    return readLatest(call);
+  }
+
+  /**
    * Like {@link #readLatest}, but never waits for a prepared transaction. It may therefore miss an
    * acknowledged commit, and suits only a cache whose every use is validated.
    */

@@ -1,5 +1,6 @@
 package io.lepanto.session.backup;
 
+import io.lepanto.transaction.ReadTarget;
 import io.lepanto.catalog.CatalogSnapshot;
 import io.lepanto.catalog.RestoreGuard;
 import io.lepanto.common.error.DatabaseException;
@@ -98,8 +99,8 @@ public final class BackupService {
       throw new DatabaseException(
           SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist".formatted(tableName));
     }
-    TransactionHandle handle = Futures.awaitResult(caller.getTransaction().getHandle());
-    try (ReadView view = fragments.openReadView(handle, fragmentId)) {
+    TransactionHandle handle = Futures.awaitResult(caller.getTransaction().getHandle()).withReadTargets(List.of(ReadTarget.createForTable(table.schema().tableId())));
+ try (ReadView view = fragments.openReadView(handle, fragmentId)) {
       DataFileSummary summary =
           new TableExporter(table, file, environment.disk()).exportRows(view, sliceMask);
       return createRow(summary.rowCount(), summary.byteCount(), summary.checksum());

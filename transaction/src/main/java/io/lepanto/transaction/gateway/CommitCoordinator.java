@@ -39,6 +39,18 @@ final class CommitCoordinator {
   /** One fragment's share of a commit. The fields are those of {@link Execute}. */
   record Part(int fragmentId, boolean isFirst, byte @Nullable [] procedure, ReadSet reads) {}
 
+  /** What the participants check before they vote. */
+  enum Validation {
+    /** That the keys that the transaction read are unchanged. */
+    KEYS,
+    /** Also its scans and staged segments, which may take long. */
+    FOOTPRINT,
+    /**
+     * That nobody has read its written keys since its snapshot, just after which it is serialized.
+     */
+    BACKDATED
+  }
+
   /** Phases occur in this order. An attempt that fails to prepare skips {@code DECIDING}. */
   private enum Phase {
     PREPARING,
@@ -53,8 +65,7 @@ final class CommitCoordinator {
   private final long priority;
   private final long snapshotTimestamp;
 
-  /** Whether the participants may have scans or staged segments to validate. */
-  private final boolean hasSlowValidation;
+  private final Validation validation;
 
   private final List<Part> parts;
   private final long commitSequence;
@@ -72,14 +83,16 @@ final class CommitCoordinator {
       TransactionId id,
       long priority,
       long snapshotTimestamp,
-      boolean hasSlowValidation,
+      Validation validation,
       List<Part> parts) {
     this.node = node;
     this.state = state;
     this.id = id;
     this.priority = priority;
     this.snapshotTimestamp = snapshotTimestamp;
-    this.hasSlowValidation = hasSlowValidation;
+    this.validation = validation;
+    // Only a prepare record holds the snapshot, and only a decider with a register logs one.
+    usesRegister = validation == Validation.BACKDATED;
     this.parts = parts;
     decider = parts.getLast();
     commitSequence = state.startCommit(id);
@@ -88,7 +101,7 @@ final class CommitCoordinator {
   /** Returns the results of the parts that have procedures; it has committed unless one failed. */
   CompletableFuture<List<ProcedureResult>> commit() {
     if (parts.size() == 1) {
-      decide(Messages.NO_TIMESTAMP, List.of());
+      onPrepared(List.of(), List.of());
     } else if (node.router().canHavePrimary(decider.fragmentId())) {
       prepare();
     } else {
@@ -126,7 +139,7 @@ final class CommitCoordinator {
                 preparedFragmentIds.add(part.fragmentId());
               }
             });
-    if (hasSlowValidation) {
+    if (validation != Validation.KEYS) {
       answers.add(send(decider, new ProtocolStep.Validate()));
       decider = new Part(decider.fragmentId(), false, null, ReadSet.EMPTY);
     }
@@ -300,6 +313,7 @@ final class CommitCoordinator {
             snapshotTimestamp,
             part.procedure(),
             part.reads(),
+            validation == Validation.BACKDATED,
             step);
     boolean hasSnapshot = snapshotTimestamp != Messages.NO_TIMESTAMP;
     Duration timeout = hasSnapshot ? VALIDATION_TIMEOUT : PrimaryRouter.REQUEST_TIMEOUT;

@@ -10,6 +10,7 @@ import io.lepanto.transaction.protocol.Messages;
 import io.lepanto.transaction.protocol.Messages.ProbeResult;
 import io.lepanto.transaction.protocol.Messages.Read;
 import io.lepanto.transaction.protocol.Messages.ReadAnswer;
+import io.lepanto.transaction.protocol.Messages.ReadMode;
 import io.lepanto.transaction.protocol.NodeContext;
 import io.lepanto.transaction.protocol.ReadSet;
 import io.lepanto.transaction.protocol.Scheduler;
@@ -76,17 +77,22 @@ public final class Gateway implements TransactionManager {
 
   @Override
   public CompletableFuture<ProcedureResult> readLatest(ProcedureCall call) {
-    return readWithoutSnapshot(call, false);
+    return readWithoutSnapshot(call, ReadMode.SERIALIZABLE);
+  }
+
+  @Override
+  public CompletableFuture<ProcedureResult> readAcknowledged(ProcedureCall call) {
+    return readWithoutSnapshot(call, ReadMode.ACKNOWLEDGED);
   }
 
   @Override
   public CompletableFuture<ProcedureResult> readApplied(ProcedureCall call) {
-    return readWithoutSnapshot(call, true);
+    return readWithoutSnapshot(call, ReadMode.APPLIED);
   }
 
   private CompletableFuture<ProcedureResult> readWithoutSnapshot(
-      ProcedureCall call, boolean ignoresPrepared) {
-    Read request = new Read(call.fragmentId(), call.request(), null, null, ignoresPrepared);
+      ProcedureCall call, ReadMode mode) {
+    Read request = new Read(call.fragmentId(), call.request(), null, null, false, mode);
     return scheduler.callOnLoop(
         () -> node.router().sendIdempotent(Messages.READ, request).thenApply(ReadAnswer::result));
   }
@@ -103,7 +109,7 @@ public final class Gateway implements TransactionManager {
             state.createTransactionId(),
             priority,
             Messages.NO_TIMESTAMP,
-            false,
+            CommitCoordinator.Validation.KEYS,
             parts);
     cancellation.setAction(coordinator::requestAbort);
     return coordinator.commit();

@@ -10,10 +10,12 @@ import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionHandle;
 import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.gateway.CommitCoordinator.Part;
+import io.lepanto.transaction.gateway.CommitCoordinator.Validation;
 import io.lepanto.transaction.protocol.Futures;
 import io.lepanto.transaction.protocol.Messages;
 import io.lepanto.transaction.protocol.Messages.Abort;
 import io.lepanto.transaction.protocol.Messages.ConfirmLocks;
+import io.lepanto.transaction.protocol.Messages.CheckScans;
 import io.lepanto.transaction.protocol.Messages.Execute;
 import io.lepanto.transaction.protocol.Messages.Executed;
 import io.lepanto.transaction.protocol.Messages.ProtocolStep;
@@ -83,6 +85,7 @@ final class OpenTransaction implements Transaction {
   private @Nullable Snapshot snapshot;
   private volatile long priority;
   private boolean isExported;
+  private boolean isImported;
   private Phase phase = Phase.OPEN;
 
   /** The most fragments that one statement has involved. */
@@ -223,7 +226,7 @@ final class OpenTransaction implements Transaction {
               }
             });
     return Futures.collectAll(answers)
-        .thenApply(_ -> new TransactionHandle(id, current, participantNodeIds));
+        .thenApply(_ -> new TransactionHandle(id, current, participantNodeIds, List.of()));
   }
 
   @Override
@@ -304,10 +307,53 @@ final class OpenTransaction implements Transaction {
       releaseSnapshot();
       return CompletableFuture.allOf();
     }
-    CommitCoordinator coordinator =
-        new CommitCoordinator(
-            node, state, id, priority, getSnapshotTimestamp(), hasHandle, createParts());
-    return coordinator.commit().whenComplete((_, _) -> releaseSnapshot()).thenRun(() -> {});
+    return chooseValidation()
+        .thenCompose(
+            validation -> {
+              if (validation == Validation.BACKDATED) {
+                readRecorders.clear();
+              }
+              return new CommitCoordinator(
+                      node, state, id, priority, getSnapshotTimestamp(), validation, createParts())
+                  .commit();
+            })
+        .whenComplete((_, _) -> releaseSnapshot())
+        .thenRun(() -> {});
+  }
+
+  /**
+   * Backdates only a transaction whose scans can no longer be valid at a later timestamp. Either
+   * choice is safe. An imported snapshot may precede the transaction's start, and a skipped
+   * fragment has not closed the snapshot, so neither can be its serialization point.
+   */
+  private CompletableFuture<Validation> chooseValidation() {
+    if (!hasHandle) {
+      return CompletableFuture.completedFuture(Validation.KEYS);
+    }
+    List<CompletableFuture<Boolean>> changes = new ArrayList<>();
+    if (!isImported && Objects.requireNonNull(snapshot).skippedFragmentIds().isEmpty()) {
+      node.router()
+          .sendRound(
+              () ->
+                  readRecorders
+                      .keySet()
+                      .forEach(fragmentId -> changes.add(checkScans(fragmentId))));
+    }
+    return Futures.collectAll(changes)
+        .thenApply(found -> found.contains(true) ? Validation.BACKDATED : Validation.FOOTPRINT);
+  }
+
+  /** Yields whether a scanned row is known to have changed. The commit reports any error. */
+  private CompletableFuture<Boolean> checkScans(int fragmentId) {
+    List<ScanRead> scans = getRecorder(fragmentId).createReadSet().scanReads();
+    return scans.isEmpty()
+        ? CompletableFuture.completedFuture(false)
+        : node.router()
+            .sendOnce(
+                Messages.CHECK_SCANS,
+                new CheckScans(fragmentId, getSnapshotTimestamp(), scans),
+                PrimaryRouter.REQUEST_TIMEOUT)
+            .handle((answer, failure) -> failure == null && answer.hasChanges());
   }
 
   /** Lists the fragments that were only read, and then the participants. */
@@ -400,6 +446,7 @@ final class OpenTransaction implements Transaction {
     if (imported.timestamp() > Math.max(current.timestamp(), node.clock().generateTimestamp())) {
       throw SnapshotIdentifiers.createInvalidError(identifier);
     }
+    isImported = true;
     isExported = true;
     return adoptSnapshot(imported);
   }
@@ -452,10 +499,17 @@ final class OpenTransaction implements Transaction {
 
   private CompletableFuture<ProcedureResult> readCall(ProcedureCall call, Snapshot current) {
     int fragmentId = call.fragmentId();
-    TransactionId writerId = participantFragmentIds.contains(fragmentId) ? id : null;
+    boolean isParticipant = participantFragmentIds.contains(fragmentId);
     return node.router()
         .sendIdempotent(
-            Messages.READ, new Read(fragmentId, call.request(), current, writerId, false))
+            Messages.READ,
+            new Read(
+                fragmentId,
+                call.request(),
+                current,
+                id,
+                isParticipant,
+                Messages.ReadMode.SERIALIZABLE))
         .thenApply(
             answer -> {
               getRecorder(fragmentId).addKeyReads(answer.keyReads());
@@ -477,6 +531,7 @@ final class OpenTransaction implements Transaction {
             getSnapshotTimestamp(),
             procedure,
             ReadSet.EMPTY,
+            false,
             new ProtocolStep.Continue(
                 snapshot != null && snapshot.skippedFragmentIds().isEmpty(),
                 isLongRetry,

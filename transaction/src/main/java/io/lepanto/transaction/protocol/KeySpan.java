@@ -32,7 +32,7 @@ public record KeySpan(long tableId, ByteString low, @Nullable ByteString high) {
   }
 
   public boolean isSchema() {
-    return low.getLength() == 0;
+    return high == null && low.getLength() == 0;
   }
 
   public KeyRange toRange() {

@@ -5,6 +5,7 @@ import static io.lepanto.common.io.TrafficClass.COMMIT;
 import io.lepanto.rpc.MessageType;
 import io.lepanto.rpc.RequestType;
 import io.lepanto.transaction.ProcedureResult;
+import io.lepanto.transaction.ReadTarget;
 import io.lepanto.transaction.Snapshot;
 import io.lepanto.transaction.Snapshot.PreparedWrite;
 import io.lepanto.transaction.TransactionId;
@@ -26,6 +27,8 @@ public final class Messages {
       new RequestType<>("transaction.read", Read.class, ReadAnswer.class, COMMIT);
   public static final RequestType<ConfirmLocks, LocksHeld> CONFIRM_LOCKS =
       new RequestType<>("transaction.confirm", ConfirmLocks.class, LocksHeld.class, COMMIT);
+  public static final RequestType<CheckScans, ScanCheck> CHECK_SCANS =
+      new RequestType<>("transaction.check", CheckScans.class, ScanCheck.class, COMMIT);
   public static final RequestType<Resolve, Outcome> RESOLVE =
       new RequestType<>("transaction.resolve", Resolve.class, Outcome.class, COMMIT);
   public static final RequestType<CommitPrepared, Acknowledgement> COMMIT_PREPARED =
@@ -60,6 +63,7 @@ public final class Messages {
    * @param isFirst whether the request creates the participant; otherwise it must still exist
    * @param snapshotTimestamp the transaction's snapshot, or {@link #NO_TIMESTAMP}
    * @param reads validated by the steps that lead to a commit
+   * @param isBackdated whether those steps serialize the transaction just after its snapshot
    */
   public record Execute(
       int fragmentId,
@@ -69,6 +73,7 @@ public final class Messages {
       long snapshotTimestamp,
       byte @Nullable [] procedure,
       ReadSet reads,
+      boolean isBackdated,
       ProtocolStep step)
       implements FragmentRequest {}
 
@@ -140,19 +145,37 @@ public final class Messages {
   /** The answer to {@link ConfirmLocks}, which extends a {@link ValidityInterval}. */
   public record LocksHeld(long untilTimestamp) {}
 
+  /** Asks whether a row of {@code scans} has changed after {@code timestamp}. Locks nothing. */
+  public record CheckScans(int fragmentId, long timestamp, List<ReadSet.ScanRead> scans)
+      implements FragmentRequest {}
+
+  /** The answer to {@link CheckScans}. */
+  public record ScanCheck(boolean hasChanges) {}
+
+  /** How a {@link Read} treats transactions that have not ended. */
+  public enum ReadMode {
+    /** It is ordered among all transactions. */
+    SERIALIZABLE,
+    /** It sees all that were acknowledged, but a backdated commit may later precede it. */
+    ACKNOWLEDGED,
+    /** It also passes over prepared writes. */
+    APPLIED
+  }
+
   /**
    * Runs a read-only procedure without locks.
    *
    * @param snapshot null for the latest state
-   * @param writerId the participant whose writes are visible too, if any
-   * @param ignoresPrepared whether a read of the latest state passes over prepared writes
+   * @param readerId null outside a transaction
+   * @param isParticipant whether the reader is a participant, whose writes are visible too
    */
   public record Read(
       int fragmentId,
       byte[] procedure,
       @Nullable Snapshot snapshot,
-      @Nullable TransactionId writerId,
-      boolean ignoresPrepared)
+      @Nullable TransactionId readerId,
+      boolean isParticipant,
+      ReadMode mode)
       implements FragmentRequest {}
 
   /** The answer to {@link Read}, with the keys that it read if it used a snapshot. */
@@ -193,8 +216,13 @@ public final class Messages {
   public record CloseTimestamp(int fragmentId, long timestamp, long gatewayTimestamp)
       implements FragmentRequest {}
 
-  /** Asks for the log position at which a fragment's state at {@code timestamp} is final. */
-  public record Barrier(int fragmentId, long timestamp) implements FragmentRequest {}
+  /**
+   * Asks for the log position at which a fragment's state at {@code timestamp} is final, except for
+   * backdated commits outside {@code targets}.
+   */
+  public record Barrier(
+      int fragmentId, long timestamp, TransactionId readerId, List<ReadTarget> targets)
+      implements FragmentRequest {}
 
   /**
    * The answer to {@link Barrier}: every transaction that commits at or below its timestamp has

@@ -35,6 +35,7 @@ final class RequestRelay {
       List.of(
           Messages.EXECUTE,
           Messages.CONFIRM_LOCKS,
+          Messages.CHECK_SCANS,
           Messages.COMMIT_PREPARED,
           Messages.ABORT,
           Messages.GET_TIMESTAMP,

@@ -23,17 +23,20 @@ import java.util.concurrent.CompletableFuture;
 /**
  * A primary's side of the snapshot protocol. It neither waits for an undecided transaction nor
  * aborts one: it pushes the decider's clock past the snapshot, which puts the commit after it. Only
- * if the decider is unavailable does it force a decision register to choose.
+ * if the decider is unavailable does it force a decision register to choose. A backdated commit
+ * cannot be pushed, and is left to the {@link BackdatingGuard}.
  */
 final class BarrierService {
   private final Term term;
   private final FragmentState state;
   private final CommitService commits;
+  private final BackdatingGuard backdating;
   private final HybridLogicalClock nodeClock;
   private long advancingTimestamp;
   private CompletableFuture<?> advancement = CompletableFuture.allOf();
 
-  BarrierService(Term term, CommitService commits) {
+  BarrierService(Term term, CommitService commits, BackdatingGuard backdating) {
+    this.backdating = backdating;
     this.term = term;
     this.commits = commits;
     state = term.state();
@@ -67,9 +70,11 @@ final class BarrierService {
     return advanceClock(request.timestamp()).thenApply(_ -> nodeClock.takeReading());
   }
 
-  /** Makes the fragment's state at {@code timestamp} final. */
-  CompletableFuture<BarrierPosition> establishBarrier(long timestamp) {
+  /** Makes the fragment's state at the barrier's timestamp final. */
+  CompletableFuture<BarrierPosition> establishBarrier(Messages.Barrier barrier) {
+    long timestamp = barrier.timestamp();
     return advanceClock(timestamp)
+        .thenCompose(_ -> backdating.admitView(barrier.targets(), timestamp, barrier.readerId()))
         .thenCompose(_ -> pushPrepared(timestamp))
         .thenApply(
             position -> {
@@ -103,7 +108,9 @@ final class BarrierService {
     List<TransactionId> inDoubtIds = new ArrayList<>();
     List<CompletableFuture<Boolean>> pushes = new ArrayList<>();
     for (Prepared prepared : List.copyOf(state.getPrepared())) {
-      if (prepared.timestamp() <= timestamp && !prepared.transaction().writes().isEmpty()) {
+      if (timestamp > state.getFinalTimestamp()
+          && prepared.timestamp() <= timestamp
+          && !prepared.transaction().writes().isEmpty()) {
         pushes.add(pushTransaction(prepared.transaction(), timestamp, inDoubtIds));
       }
     }

@@ -8,6 +8,7 @@ import io.lepanto.storage.DuplicateKey;
 import io.lepanto.storage.StagedChunk;
 import io.lepanto.storage.WriteSet;
 import io.lepanto.transaction.LockMode;
+import io.lepanto.transaction.ReadTarget;
 import io.lepanto.transaction.TransactionHandle;
 import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.TransactionErrors;
@@ -191,7 +192,8 @@ final class BulkWriteService {
     CompletableFuture<Optional<List<Object>>> result = participant.beginOperation();
     CompletableFuture<Optional<DuplicateKey>> check =
         snapshots
-            .awaitSnapshot(handle.snapshot())
+            .awaitSnapshot(
+                handle.snapshot(), handle.id(), List.of(ReadTarget.createForTable(tableId)))
             .thenCompose(
                 inDoubt -> {
                   WriteSet writes = participants.getOpenParticipant(handle.id()).writes;

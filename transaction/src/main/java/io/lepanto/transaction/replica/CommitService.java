@@ -248,7 +248,7 @@ final class CommitService {
           return true;
         }
       }
-      return participant.footprint != null;
+      return participant.footprint != null || participant.isBackdated;
     }
 
     private boolean isReplicated(long tableId) {
@@ -268,7 +268,8 @@ final class CommitService {
               participant.writes,
               locks,
               request.reads().scanReads(),
-              usesRegister);
+              usesRegister,
+              participant.isBackdated ? participant.snapshotTimestamp + 1 : NO_TIMESTAMP);
       return new LogRecord.Prepare(transaction, term.node().clock().proposeTimestamp());
     }
 
@@ -340,6 +341,7 @@ final class CommitService {
       }
       OutcomeTable outcomes = term.state().getOutcomes();
       Outcome outcome = Objects.requireNonNull(outcomes.findOutcome(commitId));
+      participant.commitTimestamp = outcome.commitTimestamp();
       participants.endParticipant(participant);
       Decision decision = outcomes.findDecision(participant.id);
       sendAnswer(outcome.commitTimestamp());

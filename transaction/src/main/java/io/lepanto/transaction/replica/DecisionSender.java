@@ -22,6 +22,9 @@ final class DecisionSender {
 
   void deliverDecision(Decision decision) {
     Set<Integer> pendingFragmentIds = new HashSet<>(decision.fragmentIds());
+    if (pendingFragmentIds.isEmpty()) {
+      deliveredIds.add(decision.transactionId());
+    }
     term.node()
         .router()
         .sendRound(

@@ -15,6 +15,7 @@ import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.CommitId;
 import io.lepanto.transaction.protocol.DecisionProtocol.Ballot;
 import io.lepanto.transaction.protocol.KeySpan;
+import io.lepanto.transaction.protocol.Messages;
 import io.lepanto.transaction.protocol.ReadSet.ScanRead;
 import io.lepanto.transaction.replica.PreparedTransaction.HeldLock;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * transactionId = gatewayNodeId:varint incarnation:i64 sequence:varint
  * commitId      = transactionId commitSequence:varint
  * prepared      = commitId deciderFragmentId:varint priority:varint writeSet lock* scan* usesRegister:u8
+ *                 backdatedTimestamp:varint?
  * ballot        = round:varint proposerId:i64
  * lock          = tableId:varint low:bytes high:bytes? isExclusive:u8
  * scan          = tableId:varint (columnIndex:varint range* allowsNull:u8)*
@@ -43,7 +45,8 @@ final class DurableFields {
   static final int REGISTER_VERSION = 2;
 
   private static final int OLDEST_VERSION = 1;
-  private static final int FORMAT_VERSION = REGISTER_VERSION;
+  private static final int BACKDATING_VERSION = 3;
+  private static final int FORMAT_VERSION = BACKDATING_VERSION;
 
   private DurableFields() {}
 
@@ -125,6 +128,10 @@ final class DurableFields {
     writeList(writer, prepared.locks(), DurableFields::writeLock);
     writeList(writer, prepared.scanReads(), DurableFields::writeScan);
     writer.writeBoolean(prepared.usesRegister());
+    writer.writeBoolean(prepared.isBackdated());
+    if (prepared.isBackdated()) {
+      writer.writeVarLong(prepared.backdatedTimestamp());
+    }
   }
 
   static PreparedTransaction readPrepared(
@@ -136,7 +143,10 @@ final class DurableFields {
         WriteSet.read(reader, location),
         readList(reader, DurableFields::readLock),
         readList(reader, DurableFields::readScan),
-        version >= REGISTER_VERSION && reader.readBoolean());
+        version >= REGISTER_VERSION && reader.readBoolean(),
+        version >= BACKDATING_VERSION && reader.readBoolean()
+            ? reader.readVarLong()
+            : Messages.NO_TIMESTAMP);
   }
 
   private static void writeLock(BinaryWriter writer, HeldLock lock) {

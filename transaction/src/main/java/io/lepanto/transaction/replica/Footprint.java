@@ -8,6 +8,8 @@ import io.lepanto.transaction.protocol.KeySpan;
 import io.lepanto.transaction.protocol.ReadSet.ScanRead;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * What a sealed participant has read and written without key locks: the predicates of its scans,
@@ -20,12 +22,20 @@ final class Footprint {
   private final List<Long> stagedIds;
   private final ReadView ownView;
   private final List<StagedSegment> ownSegments;
+  private final Set<Long> tableIds = new TreeSet<>();
 
   Footprint(FragmentStore store, List<ScanRead> scanReads, List<Long> stagedIds) {
     this.scanReads = scanReads;
     this.stagedIds = stagedIds;
     ownView = store.createView(FragmentStore.LATEST, null);
     ownSegments = findSegments(ownView);
+    scanReads.forEach(scan -> tableIds.add(scan.tableId()));
+    ownSegments.forEach(segment -> tableIds.add(segment.getTableId()));
+  }
+
+  /** Returns the tables that it has scanned or staged segments for. */
+  Set<Long> getTableIds() {
+    return tableIds;
   }
 
   List<ScanRead> getScanReads() {

@@ -141,7 +141,7 @@ final class FragmentReplica implements StateMachine {
   /** Opens a transaction's view, once this copy can serve its snapshot. */
   CompletableFuture<ReadView> openView(TransactionHandle handle) {
     return snapshots
-        .awaitSnapshot(handle.snapshot())
+        .awaitSnapshot(handle.snapshot(), handle.id(), handle.readTargets())
         .thenApply(inDoubt -> inDoubt.guardView(createView(handle)));
   }
 
@@ -169,7 +169,10 @@ final class FragmentReplica implements StateMachine {
     if (recentClockValues.size() > RETENTION_INTERVAL_COUNT) {
       long horizon = Math.min(recentClockValues.remove(), host.getPins().findOldestTimestamp());
       for (Prepared prepared : state.getPrepared()) {
-        horizon = Math.min(horizon, prepared.timestamp() - 1);
+        PreparedTransaction transaction = prepared.transaction();
+        long writeTimestamp =
+            transaction.isBackdated() ? transaction.backdatedTimestamp() : prepared.timestamp();
+        horizon = Math.min(horizon, writeTimestamp - 1);
       }
       store.advanceHorizon(horizon);
     }

@@ -57,8 +57,13 @@ final class FragmentState {
   private long lastIndex;
   private long clock = BOOTSTRAP_TIMESTAMP;
 
-  /** Every commit at or below it has been applied. Each copy learns it from its own barriers. */
+  /**
+   * Every commit at or below it has been applied, unless it is backdated. Each copy learns it from
+   * its own barriers.
+   */
   private long finalTimestamp;
+
+  private long backdatedCommitCount;
 
   /** Restores the state of the checkpoint that {@code store} has opened, if any. */
   FragmentState(FragmentStore store) {
@@ -97,6 +102,11 @@ final class FragmentState {
   /** Returns the greatest timestamp of any applied record. */
   long getClock() {
     return clock;
+  }
+
+  /** Returns how many backdated commits this copy has applied since it was opened. */
+  long getBackdatedCommitCount() {
+    return backdatedCommitCount;
   }
 
   long getFinalTimestamp() {
@@ -234,7 +244,12 @@ final class FragmentState {
     } else {
       // A participant that only read advances too, so that later writers of its rows follow it.
       clock = Math.max(clock, end.commitTimestamp());
-      applyWrites(writes, end.commitTimestamp());
+      if (prepared.transaction().isBackdated()) {
+        backdatedCommitCount++;
+        store.applyWrites(writes, prepared.transaction().backdatedTimestamp());
+      } else {
+        applyWrites(writes, end.commitTimestamp());
+      }
     }
   }
 

@@ -64,6 +64,12 @@ final class Participant {
   WriteSet writes = new WriteSet();
   long snapshotTimestamp = Messages.NO_TIMESTAMP;
 
+  /** Set once it is known to commit. */
+  long commitTimestamp = Messages.NO_TIMESTAMP;
+
+  /** Whether its writes get the timestamp that follows {@link #snapshotTimestamp}. */
+  boolean isBackdated;
+
   /**
    * The reads that went to the disk since its last complete run. Its locks keep their results
    * valid, so a run that reads more than the block cache holds still makes progress.
@@ -175,6 +181,10 @@ final class Participant {
     return phase == Phase.ACTIVE || phase == Phase.SEALED;
   }
 
+  boolean isCommitted() {
+    return commitTimestamp != Messages.NO_TIMESTAMP;
+  }
+
   boolean isEnded() {
     return phase == Phase.ENDED;
   }
@@ -192,6 +202,7 @@ final class Participant {
   void beginRequest(Execute request) {
     priority = request.priority();
     snapshotTimestamp = request.snapshotTimestamp();
+    isBackdated = request.isBackdated();
     runsLast =
         request.step() instanceof ProtocolStep.Commit
             || request.step() instanceof ProtocolStep.Discard;

@@ -43,6 +43,7 @@ final class ParticipantTable {
   private final Term term;
   private final Scheduler scheduler;
   private final LockTable locks = new LockTable();
+  private final BackdatingGuard backdating;
   private final Map<TransactionId, Participant> participants = new LinkedHashMap<>();
   private final Set<Participant> blockers = new LinkedHashSet<>();
   private final List<Participant> footprintOwners = new ArrayList<>();
@@ -52,6 +53,11 @@ final class ParticipantTable {
   ParticipantTable(Term term) {
     this.term = term;
     scheduler = term.getScheduler();
+    backdating = new BackdatingGuard(term, this);
+  }
+
+  BackdatingGuard getBackdatingGuard() {
+    return backdating;
   }
 
   /** Sets the action that runs whenever the last participant has ended. */
@@ -79,6 +85,11 @@ final class ParticipantTable {
     participant.writes = prepared.writes();
     prepared.locks().forEach(lock -> grantLock(participant, lock.span(), lock.mode()));
     sealParticipant(participant, prepared.scanReads());
+    if (prepared.isBackdated()) {
+      participant.isBackdated = true;
+      participant.snapshotTimestamp = prepared.backdatedTimestamp() - 1;
+      backdating.addFence(participant);
+    }
     participant.transitionTo(
         prepared.deciderFragmentId() == term.getFragmentId() ? Phase.PROPOSING : Phase.PREPARED);
   }
@@ -289,6 +300,7 @@ final class ParticipantTable {
   CompletableFuture<Long> deferCommit(Participant participant, long commitTimestamp) {
     CompletableFuture<Long> applied = participant.appliedDecision;
     if (applied == null) {
+      participant.commitTimestamp = commitTimestamp;
       participant.transitionTo(Phase.COMMITTING);
       applied = term.log().deferRecord(new LogRecord.EndPrepared(participant.id, commitTimestamp));
       participant.appliedDecision = applied;
@@ -328,6 +340,7 @@ final class ParticipantTable {
   }
 
   void releaseLocks(Participant participant) {
+    backdating.recordRelease(participant);
     withdrawLockRequest(participant);
     participant.locks.values().forEach(locks::removeLock);
     participant.locks.clear();

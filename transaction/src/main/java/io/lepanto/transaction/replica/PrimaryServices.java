@@ -30,7 +30,7 @@ record PrimaryServices(
     ParticipantTable participants = new ParticipantTable(term);
     CommitService commits = new CommitService(term, participants, handler);
     Supervisor supervisor = new Supervisor(term, participants, commits);
-    BarrierService barriers = new BarrierService(term, commits);
+    BarrierService barriers = new BarrierService(term, commits, participants.getBackdatingGuard());
     commits.recoverTransactions();
     supervisor.ensureRunning();
     term.space().sampleDisks();

@@ -9,12 +9,17 @@ import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.Snapshot;
 import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.KeySpan;
+import io.lepanto.transaction.protocol.Messages.CheckScans;
 import io.lepanto.transaction.protocol.Messages.Read;
 import io.lepanto.transaction.protocol.Messages.ReadAnswer;
+import io.lepanto.transaction.protocol.Messages.ReadMode;
+import io.lepanto.transaction.protocol.Messages.ScanCheck;
+import io.lepanto.transaction.protocol.ReadSet.ScanRead;
 import io.lepanto.transaction.replica.FragmentState.Prepared;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,9 +42,12 @@ record ReadService(
       RepeatedRead reads = new RepeatedRead(term, FragmentStore.LATEST);
       Consumer<KeySpan> listener =
           span -> {
-            if (!request.ignoresPrepared()) {
+            if (request.mode() != ReadMode.APPLIED) {
               awaitPreparedWriters(span);
               awaitAppendedCommits(span, reads.getArrivalIndex());
+            }
+            if (request.mode() == ReadMode.SERIALIZABLE) {
+              participants.getBackdatingGuard().admitRead(span, term.proposeReadTimestamp(), null);
             }
           };
       CompletableFuture<ProcedureResult> result =
@@ -65,6 +73,16 @@ record ReadService(
     return readAfterBarrier(request, snapshot);
   }
 
+  /** Ignores the tables that the fragment does not have, which the reader may be creating. */
+  CompletableFuture<ScanCheck> checkScans(CheckScans request) {
+    List<ScanRead> scans =
+        request.scans().stream()
+            .filter(scan -> term.getStore().findSchema(scan.tableId(), null) != null)
+            .toList();
+    return participants.checkInBackground(
+        view -> new ScanCheck(Validator.hasChanges(view, scans, request.timestamp())));
+  }
+
   /** Fails if the read meets a prepared write. Any failure is decided again after a barrier. */
   private ReadAnswer readWithoutBarrier(Read request, RepeatedRead reads) {
     return readSnapshot(
@@ -81,7 +99,7 @@ record ReadService(
 
   private CompletableFuture<ReadAnswer> readAfterBarrier(Read request, Snapshot snapshot) {
     return snapshots
-        .awaitSnapshot(snapshot)
+        .awaitSnapshot(snapshot, Objects.requireNonNull(request.readerId()), List.of())
         .thenCompose(
             inDoubt ->
                 repeatRun(
@@ -96,8 +114,10 @@ record ReadService(
 
   private ReadAnswer readSnapshot(Read request, RepeatedRead reads, Consumer<KeySpan> check) {
     List<KeySpan> keyReads = new ArrayList<>();
+    long timestamp = Objects.requireNonNull(request.snapshot()).timestamp();
     Consumer<KeySpan> listener =
         span -> {
+          participants.getBackdatingGuard().admitRead(span, timestamp, request.readerId());
           check.accept(span);
           keyReads.add(span);
         };
@@ -110,7 +130,7 @@ record ReadService(
       throw term.log().createNotPrimaryError();
     }
     reads.beginRun();
-    WriteSet ownWrites = getOwnWrites(request.writerId());
+    WriteSet ownWrites = request.isParticipant() ? getOwnWrites(request.readerId()) : null;
     return handler.runProcedure(
         new ReadOnlyContext(term.getFragmentId(), term.getStore(), reads, ownWrites, listener),
         request.procedure());

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * that each goes to the disk at most once.
  *
  * <p>Only a transaction that was prepared at that moment can still commit at or below the
- * timestamp. Once one that wrote a key of the read has ended, the read starts afresh.
+ * timestamp. Once one that wrote a key of the read has ended, the read starts afresh. So it does
+ * after any backdated commit.
  */
 final class RepeatedRead {
   private static final int MISS_COUNT_BEFORE_FREEZING = 2;
@@ -34,6 +35,7 @@ final class RepeatedRead {
   private record Frozen(
       long timestamp,
       List<Prepared> prepared,
+      long backdatedCommitCount,
       Map<StoreRead, CompletableFuture<ReadResult.Rows>> results) {}
 
   /** {@code requestedTimestamp} is that of a snapshot, or {@link FragmentStore#LATEST}. */
@@ -50,12 +52,20 @@ final class RepeatedRead {
 
   /** Called at the start of each run. */
   void beginRun() {
+    if (frozen != null && frozen.backdatedCommitCount() != term.state().getBackdatedCommitCount()) {
+      release();
+    }
     if (frozen == null
         && missCount >= MISS_COUNT_BEFORE_FREEZING
         && term.state().getLastIndex() >= arrivalIndex) {
       long timestamp = Math.min(requestedTimestamp, term.state().getClock());
       term.getStore().pinSnapshot(timestamp);
-      frozen = new Frozen(timestamp, List.copyOf(term.state().getPrepared()), new HashMap<>());
+      frozen =
+          new Frozen(
+              timestamp,
+              List.copyOf(term.state().getPrepared()),
+              term.state().getBackdatedCommitCount(),
+              new HashMap<>());
     }
   }
 

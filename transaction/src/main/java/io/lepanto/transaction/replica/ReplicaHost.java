@@ -65,6 +65,7 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
     registerHandler(Messages.EXECUTE, PrimaryServices::executeRequest);
     registerHandler(Messages.READ, PrimaryServices::executeRead);
     registerHandler(Messages.CONFIRM_LOCKS, PrimaryServices::confirmLocks);
+    registerHandler(Messages.CHECK_SCANS, (primary, check) -> primary.reads().checkScans(check));
     registerHandler(
         Messages.RESOLVE,
         (primary, resolve) -> primary.commits().resolveCommit(resolve.commitId()));
@@ -90,8 +91,7 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
     registerHandler(
         Messages.CLOSE_TIMESTAMP, (primary, close) -> primary.barriers().closeTimestamp(close));
     registerHandler(
-        Messages.BARRIER,
-        (primary, barrier) -> primary.barriers().establishBarrier(barrier.timestamp()));
+        Messages.BARRIER, (primary, barrier) -> primary.barriers().establishBarrier(barrier));
     registerHandler(
         Messages.PUSH,
         (primary, push) -> primary.barriers().pushDecision(push.transactionId(), push.timestamp()));

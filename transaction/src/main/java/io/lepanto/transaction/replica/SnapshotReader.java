@@ -1,6 +1,7 @@
 package io.lepanto.transaction.replica;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.transaction.ReadTarget;
 import io.lepanto.transaction.Snapshot;
 import io.lepanto.transaction.Snapshot.PreparedWrite;
 import io.lepanto.transaction.TransactionId;
@@ -16,8 +17,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Tells when a copy of a fragment, primary or backup, can serve a snapshot. The first reader of a
- * snapshot asks the primary for a barrier and waits until this copy has applied the log that far.
+ * Tells when a copy of a fragment, primary or backup, can serve a snapshot. A reader asks the
+ * primary for a barrier and waits until this copy has applied the log that far.
  */
 final class SnapshotReader {
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(3);
@@ -34,7 +35,8 @@ final class SnapshotReader {
   }
 
   /** Completes when the snapshot is readable here, except for the writes that it yields. */
-  CompletableFuture<InDoubtWrites> awaitSnapshot(Snapshot snapshot) {
+  CompletableFuture<InDoubtWrites> awaitSnapshot(
+      Snapshot snapshot, TransactionId readerId, List<ReadTarget> targets) {
     if (snapshot.skippedFragmentIds().contains(fragmentId)) {
       return CompletableFuture.failedFuture(
           TransactionErrors.createRefusal(
@@ -42,7 +44,7 @@ final class SnapshotReader {
                   .formatted(
                       fragmentId, fragmentId, (fragmentId + 1) % node.environment().nodeCount())));
     }
-    return awaitBarrier(snapshot.timestamp())
+    return awaitBarrier(new Barrier(fragmentId, snapshot.timestamp(), readerId, targets))
         .thenApply(inDoubtIds -> findInDoubtWrites(snapshot, inDoubtIds));
   }
 
@@ -53,13 +55,14 @@ final class SnapshotReader {
     }
   }
 
-  /** Yields the prepared transactions that may still commit at or below {@code timestamp}. */
-  private CompletableFuture<List<TransactionId>> awaitBarrier(long timestamp) {
-    if (timestamp <= state.getFinalTimestamp()) {
+  /** Yields the prepared transactions that may still commit at or below the barrier. */
+  private CompletableFuture<List<TransactionId>> awaitBarrier(Barrier barrier) {
+    long timestamp = barrier.timestamp();
+    if (barrier.targets().isEmpty() && timestamp <= state.getFinalTimestamp()) {
       return CompletableFuture.completedFuture(List.of());
     }
     return node.router()
-        .sendIdempotent(Messages.BARRIER, new Barrier(fragmentId, timestamp))
+        .sendIdempotent(Messages.BARRIER, barrier)
         .thenCompose(
             position ->
                 awaitIndex(position.logIndex())

@@ -26,6 +26,11 @@ record Term(NodeContext node, FragmentState state, RecordLog log, SpaceGuard spa
     return state.getStore();
   }
 
+  /** Returns the timestamp of a read of the latest rows. Snapshots order it as they do a commit. */
+  long proposeReadTimestamp() {
+    return Math.max(state.getClock(), node.clock().proposeTimestamp());
+  }
+
   List<Integer> listAcceptorIds(int deciderFragmentId) {
     return DecisionProtocol.listAcceptorIds(deciderFragmentId, node.environment().nodeCount());
   }

@@ -54,11 +54,35 @@ final class Validator {
       participants.abortParticipant(participant, refusal);
       return;
     }
+    if (participant.isBackdated) {
+      validateBackdated(participant, next);
+      return;
+    }
     runner.runSteps(
         participant,
         reads.keyReads().size(),
         (context, index) -> context.revalidateRead(reads.keyReads().get(index)),
         () -> sealAfterScanners(participant, reads.scanReads(), next));
+  }
+
+  /**
+   * Its reads hold at its snapshot, so only its writes are checked. It waits for no rival, whose
+   * reads would count even after an abort. Readers wait from the last check on, so the long ones
+   * come first.
+   */
+  private void validateBackdated(Participant participant, Runnable next) {
+    BackdatingGuard guard = participants.getBackdatingGuard();
+    participants.sealParticipant(participant, List.of());
+    continueWithoutConflict(
+        participant,
+        List.of(guard.checkOpenReads(participant)),
+        () ->
+            checkCommittedState(
+                participant,
+                List.of(),
+                () ->
+                    continueWithoutConflict(
+                        participant, List.of(guard.fenceAndCheckReads(participant)), next)));
   }
 
   /** Seals the participant once none of its buffered writes affects a sealed scan. */
@@ -130,6 +154,11 @@ final class Validator {
         checkStagedInserts(table, participant.snapshotTimestamp, conflicts);
       }
     }
+    continueWithoutConflict(participant, conflicts, next);
+  }
+
+  private void continueWithoutConflict(
+      Participant participant, List<CompletableFuture<Boolean>> conflicts, Runnable next) {
     participants.continueAfter(
         participant,
         Futures.collectAll(conflicts),
@@ -154,11 +183,12 @@ final class Validator {
       }
     }
     long timestamp = participant.snapshotTimestamp;
-    return participants.checkInBackground(
-        view ->
-            storedScans.stream()
-                .anyMatch(
-                    scan -> view.hasChangesAfter(scan.tableId(), scan.constraint(), timestamp)));
+    return participants.checkInBackground(view -> hasChanges(view, storedScans, timestamp));
+  }
+
+  static boolean hasChanges(ReadView view, List<ScanRead> scans, long timestamp) {
+    return scans.stream()
+        .anyMatch(scan -> view.hasChangesAfter(scan.tableId(), scan.constraint(), timestamp));
   }
 
   /**

@@ -39,16 +39,39 @@ final class WriteSets {
 
   /** Returns whether {@code writes} may insert or delete a key of {@code span}. */
   static boolean mayWriteKey(WriteSet writes, KeySpan span) {
+    return writesKey(writes, span, true);
+  }
+
+  /** Like {@link #mayWriteKey}, but ignores staged segments. */
+  static boolean writesBufferedKey(WriteSet writes, KeySpan span) {
+    return writesKey(writes, span, false);
+  }
+
+  /** Returns true only if {@code span} is one key, which had no row and gets one. */
+  static boolean insertsKey(WriteSet writes, KeySpan span) {
+    TableWrites table = writes.findTable(span.tableId());
+    if (span.high() != null
+        || table == null
+        || table.getLayers().size() != 1
+        || !(table.getLayers().getFirst() instanceof WriteLayer.BufferedRows rows)) {
+      return false;
+    }
+    RowWrite write = rows.writes().get(span.low());
+    return write != null && write.values() != null && !write.replacesRow();
+  }
+
+  private static boolean writesKey(WriteSet writes, KeySpan span, boolean countsSegments) {
     TableWrites table = writes.findTable(span.tableId());
     if (table == null) {
       return false;
     }
     for (WriteLayer layer : table.getLayers()) {
-      if (!(layer instanceof WriteLayer.BufferedRows rows)) {
-        return true;
-      }
-      ByteString key = rows.writes().ceilingKey(span.low());
-      if (key != null && span.overlaps(KeySpan.createForKey(span.tableId(), key))) {
+      if (layer instanceof WriteLayer.BufferedRows rows) {
+        ByteString key = rows.writes().ceilingKey(span.low());
+        if (key != null && span.overlaps(KeySpan.createForKey(span.tableId(), key))) {
+          return true;
+        }
+      } else if (countsSegments) {
         return true;
       }
     }

@@ -161,12 +161,14 @@ class ConcurrencyControlTest {
   void scanConflictsOnlyWithMatchingRows() {
     Transaction unaffected = cluster.beginTransaction(1);
     cluster.awaitResult(cluster.scanGeneration(unaffected, FIRST, 1));
+    cluster.readWriters(2, REMOTE); // This rules out a backdated commit.
     cluster.executeCall(unaffected, createAppend(REMOTE, 1));
     cluster.awaitResult(cluster.startCommit(2, createAppend(UNRELATED, 2)));
     cluster.awaitResult(unaffected.commit());
 
     Transaction affected = cluster.beginTransaction(1);
     cluster.awaitResult(cluster.scanGeneration(affected, FIRST, 1));
+    cluster.readWriters(2, REMOTE);
     cluster.executeCall(affected, createAppend(REMOTE, 3));
     cluster.awaitResult(cluster.startCommit(2, createAppend(NEIGHBOR, 4)));
     cluster.awaitError("40001", affected.commit());

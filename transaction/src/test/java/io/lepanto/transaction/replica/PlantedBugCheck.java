@@ -42,6 +42,7 @@ class PlantedBugCheck {
             listReadBugs(),
             listRegisterBugs(),
             listOpacityBugs(),
+            listBackdatingBugs(),
             listCommitPointBugs())
         .flatMap(List::stream)
         .toList();
@@ -234,6 +235,37 @@ class PlantedBugCheck {
             "replica.ParticipantTable",
             "if (participant.runsLast)",
             "if (true)"));
+  }
+
+  private static List<PlantedBug> listBackdatingBugs() {
+    return List.of(
+        createBug(
+            "a backdated commit ignores scans",
+            "replica.BackdatingGuard",
+            "cache.recordTableRead(target.tableId(), timestamp, readerId);",
+            ""),
+        createBug(
+            "a backdated commit ignores keyed reads",
+            "replica.BackdatingGuard",
+            "cache.recordRead(span, timestamp, readerId);",
+            ""),
+        createBug(
+            "a backdated commit ignores released locks",
+            "replica.ParticipantTable",
+            "backdating.recordRelease(participant);",
+            "participant.locks.values().forEach(locks::removeLock); participant.locks.clear(); backdating.recordRelease(participant);"),
+        createBug(
+            "a backdated commit ignores open transactions",
+            "replica.Validator",
+            "guard.checkOpenReads(participant)",
+            ""),
+        createBug(
+            "a reader ignores fences", "replica.BackdatingGuard", "fenceOwners.add(writer);", ""),
+        createBug(
+            "a backdated commit writes at its commit timestamp",
+            "replica.FragmentState",
+            "prepared.transaction().isBackdated()",
+            "false"));
   }
 
   private static List<PlantedBug> listCommitPointBugs() {

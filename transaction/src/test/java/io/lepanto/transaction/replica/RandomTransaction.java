@@ -40,7 +40,8 @@ final class RandomTransaction {
     ONE_SHOT,
     LATEST_READ,
     QUERY,
-    INTERACTIVE
+    INTERACTIVE,
+    SETTLEMENT
   }
 
   /**
@@ -85,6 +86,7 @@ final class RandomTransaction {
           case LATEST_READ -> runLatestRead();
           case QUERY -> runQuery();
           case INTERACTIVE -> runInteractive();
+          case SETTLEMENT -> runSettlement();
         };
     return recordOutcome(result);
   }
@@ -191,6 +193,21 @@ final class RandomTransaction {
     if (random.nextInt(10) == 0) {
       statements.add(() -> runFailingRead(transaction));
     }
+    return runStatements(transaction, statements);
+  }
+
+  /** Pauses after a scan, so that the scanned rows often change and the commit is backdated. */
+  private CompletableFuture<?> runSettlement() {
+    Transaction transaction = gateway.beginTransaction();
+    List<Supplier<CompletableFuture<?>>> statements = new ArrayList<>();
+    statements.add(() -> scanFragment(transaction, drawFragmentId()));
+    statements.add(this::sleepBriefly);
+    planWrites().forEach(write -> statements.add(() -> runWrite(transaction, write)));
+    return runStatements(transaction, statements);
+  }
+
+  private CompletableFuture<?> runStatements(
+      Transaction transaction, List<Supplier<CompletableFuture<?>>> statements) {
     CompletableFuture<?> progress = CompletableFuture.allOf();
     for (Supplier<CompletableFuture<?>> statement : statements) {
       progress = progress.thenCompose(_ -> statement.get()).thenCompose(_ -> sleepBriefly());

@@ -29,6 +29,7 @@ import io.lepanto.transaction.Cancellation;
 import io.lepanto.transaction.ProcedureCall;
 import io.lepanto.transaction.ProcedureHandler;
 import io.lepanto.transaction.ProcedureResult;
+import io.lepanto.transaction.ReadTarget;
 import io.lepanto.transaction.TransactionHandle;
 import io.lepanto.transaction.TransactionManager;
 import io.lepanto.transaction.TransactionService;
@@ -211,7 +212,9 @@ public final class TransactionCluster implements FaultInjector.Cluster {
         process ->
             process
                 .getHost()
-                .openView(handle, fragmentId)
+                .openView(
+                    handle.withReadTargets(List.of(ReadTarget.createForTable(Ledger.TABLE_ID))),
+                    fragmentId)
                 .thenCompose(
                     view ->
                         new Scheduler(process.environment())
