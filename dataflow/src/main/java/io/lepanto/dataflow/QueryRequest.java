@@ -1,14 +1,14 @@
 package io.lepanto.dataflow;
 
-import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.catalog.CatalogTable;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import io.lepanto.transaction.ReadTarget;
 import io.lepanto.catalog.RelationVersion;
 import io.lepanto.operator.function.StatementContext;
 import io.lepanto.sql.plan.Plan;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.transaction.ReadTarget;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,11 +40,16 @@ public record QueryRequest(
    */
   public record TargetFragment(int fragmentId, boolean endsTransaction) {}
 
- /** Lists the catalog rows whose versions the statement checks, and the tables that it scans. */
- public List<ReadTarget> listReadTargets() {
-  Set<ReadTarget> targets = new LinkedHashSet<>();
-  relations.forEach(relation -> targets.add(new ReadTarget(CatalogTable.SCHEMA.tableId(), relation.key())));
-  for (PlanNode node : PlanNodes.listNodes(plan)) { if (node instanceof PlanNode.Scan scan) { targets.add(ReadTarget.createForTable(scan.table().schema().tableId())); } }
-  return List.copyOf(targets);
- }
+  /** Lists the catalog rows whose versions the statement checks, and the tables that it scans. */
+  public List<ReadTarget> listReadTargets() {
+    Set<ReadTarget> targets = new LinkedHashSet<>();
+    relations.forEach(
+        relation -> targets.add(new ReadTarget(CatalogTable.SCHEMA.tableId(), relation.key())));
+    for (PlanNode node : PlanNodes.listNodes(plan)) {
+      if (node instanceof PlanNode.Scan scan) {
+        targets.add(ReadTarget.createForTable(scan.table().schema().tableId()));
+      }
+    }
+    return List.copyOf(targets);
+  }
 }

@@ -21,10 +21,12 @@ final class FragmentRun {
   private static final int READ_BYTES_PER_WORK_UNIT = 8;
 
   private final ProcedureContext fragment;
+  private final boolean locksExclusively;
   private StatementContext context = StatementContext.DEFAULT;
   private int remainingRowCount;
 
-  FragmentRun(ProcedureContext fragment) {
+  FragmentRun(ProcedureContext fragment, boolean locksExclusively) {
+    this.locksExclusively = locksExclusively;
     this.fragment = fragment;
   }
 
@@ -55,9 +57,10 @@ final class FragmentRun {
   List<List<@Nullable Object>> readRows(
       Program.Lookup lookup, List<Object> prefix, @Nullable ValueRange range) {
     TableSchema schema = lookup.schema();
+    LockMode lockMode = locksExclusively ? LockMode.EXCLUSIVE : lookup.lockMode();
     if (range == null) {
       List<@Nullable Object> row =
-          fragment.getRow(schema.tableId(), RowKeys.encodeKey(schema, prefix), lookup.lockMode());
+          fragment.getRow(schema.tableId(), RowKeys.encodeKey(schema, prefix), lockMode);
       return row == null ? List.of() : chargeBytes(List.of(row));
     }
     ByteString low =
@@ -69,7 +72,7 @@ final class FragmentRun {
     }
     List<List<@Nullable Object>> rows =
         fragment.getRows(
-            schema.tableId(), new KeyRange(low, high), lookup.lockMode(), remainingRowCount + 1);
+            schema.tableId(), new KeyRange(low, high), lockMode, remainingRowCount + 1);
     remainingRowCount -= rows.size();
     if (remainingRowCount < 0) {
       throw new WorkMeter.BudgetExceededException();

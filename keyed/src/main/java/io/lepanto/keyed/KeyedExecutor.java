@@ -7,18 +7,24 @@ import io.lepanto.transaction.Cancellation;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionManager;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs batches of keyed statements from a gateway. It is confined to the event loop, and its
  * futures report failures in the outcome and never complete exceptionally.
  */
 public final class KeyedExecutor {
+  private static final int MAX_PREDICTION_COUNT = 4096;
+
   private final TransactionManager transactions;
   private final IntSupplier defaultFragment;
   private final LoadShedder shedder;
+  private final Map<Integer, WritePrediction> predictionsByShapeHash = new HashMap<>();
 
   /** Reused, so that encoding a call allocates only its result. */
   private final BinaryWriter scratch = new BinaryWriter();
@@ -83,9 +89,11 @@ public final class KeyedExecutor {
    * Runs {@code invocations} in {@code transaction}. If the outcome is declined, the transaction
    * holds the effects of the statements that have results, and the caller runs the next one as
    * dataflow. After an error the caller rolls back.
+   *
+   * @param trace that of a transaction block that may write, or null to read only from the snapshot
    */
   public CompletableFuture<KeyedOutcome> execute(
-      Transaction transaction, List<Invocation> invocations) {
+      Transaction transaction, List<Invocation> invocations, @Nullable TransactionTrace trace) {
     if (invocations.isEmpty()) {
       return CompletableFuture.completedFuture(new KeyedOutcome(List.of(), null, false));
     }
@@ -99,23 +107,49 @@ public final class KeyedExecutor {
       return CompletableFuture.completedFuture(KeyedOutcome.DECLINED);
     }
     List<Invocation> remaining = invocations.subList(statements.size(), invocations.size());
-    return runInTransaction(transaction, statements)
+    return runInTransaction(transaction, statements, trace)
         .exceptionally(KeyedOutcome::createFailure)
         .thenCompose(
             outcome ->
                 outcome.isComplete() && !remaining.isEmpty()
-                    ? execute(transaction, remaining).thenApply(outcome::append)
+                    ? execute(transaction, remaining, trace).thenApply(outcome::append)
                     : CompletableFuture.completedFuture(outcome));
   }
 
   private CompletableFuture<KeyedOutcome> runInTransaction(
-      Transaction transaction, List<RoutedStatement> statements) {
+      Transaction transaction, List<RoutedStatement> statements, @Nullable TransactionTrace trace) {
     if (!statements.getFirst().getStatement().isReadOnly()) {
+      if (trace != null) {
+        statements.forEach(trace::addWrite);
+      }
       return new CallBatch(statements, Messages.Mode.LOCKED, defaultFragment, scratch)
           .runCalls(transaction::execute);
     }
-    return new CallBatch(statements, Messages.Mode.SNAPSHOT, defaultFragment, scratch)
-        .runCalls(transaction::readSnapshot);
+    return trace == null
+        ? new CallBatch(statements, Messages.Mode.READ, defaultFragment, scratch)
+            .runCalls(transaction::readSnapshot)
+        : runTracedReads(transaction, statements, trace);
+  }
+
+  private CompletableFuture<KeyedOutcome> runTracedReads(
+      Transaction transaction, List<RoutedStatement> statements, TransactionTrace trace) {
+    boolean predictsWrite = true;
+    boolean predictsUpdate = true;
+    for (RoutedStatement statement : statements) {
+      if (predictionsByShapeHash.size() >= MAX_PREDICTION_COUNT) {
+        predictionsByShapeHash.clear();
+      }
+      WritePrediction prediction =
+          predictionsByShapeHash.computeIfAbsent(
+              statement.getStatement().getShapeHash(), _ -> new WritePrediction());
+      predictsWrite &= trace.addRead(statement, prediction);
+      predictsUpdate &= prediction.predictsUpdate();
+    }
+    Messages.Mode mode = predictsUpdate ? Messages.Mode.READ_BEFORE_UPDATE : Messages.Mode.READ;
+    return predictsWrite
+        ? new CallBatch(statements, mode, () -> trace.selectFragment(defaultFragment), scratch)
+            .runCalls(transaction::readBeforeWrite)
+        : runInTransaction(transaction, statements, null);
   }
 
   /**

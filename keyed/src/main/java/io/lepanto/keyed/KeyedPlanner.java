@@ -307,8 +307,7 @@ final class KeyedPlanner {
     conditions.addAll(Expressions.splitConjuncts(join.condition()));
     boolean looksUpLeft =
         join.type() == JoinType.INNER
-            ? !isAccessible(join.right(), conditions)
-                || (findScan(join.left()) != null && !isAccessible(join.left(), List.of()))
+            ? !isAccessible(join.right(), conditions) || needsJoinKeys(join.left(), conditions)
             : join.type().tracksRightMatches();
     JoinType type =
         switch (join.type()) {
@@ -322,6 +321,19 @@ final class KeyedPlanner {
         && type != JoinType.FULL
         && addNode(looksUpLeft ? join.right() : join.left())
         && addLookup(type, scan, addFilter(scan, conditions), join.mark());
+  }
+
+  /**
+   * Returns whether {@code node} is a scan that can be read by key only with {@code conditions}.
+   */
+  private static boolean needsJoinKeys(PlanNode node, List<Expression> conditions) {
+    return isAccessible(node, conditions) && !isAccessible(node, List.of());
+  }
+
+  /** A replicated table is one key range, which a fragment declines if it has too many rows. */
+  private boolean canReadWholeTable(PlanNode.Scan scan) {
+    TableSchema schema = scan.table().schema();
+    return schema.isReplicated() && !locksRows && !writtenTableIds.contains(schema.tableId());
   }
 
   private static boolean isAccessible(PlanNode node, List<Expression> conditions) {
@@ -348,6 +360,9 @@ final class KeyedPlanner {
   private boolean addLookup(
       JoinType type, PlanNode.Scan scan, List<Expression> conjuncts, @Nullable Column mark) {
     KeyAccess access = KeyAccess.find(scan, conjuncts);
+    if (access == null && canReadWholeTable(scan)) {
+      access = new KeyAccess(List.of(), null, null, conjuncts);
+    }
     if (access == null || hasWriteStep(scan.table())) {
       return false;
     }

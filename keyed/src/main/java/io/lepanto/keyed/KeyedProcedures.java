@@ -51,7 +51,7 @@ public final class KeyedProcedures implements ProcedureHandler {
     if (statements == null) {
       return finishResponse(response, Messages.Status.UNKNOWN_PROGRAM, mode);
     }
-    FragmentRun run = new FragmentRun(fragment);
+    FragmentRun run = new FragmentRun(fragment, mode == Messages.Mode.READ_BEFORE_UPDATE);
     int index = 0;
     try (var _ = WorkMeter.openBudget(computeBudget(mode, statements.size()))) {
       if (request.readBoolean()) {

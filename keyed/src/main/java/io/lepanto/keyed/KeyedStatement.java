@@ -4,9 +4,11 @@ import io.lepanto.catalog.RelationVersion;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.codec.RecordCodec;
 import io.lepanto.operator.function.StatementContext;
+import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Plan;
 import io.lepanto.transaction.LockMode;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,12 +16,17 @@ import org.jspecify.annotations.Nullable;
  * them. Sessions may share an instance.
  */
 public final class KeyedStatement {
+  private static final long NO_TABLE_ID = -1;
+
   private final GatewayInput input;
   private final Program program;
   private final byte[] encodedProgram;
   private final ProgramId programId;
   private final int[] sentColumnIndexes;
   private final Traits traits;
+  private final int shapeHash;
+  private final long onlyReadTableId;
+  private final List<Long> writtenTableIds;
   private volatile boolean hasBeenSent;
   private volatile boolean isDeclinable;
 
@@ -44,6 +51,17 @@ public final class KeyedStatement {
     boolean takesExclusiveLocks =
         lookups.stream().anyMatch(step -> step.lockMode() == LockMode.EXCLUSIVE);
     isDeclinable = lookups.stream().anyMatch(step -> !step.access().isPoint(step.schema()));
+    shapeHash =
+        Objects.hash(
+            lookups.stream()
+                .map(step -> List.of(step.schema().tableId(), (long) step.access().prefix().size()))
+                .toList(),
+            program.root().outputs().stream().map(Column::name).toList());
+    onlyReadTableId =
+        lookups.size() == 1 && !lookups.getFirst().schema().isReplicated()
+            ? lookups.getFirst().schema().tableId()
+            : NO_TABLE_ID;
+    writtenTableIds = writes.stream().map(step -> step.write().table().schema().tableId()).toList();
     traits =
         new Traits(
             writes.isEmpty() && !takesExclusiveLocks,
@@ -79,6 +97,22 @@ public final class KeyedStatement {
 
   void markDeclinable() {
     isDeclinable = true;
+  }
+
+  /** Returns a hash that statements share if they differ only in their constants. */
+  int getShapeHash() {
+    return shapeHash;
+  }
+
+  /**
+   * Returns the id of the only table that it reads, if that is distributed, or else of no table.
+   */
+  long getOnlyReadTableId() {
+    return onlyReadTableId;
+  }
+
+  boolean writesTable(long tableId) {
+    return writtenTableIds.contains(tableId);
   }
 
   Traits getTraits() {

@@ -25,8 +25,10 @@ final class Messages {
      * The same while other fragments may be writing, so that declining can cost the transaction.
      */
     LOCKED_IN_PARALLEL,
-    /** On the snapshot of an open transaction. The transaction layer records the keys. */
-    SNAPSHOT
+    /** As a read in an open transaction. The transaction layer records or locks the keys. */
+    READ,
+    /** The same with exclusive locks, if it takes any. */
+    READ_BEFORE_UPDATE
   }
 
   /** Why a procedure ended. */

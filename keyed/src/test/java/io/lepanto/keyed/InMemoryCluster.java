@@ -130,6 +130,11 @@ final class InMemoryCluster implements TransactionManager {
     }
 
     @Override
+    public CompletableFuture<List<ProcedureResult>> readBeforeWrite(List<ProcedureCall> batch) {
+      return runCalls("tentative", batch);
+    }
+
+    @Override
     public void recordScan(
         long tableId, ScanConstraint constraint, Collection<Integer> fragmentIds) {
       recordedScans.computeIfAbsent(tableId, _ -> new ArrayList<>()).add(constraint);

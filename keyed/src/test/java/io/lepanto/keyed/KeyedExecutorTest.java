@@ -73,6 +73,10 @@ class KeyedExecutorTest {
           SELECT o.total, i.line FROM orders o JOIN items i USING (id) WHERE id = 2  | 1 [[20, 1]]
           SELECT i.line FROM orders o LEFT JOIN items i USING (id) WHERE o.id = 3    | 1 [[null]]
           SELECT s.state = 'open' FROM shops s JOIN orders o ON o.shop = s.id WHERE o.id = 3 | 1 [[0]]
+          SELECT min(id) FROM shops WHERE state = 'closed'                           | 1 [[2]]
+          SELECT a.id, b.id FROM shops a JOIN shops b ON a.state > b.state           | 1 [[1, 2]]
+          SELECT a.id, b.id FROM shops a JOIN shops b USING (state) WHERE b.id = 2   | 1 [[2, 2]]
+          INSERT INTO orders SELECT 7, id FROM shops WHERE state = 'open' RETURNING shop | 1 [[1]]
           SELECT (SELECT line FROM items WHERE id = 1) FROM orders WHERE id = 1      | 21000
           UPDATE orders SET total = total - 5 WHERE id IN (2, 1, 2, 9) RETURNING total | 2 [[5], [15]]
           UPDATE orders SET total = total - 15 WHERE id = 1                          | 23514
@@ -103,6 +107,8 @@ class KeyedExecutorTest {
         "SELECT 1",
         "SELECT * FROM orders WHERE id > 1",
         "SELECT * FROM items WHERE line = 1",
+        "SELECT * FROM shops FOR UPDATE",
+        "DELETE FROM shops WHERE state = 'closed'",
         "UPDATE orders SET id = id + 1 WHERE id = 1",
         "UPDATE shops SET state = random() WHERE id = 1",
         "UPDATE shops SET state = (SELECT total FROM orders WHERE id = 1) WHERE id = 1",
@@ -180,7 +186,7 @@ class KeyedExecutorTest {
     assertThat(describe(executor.executeAndCommit(batch, 1, new Cancellation())))
         .isEqualTo("1 [[25]]");
     cluster.forgetPrograms();
-    assertThat(describe(executor.execute(cluster.beginTransaction(), batch))).isEqualTo("1 [[30]]");
+    assertThat(describe(execute(cluster.beginTransaction(), batch))).isEqualTo("1 [[30]]");
     assertThat(cluster.calls).hasSize(6);
   }
 
@@ -198,16 +204,33 @@ class KeyedExecutorTest {
     long otherId = findOtherKey(1);
     String query = "SELECT total FROM orders WHERE id IN (1, %d)".formatted(otherId);
     assertThat(run(query)).isEqualTo("declined");
-    assertThat(describe(executor.execute(cluster.beginTransaction(), createBatch(query))))
+    assertThat(describe(execute(cluster.beginTransaction(), createBatch(query))))
         .isEqualTo("1 [[10]]");
     assertThat(cluster.calls).singleElement().asString().startsWith("snapshot");
     // The transaction layer validates the keys themselves, which is far cheaper than a scan.
     assertThat(cluster.recordedScans).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "UPDATE orders SET total = 0 WHERE id = %d, EXCLUSIVE",
+    "DELETE FROM items WHERE id = %d, SHARED"
+  })
+  void locksTheRowsOfAReadThatUsuallyPrecedesAWrite(String write, String expectedMode) {
+    String read = "SELECT total FROM orders WHERE id = ";
+    TransactionTrace trace = new TransactionTrace();
+    for (int id = 0; id < WritePrediction.MIN_WRITE_SCORE; id++) {
+      assertThat(runBlock(trace, read + id, write.formatted(id))).isEqualTo("snapshot");
+    }
+
+    assertThat(runBlock(trace, read + 1, write.formatted(1))).isEqualTo(expectedMode);
+    assertThat(runBlock(new TransactionTrace(), read + 1, read + 2)).isEqualTo("snapshot");
+    assertThat(runBlock(trace, read + 1, write.formatted(1))).isEqualTo("snapshot");
+  }
+
   @Test
   void locksRowsForUpdate() {
-    executor.execute(
+    execute(
         cluster.beginTransaction(),
         createBatch("SELECT total FROM orders WHERE id = 1 FOR UPDATE"));
     assertThat(cluster.calls).containsExactly("execute[" + findFragment(1L) + "]");
@@ -230,8 +253,7 @@ class KeyedExecutorTest {
     };
     assertThat(run(statements)).isEqualTo("declined");
     Transaction transaction = cluster.beginTransaction();
-    assertThat(describe(executor.execute(transaction, createBatch(statements))))
-        .isEqualTo("1 [], declined");
+    assertThat(describe(execute(transaction, createBatch(statements)))).isEqualTo("1 [], declined");
     transaction.commit();
     assertThat(run("SELECT id FROM orders WHERE id = 1")).isEqualTo("0 []");
     assertThat(run("SELECT id FROM orders WHERE id = 2")).isEqualTo("1 [[2]]");
@@ -269,7 +291,7 @@ class KeyedExecutorTest {
         createBatch(
             "UPDATE orders SET total = total + 1 WHERE id = 1",
             "UPDATE orders SET total = total * 2 WHERE id = 1 RETURNING factorial(total * 1000)");
-    assertThat(describe(executor.execute(transaction, batch))).isEqualTo("1 [], declined");
+    assertThat(describe(execute(transaction, batch))).isEqualTo("1 [], declined");
     transaction.commit();
     assertThat(run("SELECT total FROM orders WHERE id = 1")).isEqualTo("1 [[11]]");
   }
@@ -282,9 +304,9 @@ class KeyedExecutorTest {
         createBatch(
             "UPDATE orders SET shop = length(repeat('a', total * 1000000)) WHERE id IN (1, %d)"
                 .formatted(otherId));
-    assertThat(describe(executor.execute(cluster.beginTransaction(), batch))).isEqualTo("40001");
+    assertThat(describe(execute(cluster.beginTransaction(), batch))).isEqualTo("40001");
     cluster.calls.clear();
-    assertThat(describe(executor.execute(cluster.beginTransaction(), batch))).isEqualTo("declined");
+    assertThat(describe(execute(cluster.beginTransaction(), batch))).isEqualTo("declined");
     assertThat(cluster.calls).isEmpty();
   }
 
@@ -295,7 +317,7 @@ class KeyedExecutorTest {
         Collections.nCopies(5000, new Invocation(statement, createContext(1L)));
     assertThat(executor.executeAndCommit(batch, 1, new Cancellation()).join().isDeclined())
         .isTrue();
-    assertThat(executor.execute(cluster.beginTransaction(), batch).join().results()).hasSize(5000);
+    assertThat(execute(cluster.beginTransaction(), batch).join().results()).hasSize(5000);
     assertThat(cluster.calls).hasSizeGreaterThan(1);
   }
 
@@ -322,6 +344,25 @@ class KeyedExecutorTest {
     return Stream.of(statements)
         .map(sql -> new Invocation(requireNonNull(compile(sql), sql), createContext()))
         .toList();
+  }
+
+  private CompletableFuture<KeyedOutcome> execute(Transaction transaction, List<Invocation> batch) {
+    return executor.execute(transaction, batch, null);
+  }
+
+  /**
+   * Runs a transaction block with a call for each statement, and returns how the first one read.
+   */
+  private String runBlock(TransactionTrace trace, String... statements) {
+    Transaction transaction = cluster.beginTransaction();
+    List<Invocation> batch = createBatch(statements);
+    cluster.calls.clear();
+    cluster.locks.clear();
+    batch.forEach(statement -> executor.execute(transaction, List.of(statement), trace));
+    trace.finishTransaction(!batch.getLast().statement().isReadOnly(), false);
+    return cluster.calls.getFirst().startsWith("snapshot")
+        ? "snapshot"
+        : cluster.locks.get(1).replaceFirst(".* ", "");
   }
 
   private String run(String... statements) {

@@ -8,6 +8,7 @@ import io.lepanto.keyed.Invocation;
 import io.lepanto.keyed.KeyedExecutor;
 import io.lepanto.keyed.KeyedOutcome;
 import io.lepanto.keyed.KeyedResult;
+import io.lepanto.keyed.TransactionTrace;
 import io.lepanto.session.response.Response;
 import io.lepanto.session.response.RowChunk;
 import io.lepanto.transaction.Cancellation;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects consecutive keyed statements, so that they travel to their fragments together and, if
@@ -72,7 +74,10 @@ final class KeyedPipeline {
 
   /** Runs the collected statements in the session's transaction. */
   CompletableFuture<Void> runStatements() {
-    return runInTransaction(takeEntries());
+    SessionTransaction transaction = state.getTransaction();
+    boolean mayWriteLater =
+        transaction.getState() == SessionTransaction.State.EXPLICIT && !transaction.isReadOnly();
+    return runInTransaction(takeEntries(), mayWriteLater ? state.trace : null);
   }
 
   /**
@@ -95,7 +100,7 @@ final class KeyedPipeline {
               } else if (cancellation.isRequested()) {
                 applyOutcome(batch, KeyedOutcome.createFailure(Worker.createCancellation()));
               } else {
-                return runInTransaction(batch);
+                return runInTransaction(batch, null);
               }
               return Session.DONE;
             });
@@ -108,9 +113,10 @@ final class KeyedPipeline {
     return flag;
   }
 
-  private CompletableFuture<Void> runInTransaction(List<Entry> batch) {
+  private CompletableFuture<Void> runInTransaction(
+      List<Entry> batch, @Nullable TransactionTrace trace) {
     return executor
-        .execute(state.getTransaction().openTransaction(), listInvocations(batch))
+        .execute(state.getTransaction().openTransaction(), listInvocations(batch), trace)
         .thenAccept(outcome -> applyOutcome(batch, outcome));
   }
 

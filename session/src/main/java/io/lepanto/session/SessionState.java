@@ -6,6 +6,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorReport;
 import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.type.DateTimes;
+import io.lepanto.keyed.TransactionTrace;
 import io.lepanto.operator.function.StatementContext;
 import io.lepanto.session.response.CancelKey;
 import io.lepanto.session.setting.Setting;
@@ -34,6 +35,7 @@ final class SessionState {
   final RequestQueue requests;
   final PreparedStatements statements = new PreparedStatements();
   final Portals portals = new Portals();
+  final TransactionTrace trace = new TransactionTrace();
   final ResponseQueue responses;
   final ReplayLog replayLog;
   final SessionActivity activity;
@@ -199,6 +201,7 @@ final class SessionState {
 
   void restartTransaction() {
     stopWork();
+    trace.discardTransaction();
     transaction = transaction.createRetry();
   }
 
@@ -210,6 +213,11 @@ final class SessionState {
     copyInput = null;
     cancellableTask = null;
     replayLog.reset();
+    if (transaction.getState() == SessionTransaction.State.FAILED) {
+      trace.discardTransaction();
+    } else {
+      trace.finishTransaction(transaction.hasWritten(), transaction.hasUsedWorker());
+    }
     transaction = transaction.createSuccessor(isCommitted);
   }
 }

@@ -37,6 +37,13 @@ public interface Transaction {
   CompletableFuture<List<ProcedureResult>> readSnapshot(List<ProcedureCall> calls);
 
   /**
+   * Runs read-only {@code calls} for a transaction that is expected to write. Unless it has a
+   * snapshot, they take locks and involve no other fragment. Until the transaction's first {@link
+   * #execute} or write the locks are <em>tentative</em>: any writer aborts their holder at once.
+   */
+  CompletableFuture<List<ProcedureResult>> readBeforeWrite(List<ProcedureCall> calls);
+
+  /**
    * Records a scan of the snapshot. If the transaction also writes, it commits only if no matching
    * row has changed since, or if nobody has since read what it writes. For a replicated table, one
    * fragment is enough.

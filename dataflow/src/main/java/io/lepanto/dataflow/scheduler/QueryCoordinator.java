@@ -106,8 +106,10 @@ public final class QueryCoordinator {
         request.target() == null
             ? acquireHandle(usage, transaction)
             : enlistTarget(request.target(), transaction);
-    if (handle != null) { handle = handle.withReadTargets(request.listReadTargets()); }
-long startMicros = environment.clock().getEpochMicros();
+    if (handle != null) {
+      handle = handle.withReadTargets(request.listReadTargets());
+    }
+    long startMicros = environment.clock().getEpochMicros();
     AtomicBoolean hasDeliveredRows = new AtomicBoolean();
     BooleanSupplier isRepeatable =
         () -> !usage.writesRows() && inputs.isEmpty() && !hasDeliveredRows.get();

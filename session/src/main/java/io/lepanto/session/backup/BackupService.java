@@ -1,6 +1,5 @@
 package io.lepanto.session.backup;
 
-import io.lepanto.transaction.ReadTarget;
 import io.lepanto.catalog.CatalogSnapshot;
 import io.lepanto.catalog.RestoreGuard;
 import io.lepanto.common.error.DatabaseException;
@@ -17,6 +16,7 @@ import io.lepanto.sql.security.AccessPrinter;
 import io.lepanto.storage.ReadView;
 import io.lepanto.storage.TableStatistics;
 import io.lepanto.transaction.FragmentAccess;
+import io.lepanto.transaction.ReadTarget;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionHandle;
 import io.lepanto.transaction.protocol.Futures;
@@ -99,8 +99,10 @@ public final class BackupService {
       throw new DatabaseException(
           SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist".formatted(tableName));
     }
-    TransactionHandle handle = Futures.awaitResult(caller.getTransaction().getHandle()).withReadTargets(List.of(ReadTarget.createForTable(table.schema().tableId())));
- try (ReadView view = fragments.openReadView(handle, fragmentId)) {
+    TransactionHandle handle =
+        Futures.awaitResult(caller.getTransaction().getHandle())
+            .withReadTargets(List.of(ReadTarget.createForTable(table.schema().tableId())));
+    try (ReadView view = fragments.openReadView(handle, fragmentId)) {
       DataFileSummary summary =
           new TableExporter(table, file, environment.disk()).exportRows(view, sliceMask);
       return createRow(summary.rowCount(), summary.byteCount(), summary.checksum());

@@ -23,6 +23,9 @@ import java.util.concurrent.CompletableFuture;
  * overwrites the rows commits above the fragment's {@link ValidityInterval}, and so does everyone
  * who depends on that commit. So only a version above a fragment's interval can contradict what was
  * read there, and only then is the fragment asked whether it still holds the locks.
+ *
+ * <p>Only a fragment's first answer follows a confirmation of its epoch. A later one may come from
+ * a deposed primary, so it is also compared with the versions that were read before it.
  */
 final class LockedReadValidator {
   private final PrimaryRouter router;
@@ -50,6 +53,9 @@ final class LockedReadValidator {
     }
     maxVersionTimestamp = Math.max(maxVersionTimestamp, validity.fromTimestamp());
     unvalidatedTimestamp = Math.max(unvalidatedTimestamp, validity.fromTimestamp());
+    if (previous != null && validity.untilTimestamp() < maxVersionTimestamp) {
+      unvalidatedTimestamp = maxVersionTimestamp;
+    }
   }
 
   /** Records the answer to a procedure that began after all others, so its locks do not matter. */

@@ -97,6 +97,9 @@ final class OpenTransaction implements Transaction {
   /** Whether other nodes may have scanned or written for this transaction. */
   private boolean hasHandle;
 
+  /** Whether it may have written. Until then its locks are tentative. */
+  private boolean isWriter;
+
   /** The error of every further operation; null until {@link Phase#ENDED}. */
   private @Nullable DatabaseException endError;
 
@@ -163,15 +166,20 @@ final class OpenTransaction implements Transaction {
   @Override
   public CompletableFuture<List<ProcedureResult>> execute(List<ProcedureCall> calls) {
     return runOperation(
-        () ->
-            executeCalls(calls)
-                .exceptionallyCompose(this::validateError)
-                .thenCompose(results -> lockedReads.validateNewReads().thenApply(_ -> results)));
+        () -> {
+          isWriter = true;
+          return runUnderLocks(calls);
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<ProcedureResult>> readBeforeWrite(List<ProcedureCall> calls) {
+    return runOperation(() -> snapshotFuture == null ? runUnderLocks(calls) : runOnSnapshot(calls));
   }
 
   @Override
   public CompletableFuture<List<ProcedureResult>> readSnapshot(List<ProcedureCall> calls) {
-    return runWithSnapshot(current -> runCalls(calls, call -> readCall(call, current)));
+    return runOperation(() -> runOnSnapshot(calls));
   }
 
   @Override
@@ -211,6 +219,7 @@ final class OpenTransaction implements Transaction {
       List<Integer> fragmentIds, Snapshot current) {
     hasHandle = true;
     if (!fragmentIds.isEmpty()) {
+      isWriter = true;
       replaceableFragmentIds.clear();
     }
     maxFanOut = Math.max(maxFanOut, fragmentIds.size());
@@ -301,11 +310,13 @@ final class OpenTransaction implements Transaction {
     }
     endTransaction(
         new DatabaseException(SqlState.NO_ACTIVE_SQL_TRANSACTION, "transaction has ended"));
-    if (participantFragmentIds.isEmpty()) {
-      // A transaction that only read the snapshot is serialized at the snapshot.
-      state.deactivateTransaction(id);
-      releaseSnapshot();
-      return CompletableFuture.allOf();
+    if (!isWriter) {
+      // It is serialized at its snapshot, at its last read of its only fragment, or else now.
+      CompletableFuture<?> validation =
+          snapshot == null && participantFragmentIds.size() > 1
+              ? lockedReads.validateUnknownReads()
+              : CompletableFuture.allOf();
+      return validation.whenComplete((_, _) -> releaseResources()).thenRun(() -> {});
     }
     return chooseValidation()
         .thenCompose(
@@ -466,6 +477,17 @@ final class OpenTransaction implements Transaction {
     return snapshot == null ? Messages.NO_TIMESTAMP : snapshot.timestamp();
   }
 
+  private CompletableFuture<List<ProcedureResult>> runOnSnapshot(List<ProcedureCall> calls) {
+    return ensureSnapshot()
+        .thenCompose(current -> runCalls(calls, call -> readCall(call, current)));
+  }
+
+  private CompletableFuture<List<ProcedureResult>> runUnderLocks(List<ProcedureCall> calls) {
+    return executeCalls(calls)
+        .exceptionallyCompose(this::validateError)
+        .thenCompose(results -> lockedReads.validateNewReads().thenApply(_ -> results));
+  }
+
   private CompletableFuture<List<ProcedureResult>> executeCalls(List<ProcedureCall> calls) {
     replaceableFragmentIds.clear();
     maxFanOut = Math.max(maxFanOut, calls.size());
@@ -526,7 +548,7 @@ final class OpenTransaction implements Transaction {
         new Execute(
             fragmentId,
             id,
-            priority,
+            isWriter ? priority : priority + Messages.TENTATIVE_PRIORITY_OFFSET,
             isFirst,
             getSnapshotTimestamp(),
             procedure,
@@ -568,6 +590,18 @@ final class OpenTransaction implements Transaction {
     }
   }
 
+  private void releaseResources() {
+    state.deactivateTransaction(id);
+    releaseSnapshot();
+    node.router()
+        .sendRound(
+            () -> {
+              for (int fragmentId : participantFragmentIds) {
+                node.router().sendIdempotent(Messages.ABORT, new Abort(fragmentId, id));
+              }
+            });
+  }
+
   /** Ends the transaction if it is open, and fails the operations in progress. */
   private void abort(DatabaseException cause) {
     DatabaseException error =
@@ -575,15 +609,7 @@ final class OpenTransaction implements Transaction {
     if (phase != Phase.ENDED) {
       endTransaction(error);
       state.getFanOutPolicy().recordAbort(maxFanOut, cause);
-      state.deactivateTransaction(id);
-      releaseSnapshot();
-      node.router()
-          .sendRound(
-              () -> {
-                for (int fragmentId : participantFragmentIds) {
-                  node.router().sendIdempotent(Messages.ABORT, new Abort(fragmentId, id));
-                }
-              });
+      releaseResources();
     }
     List<CompletableFuture<?>> failed = List.copyOf(pendingOperations);
     pendingOperations.clear();

@@ -21,6 +21,11 @@ public final class Messages {
   /** The value of a timestamp field that is absent. Real timestamps are greater. */
   public static final long NO_TIMESTAMP = -1;
 
+  /**
+   * Added to the priority of a request for tentative locks, which makes it younger than all others.
+   */
+  public static final long TENTATIVE_PRIORITY_OFFSET = 1L << 59;
+
   public static final RequestType<Execute, Executed> EXECUTE =
       new RequestType<>("transaction.execute", Execute.class, Executed.class, COMMIT);
   public static final RequestType<Read, ReadAnswer> READ =

@@ -22,11 +22,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A primary's side of the commit protocol. Every answer follows a log record or a confirmation of
- * the epoch, or shows only its transaction's snapshot, so a deposed primary reports nothing stale.
+ * the epoch, or shows only a state that is recent enough for its transaction, so a deposed primary
+ * reports nothing stale.
  */
 final class CommitService {
   private final Term term;
@@ -188,9 +190,15 @@ final class CommitService {
 
     private void takeStep() {
       switch (request.step()) {
-        case ProtocolStep.Continue step when result == null || hasReadSnapshot(step) ->
+        case ProtocolStep.Continue step
+            when result == null || hasReadSnapshot(step) || hasReadConfirmedLog() ->
             sendAnswer(NO_TIMESTAMP);
-        case ProtocolStep.Continue _ -> afterConfirmation(() -> sendAnswer(NO_TIMESTAMP));
+        case ProtocolStep.Continue _ ->
+            afterConfirmation(
+                () -> {
+                  participant.isEpochConfirmed = true;
+                  sendAnswer(NO_TIMESTAMP);
+                });
         case ProtocolStep.Discard _ -> finishWithoutRecord();
         case ProtocolStep.Validate _ -> validate(() -> sendAnswer(NO_TIMESTAMP));
         case ProtocolStep.Prepare step -> validate(() -> prepare(step));
@@ -205,6 +213,18 @@ final class CommitService {
     private boolean hasReadSnapshot(ProtocolStep.Continue step) {
       return step.hasCompleteSnapshot()
           && term.state().getClock() >= request.snapshotTimestamp()
+          && !hasUnappliedAbort();
+    }
+
+    /**
+     * After one confirmation, the applied log has all that was acknowledged before the transaction
+     * began. The gateway compares the answer's validity interval with its other reads.
+     */
+    private boolean hasReadConfirmedLog() {
+      Participant.AppendedRecord dependency = participant.dependency;
+      return participant.isEpochConfirmed
+          && request.snapshotTimestamp() == NO_TIMESTAMP
+          && (dependency == null || dependency.applied().state() == Future.State.SUCCESS)
           && !hasUnappliedAbort();
     }
 
@@ -242,9 +262,11 @@ final class CommitService {
     /** Returns whether it would block, while in doubt, more than single rows of this fragment. */
     private boolean hasWideLocks() {
       for (Lock lock : participant.locks.values()) {
-        if (lock.span.high() != null
-            || (lock.mode == LockMode.EXCLUSIVE
-                && (lock.span.isSchema() || isReplicated(lock.span.tableId())))) {
+        // A shared lock on a replicated table blocks only its writers, who need every fragment.
+        boolean isRange = lock.span.high() != null;
+        if (lock.mode == LockMode.EXCLUSIVE
+            ? isRange || lock.span.isSchema() || isReplicated(lock.span.tableId())
+            : isRange && !isReplicated(lock.span.tableId())) {
           return true;
         }
       }
@@ -373,6 +395,9 @@ final class CommitService {
     }
 
     private void sendAnswer(long timestamp) {
+      if (participant.isTentative()) {
+        participant.idleSinceNanos = term.getScheduler().getNanos();
+      }
       long clock = term.state().getClock();
       ValidityInterval validity =
           new ValidityInterval(Math.min(participant.maxVersionTimestamp, clock), clock);

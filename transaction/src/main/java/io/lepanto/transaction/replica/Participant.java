@@ -125,6 +125,12 @@ final class Participant {
   /** The supervisor's tick at which it sent the outstanding probe, or -1. */
   long probeTick = -1;
 
+  /** Whether the epoch has been confirmed since its transaction began. */
+  boolean isEpochConfirmed;
+
+  /** When its last request was answered. */
+  long idleSinceNanos;
+
   boolean isResolving;
 
   /** The error for waiters, while its decision is unavailable. */
@@ -179,6 +185,11 @@ final class Participant {
   /** Returns whether this primary may abort it without asking anyone. */
   boolean isAbortable() {
     return phase == Phase.ACTIVE || phase == Phase.SEALED;
+  }
+
+  /** Returns whether its transaction had not written at its last request. */
+  boolean isTentative() {
+    return priority >= Messages.TENTATIVE_PRIORITY_OFFSET;
   }
 
   boolean isCommitted() {

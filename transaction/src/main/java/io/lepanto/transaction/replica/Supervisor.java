@@ -36,6 +36,9 @@ final class Supervisor {
   /** How long the readers of a row may queue behind a writer that waits for an earlier reader. */
   private static final Duration CONVOY_TIMEOUT = Duration.ofMillis(50);
 
+  /** How long a tentative lock may delay a request for another while its client is idle. */
+  private static final Duration TENTATIVE_IDLE_TIMEOUT = Duration.ofMillis(20);
+
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
   private static final int PROBE_TICKS = 100;
@@ -142,6 +145,10 @@ final class Supervisor {
           && scheduler.hasElapsed(
               wait.startNanos(), WOUND_DELAY.plus(TICK.multipliedBy(blocker.gracePeriodTicks)))) {
         evictParticipant(blocker, "a conflict with an older transaction");
+      } else if (blocker.isTentative()
+          && blocker.operations.isEmpty()
+          && scheduler.hasElapsed(blocker.idleSinceNanos, TENTATIVE_IDLE_TIMEOUT)) {
+        evictParticipant(blocker, "a read lock that delayed other transactions");
       } else if (waiter != null && isConvoyStalled(blocker, waiter)) {
         evictParticipant(blocker, "a shared lock that delayed other transactions");
       }

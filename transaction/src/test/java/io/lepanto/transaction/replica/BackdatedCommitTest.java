@@ -1,6 +1,5 @@
 package io.lepanto.transaction.replica;
 
-import org.junit.jupiter.api.BeforeEach;
 import static io.lepanto.transaction.replica.ScenarioCluster.createAppend;
 import static io.lepanto.transaction.replica.ScenarioCluster.createRead;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import io.lepanto.transaction.replica.Ledger.RowId;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,9 +24,12 @@ class BackdatedCommitTest {
   private final Transaction settlement = cluster.beginTransaction(1);
 
   /** Until then, a snapshot would lie below the primaries' takeover. */
-@BeforeEach void commitUnrelatedRow() { cluster.awaitResult(cluster.startCommit(2, createAppend(new RowId(1, 0, 0), 0))); }
+  @BeforeEach
+  void commitUnrelatedRow() {
+    cluster.awaitResult(cluster.startCommit(2, createAppend(new RowId(1, 0, 0), 0)));
+  }
 
-@ParameterizedTest
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void precedesSaleThatItMissedInEverySnapshot(boolean isStaged) {
     scanBeforeSale();

@@ -148,6 +148,36 @@ class ConcurrencyControlTest {
   }
 
   @Test
+  void tentativeLockYieldsToYoungerWriter() {
+    Transaction reader = cluster.beginTransaction(1);
+    Transaction updater = cluster.beginTransaction(1);
+    cluster.awaitResult(reader.readBeforeWrite(List.of(createRead(FIRST))));
+    cluster.awaitResult(updater.readBeforeWrite(List.of(createRead(FIRST))));
+
+    cluster.awaitWithin(Duration.ofMillis(10), cluster.startCommit(2, createAppend(FIRST, 2)));
+
+    cluster.awaitResult(reader.commit());
+    cluster.executeCall(updater, createAppend(REMOTE, 1));
+    cluster.awaitError("40001", updater.commit());
+  }
+
+  @Test
+  void readBeforeWriteNeedsNoOtherFragment() {
+    cluster.getNode(3).pause();
+    cluster.getNode(4).pause();
+    Transaction transaction = cluster.beginTransaction(1);
+
+    cluster.awaitWithin(
+        Duration.ofMillis(20),
+        transaction
+            .readBeforeWrite(List.of(createRead(FIRST)))
+            .thenCompose(_ -> transaction.execute(List.of(createAppend(FIRST, 1))))
+            .thenCompose(_ -> transaction.commit()));
+
+    assertThat(cluster.readWriters(1, FIRST)).containsExactly(1);
+  }
+
+  @Test
   void rangeLockBlocksOnlyKeysInRange() {
     Transaction reader = cluster.beginTransaction(1);
     cluster.executeCall(reader, Ledger.createCall(0, List.of(new Operation.ReadGeneration(0))));

@@ -41,7 +41,8 @@ final class RandomTransaction {
     LATEST_READ,
     QUERY,
     INTERACTIVE,
-    SETTLEMENT
+    SETTLEMENT,
+    PURCHASE
   }
 
   /**
@@ -87,6 +88,7 @@ final class RandomTransaction {
           case QUERY -> runQuery();
           case INTERACTIVE -> runInteractive();
           case SETTLEMENT -> runSettlement();
+          case PURCHASE -> runPurchase();
         };
     return recordOutcome(result);
   }
@@ -196,6 +198,21 @@ final class RandomTransaction {
     return runStatements(transaction, statements);
   }
 
+  /** Reads under tentative locks, and mostly goes on to write. */
+  private CompletableFuture<?> runPurchase() {
+    Transaction transaction = gateway.beginTransaction();
+    List<Supplier<CompletableFuture<?>>> statements = new ArrayList<>();
+    for (int count = 1 + random.nextInt(MAX_STATEMENT_COUNT); count > 0; count--) {
+      statements.add(
+          () ->
+              transaction.readBeforeWrite(List.of(drawReadCall())).thenAccept(this::recordResults));
+    }
+    if (random.nextInt(3) > 0) {
+      planWrites().forEach(write -> statements.add(() -> runWrite(transaction, write)));
+    }
+    return runStatements(transaction, statements);
+  }
+
   /** Pauses after a scan, so that the scanned rows often change and the commit is backdated. */
   private CompletableFuture<?> runSettlement() {
     Transaction transaction = gateway.beginTransaction();
@@ -225,8 +242,10 @@ final class RandomTransaction {
   }
 
   private CompletableFuture<?> runRead(Transaction transaction) {
-    return switch (random.nextInt(3)) {
+    return switch (random.nextInt(4)) {
       case 0 -> runLockingRead(transaction);
+      case 2 ->
+          transaction.readBeforeWrite(List.of(drawReadCall())).thenAccept(this::recordResults);
       case 1 -> readSnapshot(transaction, List.of(drawReadCall()));
       default -> scanFragment(transaction, drawFragmentId());
     };
