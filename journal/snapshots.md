@@ -16,6 +16,7 @@ also pins versions. These changes were reasoned and model-checked (`models/snaps
 - **Lazy barriers.** A `SELECT` of one key inside a transaction would log a record on every fragment. Now the first read
   of a fragment asks for its barrier, and under sales the fragment's clock has usually passed T already. This was partly undone:
   [T is now logged everywhere](#real-time-order-of-unrelated-commits), and only the pushes are lazy.
+  A scan now always sends its barrier, which records its tables for [backdated commits](backdated-commits.md).
 - **Pins are leases, not log records.** A lost pin gives 72000, never a wrong answer, so it needs no durability. With 10 s
   of versions kept unasked, a short query sends none.
 

@@ -75,46 +75,46 @@ inline readSnapshot(id, at, result) {
 #endif
 
 /* Scans the other row and writes its own. */
-proctype backdatedWriter(bit id) {
+proctype backdatedWriter(bit own) {
   byte snapshot;
   bit seesOther, term;
 
   takeSnapshot(snapshot);
-  readSnapshot(1 - id, snapshot, seesOther);
+  readSnapshot(1 - own, snapshot, seesOther);
   atomic {
-    term = fragments[id].hasOldPrimary;
+    term = fragments[own].hasOldPrimary;
     if
-    :: CONFLICTS(fragments[id].readAt) || fragments[id].versionAt > snapshot -> goto finished
+    :: CONFLICTS(fragments[own].readAt) || fragments[own].versionAt > snapshot -> goto finished
 #ifndef WITHOUT_TAKEOVER_TIMESTAMP
-    :: CONFLICTS(fragments[id].takeoverAt) -> goto finished
+    :: CONFLICTS(fragments[own].takeoverAt) -> goto finished
 #endif
 #ifndef WITHOUT_OPEN_READ_CHECK
-    :: fragments[id].isLocked -> goto finished
+    :: fragments[own].isLocked -> goto finished
 #endif
     :: else
     fi;
-    fragments[id].writerSnapshot = snapshot;
-    fragments[id].isFenced = 1
+    fragments[own].writerSnapshot = snapshot;
+    fragments[own].isFenced = 1
   }
   atomic {
     if
-    :: term == fragments[id].hasOldPrimary -> assignTimestamp(id, 0); fragments[id].isPrepared = 1
+    :: term == fragments[own].hasOldPrimary -> assignTimestamp(own, 0); fragments[own].isPrepared = 1
     :: else -> goto finished
     fi
   }
   atomic {
     if
-    :: fragments[id].backdatedAt = snapshot + 1;
-       fragments[id].versionAt = snapshot + 1;
+    :: fragments[own].backdatedAt = snapshot + 1;
+       fragments[own].versionAt = snapshot + 1;
        /* No write skew: the later of two backdated writers has seen the other. */
-       assert(fragments[1 - id].backdatedAt == 0 || seesOther)
+       assert(fragments[1 - own].backdatedAt == 0 || seesOther)
     :: skip
     fi;
-    fragments[id].isPrepared = 0;
-    fragments[id].isFenced = 0
+    fragments[own].isPrepared = 0;
+    fragments[own].isFenced = 0
   }
 finished:
-  isDone[id] = 1
+  isDone[own] = 1
 }
 
 proctype query() {

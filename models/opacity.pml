@@ -8,6 +8,9 @@
  * Clocks propose arbitrary timestamps. Unless the reader gets 40001, its two reads must show the
  * two-phase commit on both fragments or on neither.
  *
+ * A second kind of reader has had its first fragment's epoch confirmed by an earlier statement, so
+ * its read there, which comes last, may be answered by a frozen copy.
+ *
  * Each -DWITHOUT_... removes one safeguard; models/check shows that each is needed.
  */
 #define MAX(x, y) ((x) > (y) -> (x) : (y))
@@ -136,6 +139,24 @@ aborted:
   skip
 }
 
+proctype unconfirmedReader(bit frozen) {
+  bit other = 1 - frozen;
+
+  atomic {
+    !fragments[frozen].isPrepared;
+    hasRead[frozen] = 1;
+    seesTwoPhase[frozen] = fragments[frozen].hasTwoPhase;
+    untilAt[frozen] = fragments[frozen].clock
+  }
+  readUnderLock(other);
+#ifndef WITHOUT_EARLIER_VERSION_CHECK
+  confirmLockBelow(frozen, fromAt[other]);
+#endif
+  assert(seesTwoPhase[0] == seesTwoPhase[1]);
+aborted:
+  skip
+}
+
 init {
   atomic {
     run fragment(0);
@@ -143,6 +164,8 @@ init {
     if
     :: run reader(0)
     :: run reader(1)
+    :: run unconfirmedReader(0)
+    :: run unconfirmedReader(1)
     fi
   }
 }

@@ -72,6 +72,7 @@ public final class PromiseCheck {
         List.of(
             new AppendWorkload(dialect),
             new TransferWorkload(),
+            new SettlementWorkload(),
             sales,
             new BulkWorkload(dialect == Dialect.LEPANTO ? endpoints.getNodeCount() : 0),
             new ReceiptWorkload()));
