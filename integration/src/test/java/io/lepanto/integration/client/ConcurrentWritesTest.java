@@ -50,7 +50,11 @@ final class ConcurrentWritesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"INSERT INTO live_winners ", "DROP TABLE live_winners; CREATE TABLE live_winners AS "})
+  @ValueSource(
+      strings = {
+        "INSERT INTO live_winners ",
+        "DROP TABLE live_winners; CREATE TABLE live_winners AS "
+      })
   void commitsDespiteLaterSale(String command) throws Exception {
     executeSql(settler, "BEGIN; " + command + SELECT_WINNERS);
     executeSql(seller, "INSERT INTO live_lines VALUES (0)");
@@ -65,12 +69,14 @@ final class ConcurrentWritesTest {
   void failsIfQuerySawSaleWithoutWinners(String condition) throws Exception {
     executeSql(settler, "BEGIN; INSERT INTO live_winners " + SELECT_WINNERS);
     executeSql(seller, "INSERT INTO live_lines VALUES (0)");
-    assertThat(queryValue(seller, "SELECT count(*) FROM live_winners WHERE " + condition)).isEqualTo("0");
+    assertThat(queryValue(seller, "SELECT count(*) FROM live_winners WHERE " + condition))
+        .isEqualTo("0");
 
     assertFails("40001", () -> executeSql(settler, "COMMIT"));
   }
 
   private static Connection openConnection(LocalCluster cluster) throws Exception {
-    return DriverManager.getConnection(cluster.getJdbcUrl(), LocalCluster.USER_NAME, cluster.readPassword());
+    return DriverManager.getConnection(
+        cluster.getJdbcUrl(), LocalCluster.USER_NAME, cluster.readPassword());
   }
 }

@@ -9,13 +9,11 @@ import io.lepanto.transaction.Snapshot;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionHandle;
 import io.lepanto.transaction.TransactionId;
-import io.lepanto.transaction.gateway.CommitCoordinator.Part;
 import io.lepanto.transaction.gateway.CommitCoordinator.Validation;
 import io.lepanto.transaction.protocol.Futures;
 import io.lepanto.transaction.protocol.Messages;
 import io.lepanto.transaction.protocol.Messages.Abort;
 import io.lepanto.transaction.protocol.Messages.ConfirmLocks;
-import io.lepanto.transaction.protocol.Messages.CheckScans;
 import io.lepanto.transaction.protocol.Messages.Execute;
 import io.lepanto.transaction.protocol.Messages.Executed;
 import io.lepanto.transaction.protocol.Messages.ProtocolStep;
@@ -79,7 +77,7 @@ final class OpenTransaction implements Transaction {
   private final Set<Integer> replaceableFragmentIds = new HashSet<>();
 
   private final Map<Integer, Integer> participantNodeIds = new TreeMap<>();
-  private final Map<Integer, ReadRecorder> readRecorders = new TreeMap<>();
+  private final SnapshotReads snapshotReads = new SnapshotReads();
   private final List<CompletableFuture<?>> pendingOperations = new ArrayList<>();
   private @Nullable CompletableFuture<Snapshot> snapshotFuture;
   private @Nullable Snapshot snapshot;
@@ -187,7 +185,9 @@ final class OpenTransaction implements Transaction {
     ScanRead read = new ScanRead(tableId, constraint);
     List<Integer> copiedIds = List.copyOf(fragmentIds);
     scheduler.dispatch(
-        () -> copiedIds.forEach(fragmentId -> getRecorder(fragmentId).addScanRead(read)));
+        () ->
+            copiedIds.forEach(
+                fragmentId -> snapshotReads.getRecorder(fragmentId).addScanRead(read)));
   }
 
   @Override
@@ -322,10 +322,16 @@ final class OpenTransaction implements Transaction {
         .thenCompose(
             validation -> {
               if (validation == Validation.BACKDATED) {
-                readRecorders.clear();
+                snapshotReads.discardReads();
               }
               return new CommitCoordinator(
-                      node, state, id, priority, getSnapshotTimestamp(), validation, createParts())
+                      node,
+                      state,
+                      id,
+                      priority,
+                      getSnapshotTimestamp(),
+                      validation,
+                      snapshotReads.createParts(participantFragmentIds))
                   .commit();
             })
         .whenComplete((_, _) -> releaseSnapshot())
@@ -341,45 +347,12 @@ final class OpenTransaction implements Transaction {
     if (!hasHandle) {
       return CompletableFuture.completedFuture(Validation.KEYS);
     }
-    List<CompletableFuture<Boolean>> changes = new ArrayList<>();
-    if (!isImported && Objects.requireNonNull(snapshot).skippedFragmentIds().isEmpty()) {
-      node.router()
-          .sendRound(
-              () ->
-                  readRecorders
-                      .keySet()
-                      .forEach(fragmentId -> changes.add(checkScans(fragmentId))));
+    if (isImported || !Objects.requireNonNull(snapshot).skippedFragmentIds().isEmpty()) {
+      return CompletableFuture.completedFuture(Validation.FOOTPRINT);
     }
-    return Futures.collectAll(changes)
-        .thenApply(found -> found.contains(true) ? Validation.BACKDATED : Validation.FOOTPRINT);
-  }
-
-  /** Yields whether a scanned row is known to have changed. The commit reports any error. */
-  private CompletableFuture<Boolean> checkScans(int fragmentId) {
-    List<ScanRead> scans = getRecorder(fragmentId).createReadSet().scanReads();
-    return scans.isEmpty()
-        ? CompletableFuture.completedFuture(false)
-        : node.router()
-            .sendOnce(
-                Messages.CHECK_SCANS,
-                new CheckScans(fragmentId, getSnapshotTimestamp(), scans),
-                PrimaryRouter.REQUEST_TIMEOUT)
-            .handle((answer, failure) -> failure == null && answer.hasChanges());
-  }
-
-  /** Lists the fragments that were only read, and then the participants. */
-  private List<Part> createParts() {
-    List<Part> parts = new ArrayList<>();
-    readRecorders.forEach(
-        (fragmentId, recorder) -> {
-          if (!participantFragmentIds.contains(fragmentId)) {
-            parts.add(new Part(fragmentId, true, null, recorder.createReadSet()));
-          }
-        });
-    for (int fragmentId : participantFragmentIds) {
-      parts.add(new Part(fragmentId, false, null, getRecorder(fragmentId).createReadSet()));
-    }
-    return parts;
+    return snapshotReads
+        .checkScans(node.router(), getSnapshotTimestamp())
+        .thenApply(hasChanges -> hasChanges ? Validation.BACKDATED : Validation.FOOTPRINT);
   }
 
   @SuppressWarnings("UndefinedEquals") // Futures compare by identity.
@@ -534,7 +507,7 @@ final class OpenTransaction implements Transaction {
                 Messages.ReadMode.SERIALIZABLE))
         .thenApply(
             answer -> {
-              getRecorder(fragmentId).addKeyReads(answer.keyReads());
+              snapshotReads.getRecorder(fragmentId).addKeyReads(answer.keyReads());
               return answer.result();
             });
   }
@@ -565,10 +538,6 @@ final class OpenTransaction implements Transaction {
               participantNodeIds.put(fragmentId, answer.nodeId());
               return answer;
             });
-  }
-
-  private ReadRecorder getRecorder(int fragmentId) {
-    return readRecorders.computeIfAbsent(fragmentId, _ -> new ReadRecorder());
   }
 
   private void transitionTo(Phase next) {

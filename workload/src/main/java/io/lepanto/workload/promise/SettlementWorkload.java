@@ -38,30 +38,46 @@ final class SettlementWorkload implements Workload {
 
   @Override
   public List<Client> getClients() {
-    return List.of(SettlementWorkload::insertEntry, this::runSettlement, this::runSettlement, this::runAudit);
+    return List.of(
+        SettlementWorkload::insertEntry, this::runSettlement, this::runSettlement, this::runAudit);
   }
 
   @Override
-  public Attempt checkHistory(ClientSession session, Findings findings) throws InterruptedException {
+  public Attempt checkHistory(ClientSession session, Findings findings)
+      throws InterruptedException {
     Operation<String, List<Row>> read =
-        session.runBlock("final read", "settlements", new SqlCall("SELECT * FROM promise_entry_counts")::fetchRows);
+        session.runBlock(
+            "final read",
+            "settlements",
+            new SqlCall("SELECT * FROM promise_entry_counts")::fetchRows);
     if (read.isCommitted()) {
       Map<Long, Counts> storedCounts = new HashMap<>();
-      read.getResponse().forEach(row -> storedCounts.put(row.getLong(0), new Counts(row.getLong(1), row.getLong(2))));
-      settlements.forEach(settlement -> findings.checkOutcome(settlement, storedCounts.containsKey(settlement.request())));
+      read.getResponse()
+          .forEach(
+              row -> storedCounts.put(row.getLong(0), new Counts(row.getLong(1), row.getLong(2))));
+      settlements.forEach(
+          settlement ->
+              findings.checkOutcome(settlement, storedCounts.containsKey(settlement.request())));
       checkOrder(storedCounts.values(), audits, findings);
     }
     return read.attempt();
   }
 
-  static void checkOrder(Collection<Counts> storedCounts, Collection<Operation<String, Counts>> audits, Findings findings) {
-    if (storedCounts.stream().map(Counts::settlementCount).distinct().count() < storedCounts.size()) {
-      findings.addViolation(Property.SERIALIZABILITY, "two settlements missed each other: " + storedCounts);
+  static void checkOrder(
+      Collection<Counts> storedCounts,
+      Collection<Operation<String, Counts>> audits,
+      Findings findings) {
+    if (storedCounts.stream().map(Counts::settlementCount).distinct().count()
+        < storedCounts.size()) {
+      findings.addViolation(
+          Property.SERIALIZABILITY, "two settlements missed each other: " + storedCounts);
     }
     for (Operation<String, Counts> audit : audits) {
       for (Counts settlement : storedCounts) {
         if (audit.isCommitted() && formsCycle(audit.getResponse(), settlement)) {
-          findings.addViolation(Property.SERIALIZABILITY, "an audit contradicts the settlement with %s: %s".formatted(settlement, audit));
+          findings.addViolation(
+              Property.SERIALIZABILITY,
+              "an audit contradicts the settlement with %s: %s".formatted(settlement, audit));
         }
       }
     }
@@ -75,7 +91,10 @@ final class SettlementWorkload implements Workload {
 
   private static void insertEntry(ClientSession session) throws InterruptedException {
     long entryId = session.createId();
-    session.runImplicit("insert entry", entryId, new SqlCall("INSERT INTO promise_draw_entries VALUES (?)", entryId)::fetchLong);
+    session.runImplicit(
+        "insert entry",
+        entryId,
+        new SqlCall("INSERT INTO promise_draw_entries VALUES (?)", entryId)::fetchLong);
     Thread.sleep(session.getRandom().nextInt(MAX_ENTRY_DELAY_MILLIS));
   }
 
@@ -87,19 +106,28 @@ final class SettlementWorkload implements Workload {
             settlementId,
             connection -> {
               Counts counts = readCounts(session, connection);
-              return new SqlCall("INSERT INTO promise_entry_counts VALUES (?, ?, ?)", settlementId, counts.entryCount(), counts.settlementCount()).fetchLong(connection);
+              return new SqlCall(
+                      "INSERT INTO promise_entry_counts VALUES (?, ?, ?)",
+                      settlementId,
+                      counts.entryCount(),
+                      counts.settlementCount())
+                  .fetchLong(connection);
             }));
     Thread.sleep(session.getRandom().nextInt(MAX_TRANSACTION_DELAY_MILLIS));
   }
 
   private void runAudit(ClientSession session) throws InterruptedException {
-    audits.add(session.runBlock("audit settlements", "", connection -> readCounts(session, connection)));
+    audits.add(
+        session.runBlock("audit settlements", "", connection -> readCounts(session, connection)));
     Thread.sleep(session.getRandom().nextInt(MAX_TRANSACTION_DELAY_MILLIS));
   }
 
-  private static Counts readCounts(ClientSession session, Connection connection) throws SQLException, InterruptedException {
-    long entryCount = new SqlCall("SELECT count(*) FROM promise_draw_entries").fetchLong(connection);
+  private static Counts readCounts(ClientSession session, Connection connection)
+      throws SQLException, InterruptedException {
+    long entryCount =
+        new SqlCall("SELECT count(*) FROM promise_draw_entries").fetchLong(connection);
     Thread.sleep(session.getRandom().nextInt(MAX_STATEMENT_DELAY_MILLIS));
-    return new Counts(entryCount, new SqlCall("SELECT count(*) FROM promise_entry_counts").fetchLong(connection));
+    return new Counts(
+        entryCount, new SqlCall("SELECT count(*) FROM promise_entry_counts").fetchLong(connection));
   }
 }

@@ -19,12 +19,18 @@ class SettlementWorkloadTest {
 
   @Test
   void findsPlantedAnomalies() {
-    assertThat(findViolations(new Counts(6, 0), FIRST_SETTLEMENT)).containsExactly(Property.SERIALIZABILITY);
-    assertThat(findViolations(new Counts(4, 1), FIRST_SETTLEMENT)).containsExactly(Property.SERIALIZABILITY);
-    assertThat(findViolations(new Counts(5, 2), FIRST_SETTLEMENT, FIRST_SETTLEMENT)).containsExactly(Property.SERIALIZABILITY);
+    assertThat(findViolations(new Counts(6, 0), FIRST_SETTLEMENT))
+        .containsExactly(Property.SERIALIZABILITY);
+    assertThat(findViolations(new Counts(4, 1), FIRST_SETTLEMENT))
+        .containsExactly(Property.SERIALIZABILITY);
+    assertThat(findViolations(new Counts(5, 2), FIRST_SETTLEMENT, FIRST_SETTLEMENT))
+        .containsExactly(Property.SERIALIZABILITY);
   }
 
   private static Set<Property> findViolations(Counts audit, Counts... storedCounts) {
-    return Histories.findViolations(findings -> SettlementWorkload.checkOrder(List.of(storedCounts), List.of(createCommitted(2, 3, "", audit)), findings));
+    return Histories.findViolations(
+        findings ->
+            SettlementWorkload.checkOrder(
+                List.of(storedCounts), List.of(createCommitted(2, 3, "", audit)), findings));
   }
 }
