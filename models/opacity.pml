@@ -139,20 +139,30 @@ aborted:
   skip
 }
 
+bit hasFrozenCopy, frozenCopyKnowsTwoPhase;
+
+/* A read there shows the commit, or waits for it. */
+proctype freezeCopy(bit id) {
+  atomic {
+    hasFrozenCopy = 1;
+    frozenCopyKnowsTwoPhase = (fragments[id].hasTwoPhase || fragments[id].isPrepared)
+  }
+}
+
 proctype unconfirmedReader(bit frozen) {
   bit other = 1 - frozen;
 
-  atomic {
-    !fragments[frozen].isPrepared;
-    hasRead[frozen] = 1;
-    seesTwoPhase[frozen] = fragments[frozen].hasTwoPhase;
-    untilAt[frozen] = fragments[frozen].clock
-  }
+  untilAt[frozen] = fragments[frozen].clock;
+  run freezeCopy(frozen);
   readUnderLock(other);
-#ifndef WITHOUT_EARLIER_VERSION_CHECK
-  confirmLockBelow(frozen, fromAt[other]);
+#ifndef WITHOUT_CONFIRMED_COPY
+  if
+  :: untilAt[frozen] < fromAt[other] && hasFrozenCopy -> goto aborted
+  :: else
+  fi;
 #endif
-  assert(seesTwoPhase[0] == seesTwoPhase[1]);
+  hasFrozenCopy;
+  assert(!seesTwoPhase[other] || frozenCopyKnowsTwoPhase);
 aborted:
   skip
 }

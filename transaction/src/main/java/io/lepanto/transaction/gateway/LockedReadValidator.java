@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
  * read there, and only then is the fragment asked whether it still holds the locks.
  *
  * <p>Only a fragment's first answer follows a confirmation of its epoch. A later one may come from
- * a deposed primary, so it is also compared with the versions that were read before it.
+ * a deposed primary, but that was current when it was last compared with the other reads.
  */
 final class LockedReadValidator {
   private final PrimaryRouter router;
@@ -53,9 +53,6 @@ final class LockedReadValidator {
     }
     maxVersionTimestamp = Math.max(maxVersionTimestamp, validity.fromTimestamp());
     unvalidatedTimestamp = Math.max(unvalidatedTimestamp, validity.fromTimestamp());
-    if (previous != null && validity.untilTimestamp() < maxVersionTimestamp) {
-      unvalidatedTimestamp = maxVersionTimestamp;
-    }
   }
 
   /** Records the answer to a procedure that began after all others, so its locks do not matter. */

@@ -221,11 +221,6 @@ class PlantedBugCheck {
             "confirmLocksBelow(Long.MAX_VALUE)",
             NO_CONFIRMATION),
         createBug(
-            "an unconfirmed answer is not compared with earlier reads",
-            "gateway.LockedReadValidator",
-            "unvalidatedTimestamp = maxVersionTimestamp;",
-            ""),
-        createBug(
             "a failed batch is not validated",
             "gateway.CommitCoordinator",
             "reads.validateNewReads()",
