@@ -72,7 +72,9 @@ final class WarmUpQueries {
             (SELECT %1$s, count(*) AS total FROM large GROUP BY 1) AS t USING (%1$s)""",
           // Set operations, sorts and windows.
           "SELECT %1$s FROM large INTERSECT SELECT %1$s FROM small EXCEPT SELECT %1$s FROM tiny",
-          "SELECT %1$s, rank() OVER (PARTITION BY pooled ORDER BY %1$s) FROM small ORDER BY %2$s");
+          """
+          SELECT %1$s, rank() OVER (PARTITION BY pooled ORDER BY %1$s) FROM small
+          WHERE dense < 900 ORDER BY %2$s""");
 
   private WarmUpQueries() {}
 
