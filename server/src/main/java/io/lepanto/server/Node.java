@@ -124,7 +124,8 @@ public final class Node implements AutoCloseable {
             replication.getPlacementMap(),
             transactions.getFragmentAccess(),
             memory.createMemoryPool(),
-            memory.driverCount());
+            memory.driverCount(),
+            limits.getExchangeCreditBytes());
     ClusterMonitor monitor = new ClusterMonitor(rpc, replication.getPlacementMap());
     sessionManager = createSessionManager(rpc, transactions, coordinator, monitor, memory);
     NodeSampler sampler =

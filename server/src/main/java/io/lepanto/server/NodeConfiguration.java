@@ -124,6 +124,7 @@ public record NodeConfiguration(
                 settings.readInt("suspicion_timeout_ms", 0),
                 settings.readInt("scrub_interval_s", 0),
                 settings.readInt("scan_cache_mb", 0),
+                settings.readInt("exchange_credit_kb", 0),
                 settings.readEnum("warm_up", WarmUpScope.ALL)),
             settings.readOptionalPath("tls_directory"));
     settings.rejectUnreadSettings();
@@ -151,6 +152,7 @@ public record NodeConfiguration(
       writeSetting(writer, "suspicion_timeout_ms", limits.suspicionTimeoutMillis());
       writeSetting(writer, "scrub_interval_s", limits.scrubIntervalSeconds());
       writeSetting(writer, "scan_cache_mb", limits.scanCacheMegabytes());
+      writeSetting(writer, "exchange_credit_kb", limits.exchangeCreditKilobytes());
       writeSetting(writer, "warm_up", SettingReader.formatEnum(limits.warmUpScope()));
     }
   }

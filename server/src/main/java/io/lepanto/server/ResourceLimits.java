@@ -19,6 +19,8 @@ import java.util.Objects;
  *     default
  * @param scrubIntervalSeconds the time between two checks of all files; 0 means the default
  * @param scanCacheMegabytes the cache for scans outside the heap, in MiB; 0 means the default
+ * @param exchangeCreditKilobytes the upper bound of the bytes that exchanges have in flight to the
+ *     node, in KiB; 0 means the default
  * @param warmUpScope the code on whose compilation the node spends time before it joins
  */
 public record ResourceLimits(
@@ -29,11 +31,15 @@ public record ResourceLimits(
     int suspicionTimeoutMillis,
     int scrubIntervalSeconds,
     int scanCacheMegabytes,
+    int exchangeCreditKilobytes,
     WarmUpScope warmUpScope) {
   public static final int DEFAULT_MAX_CONNECTIONS = 50_000;
   public static final ResourceLimits DEFAULT = new ResourceLimits(0, 0, 0, DEFAULT_MAX_CONNECTIONS);
 
   private static final long BYTES_PER_MEGABYTE = 1_000_000;
+
+  /** About 8 ms of a 1 Gbit/s link. See journal/exchange.md. */
+  private static final int DEFAULT_EXCHANGE_CREDIT_KILOBYTES = 1024;
 
   public ResourceLimits {
     // The cluster.json of an earlier version has no scope.
@@ -47,6 +53,9 @@ public record ResourceLimits(
     ConfigurationException.checkRange("suspicion_timeout_ms", suspicionTimeoutMillis, 0, maximum);
     ConfigurationException.checkRange("scrub_interval_s", scrubIntervalSeconds, 0, maximum);
     ConfigurationException.checkRange("scan_cache_mb", scanCacheMegabytes, 0, maximum);
+    if (exchangeCreditKilobytes != 0) {
+      ConfigurationException.checkRange("exchange_credit_kb", exchangeCreditKilobytes, 16, 1 << 16);
+    }
   }
 
   public ResourceLimits(
@@ -62,6 +71,7 @@ public record ResourceLimits(
         0,
         0,
         0,
+        0,
         WarmUpScope.ALL);
   }
 
@@ -74,6 +84,7 @@ public record ResourceLimits(
         suspicionTimeoutMillis,
         scrubIntervalSeconds,
         scanCacheMegabytes,
+        exchangeCreditKilobytes,
         warmUpScope);
   }
 
@@ -86,6 +97,7 @@ public record ResourceLimits(
         millis,
         scrubIntervalSeconds,
         scanCacheMegabytes,
+        exchangeCreditKilobytes,
         warmUpScope);
   }
 
@@ -118,6 +130,13 @@ public record ResourceLimits(
             0,
             memoryMegabytes == 0 ? machineBytes : getMemoryBytes())
         / 2;
+  }
+
+  long getExchangeCreditBytes() {
+    return 1024L
+        * (exchangeCreditKilobytes == 0
+            ? DEFAULT_EXCHANGE_CREDIT_KILOBYTES
+            : exchangeCreditKilobytes);
   }
 
   long getDiskBytesPerSecond() {

@@ -32,7 +32,7 @@ final class NodeConfigurationTest {
             2,
             4,
             6000,
-            new ResourceLimits(512, 200, 125, 9, 500, 60, 70, WarmUpScope.TRANSACTIONS));
+            new ResourceLimits(512, 200, 125, 9, 500, 60, 70, 256, WarmUpScope.TRANSACTIONS));
     expected.writeFile(directory.resolve("node.properties"));
     assertThat(NodeConfiguration.readFile(directory.resolve("node.properties")))
         .isEqualTo(expected);
@@ -60,6 +60,7 @@ final class NodeConfigurationTest {
         "rpc_addresses = alpha,beta | rpc_addresses must list host:port pairs",
         "tls_directory = | rpc_addresses has the host alpha, which is not loopback",
         "memory_mb = -1 | memory_mb must be between 0",
+        "exchange_credit_kb = 8 | exchange_credit_kb must be between 16 and 65536, but is 8",
         "warm_up = off | warm_up must be one of none, transactions, all, but is \"off\"",
         "secret_file = | required setting secret_file is missing"
       })

@@ -48,6 +48,7 @@ public final class LimitOptions {
         limits.suspicionTimeoutMillis(),
         limits.scrubIntervalSeconds(),
         limits.scanCacheMegabytes(),
+        limits.exchangeCreditKilobytes(),
         Objects.requireNonNullElse(warmUpScope, limits.warmUpScope()));
   }
 

@@ -11,13 +11,6 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** A node's exchange endpoint. It routes messages to queries, which share one credit budget. */
 public final class ExchangeService {
-  /**
-   * The upper bound of the adaptive budget, by default about 8 ms of a 1 Gbit/s link. Lower it
-   * where the switch port of a fast link buffers less; see journal/exchange.md.
-   */
-  public static final long DEFAULT_CREDIT_BYTES =
-      Math.clamp(Long.getLong("lepanto.exchangeCreditKilobytes", 1024), 16, 1 << 16) * 1024L;
-
   /** Longer than it takes the transport to give up on a connection. */
   public static final Duration DEFAULT_LOSS_TIMEOUT = Duration.ofSeconds(30);
 

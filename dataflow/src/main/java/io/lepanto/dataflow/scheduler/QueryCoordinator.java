@@ -78,9 +78,11 @@ public final class QueryCoordinator {
       PlacementMap placementMap,
       FragmentAccess fragments,
       MemoryPool memoryPool,
-      int driverCount) {
+      int driverCount,
+      long maxCreditBytes) {
     TaskManager taskManager =
-        new TaskManager(environment, rpc, placementMap, fragments, memoryPool, driverCount);
+        new TaskManager(
+            environment, rpc, placementMap, fragments, memoryPool, driverCount, maxCreditBytes);
     taskManager.start();
     return new QueryCoordinator(environment, rpc, placementMap, taskManager);
   }

@@ -65,6 +65,7 @@ final class TaskManager {
   private final FragmentAccess fragments;
   private final MemoryPool memoryPool;
   private final int driverCount;
+  private final long maxCreditBytes;
   private final ExchangeService exchanges;
   private final QueryQueue queue;
   private final TaskWatchdog watchdog;
@@ -77,13 +78,15 @@ final class TaskManager {
       PlacementMap placementMap,
       FragmentAccess fragments,
       MemoryPool memoryPool,
-      int driverCount) {
+      int driverCount,
+      long maxCreditBytes) {
     this.environment = environment;
     this.rpc = rpc;
     this.placementMap = placementMap;
     this.fragments = fragments;
     this.memoryPool = memoryPool;
     this.driverCount = driverCount;
+    this.maxCreditBytes = maxCreditBytes;
     queue = new QueryQueue(environment.clock());
     watchdog = new TaskWatchdog(environment, rpc, placementMap, tasks);
     exchanges =
@@ -91,7 +94,7 @@ final class TaskManager {
             environment.nodeId(),
             rpc,
             environment.clock(),
-            ExchangeService.DEFAULT_CREDIT_BYTES,
+            maxCreditBytes,
             ExchangeService.DEFAULT_LOSS_TIMEOUT);
   }
 
@@ -233,8 +236,8 @@ final class TaskManager {
     return new ExchangeOptions(
         options.sharesCredit(),
         options.creditBytes() == 0
-            ? ExchangeService.DEFAULT_CREDIT_BYTES
-            : Math.min(options.creditBytes(), ExchangeService.DEFAULT_CREDIT_BYTES),
+            ? maxCreditBytes
+            : Math.min(options.creditBytes(), maxCreditBytes),
         options.sharesCredit() && options.creditBytes() == 0,
         options.relayFanOut() != NodeTree.UNLIMITED_FAN_OUT,
         Math.max(

@@ -36,7 +36,7 @@ class RepairTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
-    ResourceLimits limits = new ResourceLimits(256, 0, 0, 10, 0, 1, 0, WarmUpScope.ALL);
+    ResourceLimits limits = new ResourceLimits(256, 0, 0, 10, 0, 1, 0, 0, WarmUpScope.ALL);
     cluster =
         LocalCluster.startTemporaryCluster(directory, ClusterSettings.createOnFreePorts(2, limits));
     try (Connection connection = cluster.openConnection(0)) {
