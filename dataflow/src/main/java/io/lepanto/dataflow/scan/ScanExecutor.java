@@ -46,7 +46,14 @@ public final class ScanExecutor {
   /** Below this many rows for each driver, starting another costs more than it saves. */
   private static final int MIN_ROWS_PER_DRIVER = 4 * RowBatch.TARGET_ROW_COUNT;
 
-  private record FragmentMorsels(ReadView view, List<Morsel> morsels) {}
+  private record FragmentMorsels(int fragmentId, ReadView view, List<Morsel> morsels) {
+    FragmentMorsels selectSlices(int sliceMask) {
+      return new FragmentMorsels(
+          fragmentId,
+          view,
+          morsels.stream().filter(morsel -> (sliceMask & (1 << morsel.getSlice())) != 0).toList());
+    }
+  }
 
   /**
    * What a scan reads before any runtime filter is known.
@@ -55,7 +62,13 @@ public final class ScanExecutor {
    * @param morsels those of this node's own slices
    */
   private record ScanPlan(
-      ScanConstraint constraint, Map<Integer, Integer> sliceMasks, List<FragmentMorsels> morsels) {}
+      ScanConstraint constraint, Map<Integer, Integer> sliceMasks, List<FragmentMorsels> morsels) {
+    List<FragmentMorsels> selectMorsels(Map<Integer, Integer> ownMasks) {
+      return morsels.stream()
+          .map(fragment -> fragment.selectSlices(ownMasks.getOrDefault(fragment.fragmentId(), 0)))
+          .toList();
+    }
+  }
 
   /** A join's filters on the table columns at {@code keyColumns}. */
   private record KeyFilters(int[] keyColumns, ScanFilter.SliceFilters filters) {}
@@ -141,12 +154,12 @@ public final class ScanExecutor {
       StatementContext statement) {
     Map<Integer, Integer> sliceMasks = selectSlices(scan, plan.sliceMasks(), slices);
     List<FragmentMorsels> morsels =
-        slices.equals(task.getOwnSlices())
-            ? plan.morsels()
+        task.getOwnSlices().containsAll(slices)
+            ? plan.selectMorsels(sliceMasks)
             : listMorsels(scan, sliceMasks, plan.constraint());
     List<ColumnConstraint> constraints = new ArrayList<>(plan.constraint().columns());
     List<ScanDriver.KeyFilter> keyFilters = new ArrayList<>();
-    for (KeyFilters offer : morsels.isEmpty() ? List.<KeyFilters>of() : offers) {
+    for (KeyFilters offer : sliceMasks.isEmpty() ? List.<KeyFilters>of() : offers) {
       RuntimeFilter filter = offer.filters().getFilter(slices, countRows(morsels));
       if (filter != null) {
         int[] keyColumns = offer.keyColumns();
@@ -273,7 +286,9 @@ public final class ScanExecutor {
           ReadView view = task.getViews().getView(fragmentId);
           morsels.add(
               new FragmentMorsels(
-                  view, view.planScan(scan.table().schema().tableId(), sliceMask, constraint)));
+                  fragmentId,
+                  view,
+                  view.planScan(scan.table().schema().tableId(), sliceMask, constraint)));
         });
     return morsels;
   }

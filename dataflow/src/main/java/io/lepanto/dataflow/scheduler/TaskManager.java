@@ -16,6 +16,7 @@ import io.lepanto.dataflow.profile.OperatorProfiler;
 import io.lepanto.dataflow.profile.PlanStatistics;
 import io.lepanto.dataflow.profile.TaskSummary;
 import io.lepanto.dataflow.task.GatewayLink;
+import io.lepanto.dataflow.task.NodeServices;
 import io.lepanto.dataflow.task.QueryQueue;
 import io.lepanto.dataflow.task.SpillDirectories;
 import io.lepanto.dataflow.task.TaskContext;
@@ -219,14 +220,11 @@ final class TaskManager {
             context.getMemoryAccount().getHeapAccount());
     TaskState state =
         new TaskState(
-            environment,
-            rpc,
+            new NodeServices(environment, rpc, fragments, placementMap),
             descriptor,
             context,
             statistics,
             channels,
-            fragments,
-            placementMap,
             gateway);
     return new Task(descriptor, tree, state, channels, rpc, () -> tasks.remove(queryId));
   }

@@ -1,7 +1,6 @@
 package io.lepanto.dataflow.task;
 
 import io.lepanto.common.io.Activity;
-import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.memory.PeakReservation;
 import io.lepanto.dataflow.QueryOptions;
 import io.lepanto.dataflow.QueryRequest;
@@ -20,7 +19,6 @@ import io.lepanto.operator.Batches;
 import io.lepanto.operator.RowSource;
 import io.lepanto.operator.function.StatementContext;
 import io.lepanto.replication.PlacementMap;
-import io.lepanto.rpc.Rpc;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.transaction.FragmentAccess;
 import io.lepanto.transaction.TransactionHandle;
@@ -56,28 +54,25 @@ public final class TaskState {
    * @param gateway the connection to the session, or null on every other node
    */
   public TaskState(
-      NodeEnvironment environment,
-      Rpc rpc,
+      NodeServices node,
       TaskDescriptor descriptor,
       TaskContext context,
       PlanStatistics statistics,
       QueryChannels channels,
-      FragmentAccess fragments,
-      PlacementMap placementMap,
       @Nullable GatewayLink gateway) {
-    nodeId = environment.nodeId();
+    nodeId = node.environment().nodeId();
     this.descriptor = descriptor;
     this.context = context;
     this.statistics = statistics;
-    this.fragments = fragments;
-    this.placementMap = placementMap;
+    fragments = node.fragments();
+    placementMap = node.placementMap();
     this.gateway = gateway;
     resultMemory = new PeakReservation(context.getMemoryAccount().getHeapAccount());
     WorkAssignment assignment = descriptor.assignment();
     exchange = new Exchange(channels, context, assignment.sliceOwners());
     exchange.setSpeedSource(this::getSpeed);
     views = new FragmentViews(fragmentId -> fragments.openReadView(getTransaction(), fragmentId));
-    sliceScheduler = new SliceScheduler(environment, rpc, descriptor, context, views);
+    sliceScheduler = new SliceScheduler(node.environment(), node.rpc(), descriptor, context, views);
     redistributor =
         new Redistributor(
             context,
