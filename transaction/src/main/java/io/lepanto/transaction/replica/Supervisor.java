@@ -123,8 +123,9 @@ final class Supervisor {
     }
     if (!term.node().router().canHavePrimary(getPrepared(participant).deciderFragmentId())) {
       scheduler.execute(() -> evictParticipant(participant, "an unavailable decider"));
-    } else if (isGatewayQuiet(participant)) {
-      // Probing before anyone waits lets a hedged attempt evict its stalled twin at once.
+    } else if (participant.gracePeriodTicks == 0 && isGatewayQuiet(participant)) {
+      // Probing before anyone waits lets a hedged attempt evict its stalled twin at once. From many
+      // fragments, such probes would flood a gateway that waits for the slowest to prepare.
       scheduler.execute(() -> probeGateway(participant));
     }
   }

@@ -53,7 +53,7 @@ class ScalingTest {
         2,
         measureTraffic("all fragments", () -> cluster.awaitResult(cluster.startCommit(0, calls))));
 
-    // Every prepared fragment probes the gateway while the commit waits for one lock.
+    // The other fragments stay prepared while the commit waits for one lock.
     Transaction holder = cluster.beginTransaction(1);
     cluster.executeCall(holder, calls[2]);
     Traffic delayed =
@@ -63,7 +63,7 @@ class ScalingTest {
               cluster.runLater(Duration.ofMillis(900), holder::rollback);
               cluster.awaitResult(cluster.startCommit(0, calls));
             });
-    assertThat(delayed.maximum()).isLessThan(idle.maximum() + 1000 + 2L * NODE_COUNT);
+    assertThat(delayed.maximum()).isLessThan(idle.maximum() + 100);
 
     Traffic failover =
         measureTraffic(
