@@ -57,7 +57,10 @@ final class ExchangeSender {
     List<byte[]> openPages = new ArrayList<>();
     int openBytes;
     int openRowCount;
+
+    /** The bytes that it may still send without credit. */
     long unsolicitedBytes;
+
     long rowCount;
 
     /** Scales the next chunk. First chunks differ, so that all receivers' do not fill at once. */
@@ -79,7 +82,7 @@ final class ExchangeSender {
   private final Rpc rpc;
   private final ExchangeMonitor monitor;
   private final PeakReservation memory;
-  private final long maxUnsolicitedBytes;
+
   private long maxQueuedBytes;
   private final long maxChunkBytes;
   private final LongSupplier chunkBytes;
@@ -102,22 +105,18 @@ final class ExchangeSender {
   private @Nullable DatabaseException failure;
 
   /**
-   * Creates a sender to {@code receiverIds}, each of which may get {@code maxUnsolicitedBytes}
-   * without credit. Half of the send buffer is for open chunks, and half for complete ones.
+   * Creates a sender to {@code receiverIds}. Half of the send buffer is for open chunks, and half
+   * for complete ones.
    */
-  ExchangeSender(
-      ExchangeId id,
-      List<Integer> receiverIds,
-      Rpc rpc,
-      long maxUnsolicitedBytes,
-      QueryChannels channels) {
+  ExchangeSender(ExchangeId id, List<Integer> receiverIds, Rpc rpc, QueryChannels channels) {
+
     ExchangeOptions options = channels.getOptions();
     long bufferBytes = options.sendBufferBytes();
     this.id = id;
     this.rpc = rpc;
     monitor = channels.getMonitor();
     memory = new PeakReservation(channels.getAccount());
-    this.maxUnsolicitedBytes = maxUnsolicitedBytes;
+
     limitsOffers = options.sharesCredit();
     maxQueuedBytes = bufferBytes / 2;
     chunkBytes = channels::getChunkBytes;
@@ -132,6 +131,16 @@ final class ExchangeSender {
   /** Lowers the bytes of complete chunks at which producers wait. Call it before the first page. */
   void limitQueuedBytes(long byteCount) {
     maxQueuedBytes = Math.min(maxQueuedBytes, byteCount);
+  }
+
+  /** Lets the next {@code byteCount} bytes to each of {@code receiverIds} go without credit. */
+  void allowUnsolicitedBytes(List<Integer> receiverIds, long byteCount) {
+    lock.lock();
+    try {
+      receiverIds.forEach(receiverId -> getOutflow(receiverId).unsolicitedBytes = byteCount);
+    } finally {
+      lock.unlock();
+    }
   }
 
   /** Queues encoded batches. Pages reach one receiver in the order of these calls. */
@@ -301,9 +310,7 @@ final class ExchangeSender {
           "a row is too large to send between nodes: bytes=%d, limitBytes=%d"
               .formatted(outflow.openBytes, MAX_CHUNK_BYTES));
     }
-    boolean usesCredit =
-        !outflow.chunks.isEmpty()
-            || outflow.unsolicitedBytes + outflow.openBytes > maxUnsolicitedBytes;
+    boolean usesCredit = !outflow.chunks.isEmpty() || outflow.openBytes > outflow.unsolicitedBytes;
     Chunk chunk = new Chunk(id, usesCredit, outflow.openRowCount, outflow.openPages);
     if (usesCredit) {
       outflow.chunks.add(chunk);
@@ -311,7 +318,7 @@ final class ExchangeSender {
       waitingOutflows.add(outflow);
       offerChunks();
     } else {
-      outflow.unsolicitedBytes += outflow.openBytes;
+      outflow.unsolicitedBytes -= outflow.openBytes;
       bufferedBytes -= outflow.openBytes;
       send(outflow.receiverId, chunk);
     }

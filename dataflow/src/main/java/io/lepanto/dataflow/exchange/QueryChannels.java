@@ -106,17 +106,20 @@ public final class QueryChannels {
 
   /** Opens a sender to other nodes, each of which has at most {@code fanIn} senders. */
   synchronized ExchangeSender openSender(ExchangeId id, List<Integer> receiverIds, int fanIn) {
-    long unsolicitedBytes =
-        options.sharesCredit()
-            ? Math.min(MAX_UNSOLICITED_BYTES, getPeerCreditBytes() / 4 / Math.max(1, fanIn))
-            : MAX_UNSOLICITED_BYTES;
-    ExchangeSender sender =
-        new ExchangeSender(id, receiverIds, service.getRpc(), unsolicitedBytes, this);
+    ExchangeSender sender = new ExchangeSender(id, receiverIds, service.getRpc(), this);
+    sender.allowUnsolicitedBytes(receiverIds, computeUnsolicitedBytes(fanIn));
     senders.put(id, sender);
     if (failure != null) {
       sender.abort(failure);
     }
     return sender;
+  }
+
+  /** Returns what each of a receiver's {@code fanIn} senders may send without credit. */
+  long computeUnsolicitedBytes(int fanIn) {
+    return options.sharesCredit()
+        ? Math.min(MAX_UNSOLICITED_BYTES, getPeerCreditBytes() / 4 / Math.max(1, fanIn))
+        : MAX_UNSOLICITED_BYTES;
   }
 
   synchronized ExchangeReceiver getReceiver(ExchangeId id) {

@@ -73,6 +73,9 @@ final class RemainderRelay {
     firstHop.awaitDrained();
     channels.removeExchange(id);
 
+    List<Integer> columnPeerIds = grid.listColumnPeers();
+    sender.allowUnsolicitedBytes(
+        columnPeerIds, channels.computeUnsolicitedBytes(columnPeerIds.size()));
     long localRowCount = 0;
     for (Remainder remainder = remainders.poll();
         remainder != null;
