@@ -1,5 +1,6 @@
 package io.lepanto.client;
 
+import java.util.function.BooleanSupplier;
 import io.lepanto.client.Attempt.Response;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -27,13 +28,18 @@ final class HedgedCall {
   private static final int MAX_DOUBLINGS = 6;
   private static final long BUSY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  private record EndedAttempt(Attempt attempt, Response response) {}
+  private record EndedAttempt(HedgedCall call, Attempt attempt, Response response) {}
 
   private final TerminalConnections connections;
   private final ConnectionTask<Boolean> task;
   private final long deadlineNanos;
   private final long startNanos = System.nanoTime();
-  private final BlockingQueue<EndedAttempt> endedAttempts = new LinkedBlockingQueue<>();
+  
+/** Shared with the calls of {@link #createResolvingCall}. */
+private final BlockingQueue<EndedAttempt> endedAttempts;
+
+private final BooleanSupplier isObsolete;
+private final List<Response> answers = new ArrayList<>(1);
   private final List<Attempt> pendingAttempts = new ArrayList<>(2);
 
   /** The attempts that ended with an unknown outcome. */
@@ -50,7 +56,10 @@ final class HedgedCall {
   private @Nullable NodeFinder nodeFinder;
 
   HedgedCall(TerminalConnections connections, ConnectionTask<Boolean> task, long deadlineNanos) {
-    this.connections = connections;
+this(connections, task, deadlineNanos, new LinkedBlockingQueue<>(), () -> false); }
+
+private HedgedCall(TerminalConnections connections, ConnectionTask<Boolean> task, long deadlineNanos, BlockingQueue<EndedAttempt> endedAttempts, BooleanSupplier isObsolete) {
+this.connections = connections; this.endedAttempts = endedAttempts; this.isObsolete = isObsolete;
     this.task = task;
     this.deadlineNanos = deadlineNanos;
   }
@@ -66,7 +75,20 @@ final class HedgedCall {
         : Math.min(MAX_OUTAGE_BACKOFF_NANOS, refusedNanos / OUTAGE_BACKOFF_DIVISOR);
   }
 
-  int getAttemptCount() {
+  /**
+ * Returns a call that starts on the connection that has answered this one. While it waits, this call's
+ * pending attempts can end, and it gives up as soon as {@code isResolved}.
+ */
+HedgedCall createResolvingCall(ConnectionTask<Boolean> resolvingTask, BooleanSupplier isResolved) {
+HedgedCall call = new HedgedCall(connections, resolvingTask, deadlineNanos, endedAttempts, isResolved);
+call.firstSlotIndex = firstSlotIndex;
+return call;
+}
+
+/** Returns the results and rejections so far, in the order of their arrival. */
+List<Response> getAnswers() { return answers; }
+
+int getAttemptCount() {
     return attemptCount;
   }
 
@@ -120,12 +142,22 @@ final class HedgedCall {
     return !isInDoubt();
   }
 
-  private long getRemainingNanos() {
+  /** Waits for the pending attempts until their nodes have been silent for the hedge delay. */
+void awaitActiveAttempts() throws InterruptedException {
+while (lostAttempts.isEmpty() && !pendingAttempts.isEmpty()) {
+long waitNanos = Math.min(getSilenceNanos(pendingAttempts.getFirst()) - System.nanoTime(), getRemainingNanos());
+if (waitNanos <= 0) { return; }
+pollResponse(waitNanos);
+}}
+
+private long getSilenceNanos(Attempt attempt) { return attempt.getSlot().getLastActivityNanos() + connections.getHedgeDelayNanos(); }
+
+private long getRemainingNanos() {
     return deadlineNanos - System.nanoTime();
   }
 
   private boolean needsAnswer() {
-    return answer == null && !connections.isClosed() && getRemainingNanos() > 0;
+    return answer == null && !isObsolete.getAsBoolean() && !connections.isClosed() && getRemainingNanos() > 0;
   }
 
   /** Starts an attempt if one is due, and waits until one ends or the next is due. */
@@ -160,12 +192,14 @@ final class HedgedCall {
     if (ended == null) {
       return null;
     }
-    pendingAttempts.remove(ended.attempt());
-    if (ended.response().errorClass() == ErrorClass.OUTCOME_UNKNOWN) {
-      lostAttempts.add(ended.attempt());
-    }
-    return ended.response();
-  }
+    ended.call().recordResponse(ended.attempt(), ended.response());
+return equals(ended.call()) ? ended.response() : null; }
+
+private void recordResponse(Attempt attempt, Response response) {
+pendingAttempts.remove(attempt);
+if (response.isAnswer()) { answers.add(response); firstSlotIndex = connections.getSlotIndex(attempt.getSlot()); }
+else if (response.errorClass() == ErrorClass.OUTCOME_UNKNOWN) { lostAttempts.add(attempt); }
+}
 
   private void scheduleRetry(ErrorClass errorClass, SQLException error) {
     if (ErrorClass.isOverload(error)) {
@@ -191,9 +225,7 @@ final class HedgedCall {
    */
   private void deferUntilSilence() {
     for (Attempt attempt : pendingAttempts) {
-      long silenceNanos =
-          attempt.getSlot().getLastActivityNanos() + connections.getHedgeDelayNanos();
-      nextAttemptNanos += Math.max(0, silenceNanos - nextAttemptNanos);
+      nextAttemptNanos += Math.max(0, getSilenceNanos(attempt) - nextAttemptNanos);
     }
   }
 
@@ -221,7 +253,7 @@ final class HedgedCall {
     pendingAttempts.add(attempt);
     slot.recordActivity();
     Thread.startVirtualThread(
-        () -> endedAttempts.add(new EndedAttempt(attempt, connections.runAttempt(attempt, task))));
+        () -> endedAttempts.add(new EndedAttempt(this, attempt, connections.runAttempt(attempt, task))));
     return true;
   }
 

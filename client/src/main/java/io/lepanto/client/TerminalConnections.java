@@ -38,7 +38,8 @@ final class TerminalConnections {
   /** A moving average of the time to an answer. Losing a concurrent update is harmless. */
   private volatile long smoothedLatencyNanos;
 
-  private final Duration minHedgeDelay;
+  private volatile long lastLatencyNanos;
+private final Duration minHedgeDelay;
 
   TerminalConnections(ClusterEndpoints endpoints, int nodeIndex, RetryPolicy policy) {
     int nodeCount = endpoints.getNodeCount();
@@ -70,13 +71,15 @@ final class TerminalConnections {
     return slots.size();
   }
 
-  int getNodeCount() {
+  int getSlotIndex(ConnectionSlot slot) { return slots.indexOf(slot); }
+
+int getNodeCount() {
     return endpoints.getNodeCount();
   }
 
-  void recordLatency(long latencyNanos) {
-    long averageNanos = smoothedLatencyNanos;
-    smoothedLatencyNanos = averageNanos + (latencyNanos - averageNanos) / 4;
+  /** One slow answer shows a stall and no overload, so it must not delay the next hedge. */
+void recordLatency(long latencyNanos) { long repeatedNanos = Math.min(latencyNanos, lastLatencyNanos); lastLatencyNanos = latencyNanos;
+long averageNanos = smoothedLatencyNanos; smoothedLatencyNanos = averageNanos + (repeatedNanos - averageNanos) / 4;
   }
 
   /**

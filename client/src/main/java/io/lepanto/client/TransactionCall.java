@@ -1,5 +1,6 @@
 package io.lepanto.client;
 
+import java.util.Objects;
 import io.lepanto.client.Attempt.Response;
 import io.lepanto.client.Outcome.Status;
 import java.sql.Connection;
@@ -35,7 +36,7 @@ final class TransactionCall {
   /** Runs attempts until one is answered or refused. Returns the outcome if that has decided it. */
   @Nullable Outcome awaitDirectOutcome() throws InterruptedException {
     Response answer = write.awaitAnswerOrRefusal();
-    return answer == null ? null : findDirectOutcome(answer);
+    return answer == null ? null : findDirectOutcome();
   }
 
   Outcome awaitOutcome() throws InterruptedException {
@@ -44,35 +45,40 @@ final class TransactionCall {
       return createOutcome(
           write.isInDoubt() ? Status.UNKNOWN : Status.UNAVAILABLE, write.getLastError());
     }
-    Outcome outcome = findDirectOutcome(answer);
-    if (outcome != null) {
-      return outcome;
-    }
-    // Most such rejections are the duplicate key of an attempt that committed, and need no fence.
-    outcome = readOutcome(answer);
-    if (outcome.status() != Status.REJECTED || !write.isInDoubt()) {
-      return outcome;
-    }
-    // A server other than Lepanto has no fence, so there only an attempt's own answer ends it.
-    return fenceAttempts() || write.awaitAllOutcomes()
-        ? readOutcome(answer)
-        : createOutcome(Status.UNKNOWN, resolutionError);
-  }
+    Outcome outcome = findDirectOutcome();
+if (outcome != null) { return outcome; }
+Outcome resolved = resolveRejection(answer);
+// The answer of a pending attempt cuts the resolution short.
+return Objects.requireNonNullElse(findDirectOutcome(), resolved);
+}
 
-  private @Nullable Outcome findDirectOutcome(Response answer) {
-    if (answer.result()) {
-      return createOutcome(Status.COMMITTED, null);
-    }
-    return !write.isInDoubt() && task.provesNoChange(answer.error())
-        ? createOutcome(Status.REJECTED, answer.error())
-        : null;
-  }
+private Outcome resolveRejection(Response rejection) throws InterruptedException {
+// An attempt that ends during the read may have committed after it.
+boolean wasInDoubt = write.isInDoubt();
+// Most such rejections are the duplicate key of an attempt that committed, and need no fence.
+Outcome outcome = readOutcome(rejection);
+if (outcome.status() != Status.REJECTED || !wasInDoubt) { return outcome; }
+// A fence writes to every fragment, so it is slower than a node that still makes progress.
+write.awaitActiveAttempts();
+// A server other than Lepanto has no fence, so there only an attempt's own answer ends it.
+return !write.isInDoubt() || fenceAttempts() || write.awaitAllOutcomes() ? readOutcome(rejection) : createOutcome(Status.UNKNOWN, resolutionError);
+}
 
-  private Outcome readOutcome(Response rejection) throws InterruptedException {
+/** Returns the outcome if the attempts' own answers decide it. */
+private @Nullable Outcome findDirectOutcome() {
+boolean isRejected = !write.isInDoubt();
+for (Response answer : write.getAnswers()) {
+if (answer.result()) { return createOutcome(Status.COMMITTED, null); }
+isRejected &= task.provesNoChange(answer.error());
+}
+return isRejected ? createOutcome(Status.REJECTED, write.getAnswers().getFirst().error()) : null;
+}
+
+private Outcome readOutcome(Response rejection) throws InterruptedException {
     Response read = runResolvingTask(transaction::isCommitted);
     if (read == null) {
       // The read fails like the transaction itself if, for example, their table does not exist.
-      boolean isRolledBack = !write.isInDoubt() && ErrorClass.isFromServer(rejection.error());
+      boolean isRolledBack = !write.isInDoubt() && write.getAnswers().stream().map(Response::error).allMatch(ErrorClass::isFromServer);
       return isRolledBack
           ? createOutcome(Status.REJECTED, rejection.error())
           : createOutcome(Status.UNKNOWN, resolutionError);
@@ -100,7 +106,7 @@ final class TransactionCall {
   /** Returns the answer to {@code resolvingTask}, or null if it failed or timed out. */
   private @Nullable Response runResolvingTask(ConnectionTask<Boolean> resolvingTask)
       throws InterruptedException {
-    HedgedCall call = new HedgedCall(connections, resolvingTask, deadlineNanos);
+    HedgedCall call = write.createResolvingCall(resolvingTask, () -> findDirectOutcome() != null);
     Response answer = call.awaitAnswer();
     resolvingAttemptCount += call.getAttemptCount();
     resolutionError = call.getLastError();
