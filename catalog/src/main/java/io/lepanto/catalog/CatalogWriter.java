@@ -72,10 +72,7 @@ public final class CatalogWriter {
    * block.
    */
   public CompletableFuture<Void> insertFence(SessionFence fence) {
-    return CompletableFuture.allOf(
-        createCalls(new CatalogRequest.InsertFence(fence)).stream()
-            .map(call -> transactions.executeAndCommit(List.of(call)))
-            .toArray(CompletableFuture[]::new));
+    return transactions.commitSeparately(createCalls(new CatalogRequest.InsertFence(fence)));
   }
 
   /** Keeps {@code relations} unchanged until the transaction ends. */

@@ -1,6 +1,5 @@
 package io.lepanto.client;
 
-import java.util.function.BooleanSupplier;
 import io.lepanto.client.Attempt.Response;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +34,12 @@ final class HedgedCall {
   private final ConnectionTask<Boolean> task;
   private final long deadlineNanos;
   private final long startNanos = System.nanoTime();
-  
-/** Shared with the calls of {@link #createResolvingCall}. */
-private final BlockingQueue<EndedAttempt> endedAttempts;
 
-private final BooleanSupplier isObsolete;
-private final List<Response> answers = new ArrayList<>(1);
+  /** Shared with the calls of {@link #createResolvingCall}. */
+  private final BlockingQueue<EndedAttempt> endedAttempts;
+
+  private final BooleanSupplier isObsolete;
+  private final List<Response> answers = new ArrayList<>(1);
   private final List<Attempt> pendingAttempts = new ArrayList<>(2);
 
   /** The attempts that ended with an unknown outcome. */
@@ -56,10 +56,18 @@ private final List<Response> answers = new ArrayList<>(1);
   private @Nullable NodeFinder nodeFinder;
 
   HedgedCall(TerminalConnections connections, ConnectionTask<Boolean> task, long deadlineNanos) {
-this(connections, task, deadlineNanos, new LinkedBlockingQueue<>(), () -> false); }
+    this(connections, task, deadlineNanos, new LinkedBlockingQueue<>(), () -> false);
+  }
 
-private HedgedCall(TerminalConnections connections, ConnectionTask<Boolean> task, long deadlineNanos, BlockingQueue<EndedAttempt> endedAttempts, BooleanSupplier isObsolete) {
-this.connections = connections; this.endedAttempts = endedAttempts; this.isObsolete = isObsolete;
+  private HedgedCall(
+      TerminalConnections connections,
+      ConnectionTask<Boolean> task,
+      long deadlineNanos,
+      BlockingQueue<EndedAttempt> endedAttempts,
+      BooleanSupplier isObsolete) {
+    this.connections = connections;
+    this.endedAttempts = endedAttempts;
+    this.isObsolete = isObsolete;
     this.task = task;
     this.deadlineNanos = deadlineNanos;
   }
@@ -76,19 +84,23 @@ this.connections = connections; this.endedAttempts = endedAttempts; this.isObsol
   }
 
   /**
- * Returns a call that starts on the connection that has answered this one. While it waits, this call's
- * pending attempts can end, and it gives up as soon as {@code isResolved}.
- */
-HedgedCall createResolvingCall(ConnectionTask<Boolean> resolvingTask, BooleanSupplier isResolved) {
-HedgedCall call = new HedgedCall(connections, resolvingTask, deadlineNanos, endedAttempts, isResolved);
-call.firstSlotIndex = firstSlotIndex;
-return call;
-}
+   * Returns a call that starts on the connection that has answered this one. While it waits, this
+   * call's pending attempts can end, and it gives up as soon as {@code isResolved}.
+   */
+  HedgedCall createResolvingCall(
+      ConnectionTask<Boolean> resolvingTask, BooleanSupplier isResolved) {
+    HedgedCall call =
+        new HedgedCall(connections, resolvingTask, deadlineNanos, endedAttempts, isResolved);
+    call.firstSlotIndex = firstSlotIndex;
+    return call;
+  }
 
-/** Returns the results and rejections so far, in the order of their arrival. */
-List<Response> getAnswers() { return answers; }
+  /** Returns the results and rejections so far, in the order of their arrival. */
+  List<Response> getAnswers() {
+    return answers;
+  }
 
-int getAttemptCount() {
+  int getAttemptCount() {
     return attemptCount;
   }
 
@@ -143,21 +155,31 @@ int getAttemptCount() {
   }
 
   /** Waits for the pending attempts until their nodes have been silent for the hedge delay. */
-void awaitActiveAttempts() throws InterruptedException {
-while (lostAttempts.isEmpty() && !pendingAttempts.isEmpty()) {
-long waitNanos = Math.min(getSilenceNanos(pendingAttempts.getFirst()) - System.nanoTime(), getRemainingNanos());
-if (waitNanos <= 0) { return; }
-pollResponse(waitNanos);
-}}
+  void awaitActiveAttempts() throws InterruptedException {
+    while (lostAttempts.isEmpty() && !pendingAttempts.isEmpty()) {
+      long waitNanos =
+          Math.min(
+              getSilenceNanos(pendingAttempts.getFirst()) - System.nanoTime(), getRemainingNanos());
+      if (waitNanos <= 0) {
+        return;
+      }
+      pollResponse(waitNanos);
+    }
+  }
 
-private long getSilenceNanos(Attempt attempt) { return attempt.getSlot().getLastActivityNanos() + connections.getHedgeDelayNanos(); }
+  private long getSilenceNanos(Attempt attempt) {
+    return attempt.getSlot().getLastActivityNanos() + connections.getHedgeDelayNanos();
+  }
 
-private long getRemainingNanos() {
+  private long getRemainingNanos() {
     return deadlineNanos - System.nanoTime();
   }
 
   private boolean needsAnswer() {
-    return answer == null && !isObsolete.getAsBoolean() && !connections.isClosed() && getRemainingNanos() > 0;
+    return answer == null
+        && !isObsolete.getAsBoolean()
+        && !connections.isClosed()
+        && getRemainingNanos() > 0;
   }
 
   /** Starts an attempt if one is due, and waits until one ends or the next is due. */
@@ -193,13 +215,18 @@ private long getRemainingNanos() {
       return null;
     }
     ended.call().recordResponse(ended.attempt(), ended.response());
-return equals(ended.call()) ? ended.response() : null; }
+    return equals(ended.call()) ? ended.response() : null;
+  }
 
-private void recordResponse(Attempt attempt, Response response) {
-pendingAttempts.remove(attempt);
-if (response.isAnswer()) { answers.add(response); firstSlotIndex = connections.getSlotIndex(attempt.getSlot()); }
-else if (response.errorClass() == ErrorClass.OUTCOME_UNKNOWN) { lostAttempts.add(attempt); }
-}
+  private void recordResponse(Attempt attempt, Response response) {
+    pendingAttempts.remove(attempt);
+    if (response.isAnswer()) {
+      answers.add(response);
+      firstSlotIndex = connections.getSlotIndex(attempt.getSlot());
+    } else if (response.errorClass() == ErrorClass.OUTCOME_UNKNOWN) {
+      lostAttempts.add(attempt);
+    }
+  }
 
   private void scheduleRetry(ErrorClass errorClass, SQLException error) {
     if (ErrorClass.isOverload(error)) {
@@ -253,7 +280,9 @@ else if (response.errorClass() == ErrorClass.OUTCOME_UNKNOWN) { lostAttempts.add
     pendingAttempts.add(attempt);
     slot.recordActivity();
     Thread.startVirtualThread(
-        () -> endedAttempts.add(new EndedAttempt(this, attempt, connections.runAttempt(attempt, task))));
+        () ->
+            endedAttempts.add(
+                new EndedAttempt(this, attempt, connections.runAttempt(attempt, task))));
     return true;
   }
 

@@ -39,7 +39,7 @@ final class TerminalConnections {
   private volatile long smoothedLatencyNanos;
 
   private volatile long lastLatencyNanos;
-private final Duration minHedgeDelay;
+  private final Duration minHedgeDelay;
 
   TerminalConnections(ClusterEndpoints endpoints, int nodeIndex, RetryPolicy policy) {
     int nodeCount = endpoints.getNodeCount();
@@ -71,15 +71,20 @@ private final Duration minHedgeDelay;
     return slots.size();
   }
 
-  int getSlotIndex(ConnectionSlot slot) { return slots.indexOf(slot); }
+  int getSlotIndex(ConnectionSlot slot) {
+    return slots.indexOf(slot);
+  }
 
-int getNodeCount() {
+  int getNodeCount() {
     return endpoints.getNodeCount();
   }
 
   /** One slow answer shows a stall and no overload, so it must not delay the next hedge. */
-void recordLatency(long latencyNanos) { long repeatedNanos = Math.min(latencyNanos, lastLatencyNanos); lastLatencyNanos = latencyNanos;
-long averageNanos = smoothedLatencyNanos; smoothedLatencyNanos = averageNanos + (repeatedNanos - averageNanos) / 4;
+  void recordLatency(long latencyNanos) {
+    long repeatedNanos = Math.min(latencyNanos, lastLatencyNanos);
+    lastLatencyNanos = latencyNanos;
+    long averageNanos = smoothedLatencyNanos;
+    smoothedLatencyNanos = averageNanos + (repeatedNanos - averageNanos) / 4;
   }
 
   /**

@@ -1,12 +1,12 @@
 package io.lepanto.client;
 
-import java.util.Objects;
 import io.lepanto.client.Attempt.Response;
 import io.lepanto.client.Outcome.Status;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,39 +46,53 @@ final class TransactionCall {
           write.isInDoubt() ? Status.UNKNOWN : Status.UNAVAILABLE, write.getLastError());
     }
     Outcome outcome = findDirectOutcome();
-if (outcome != null) { return outcome; }
-Outcome resolved = resolveRejection(answer);
-// The answer of a pending attempt cuts the resolution short.
-return Objects.requireNonNullElse(findDirectOutcome(), resolved);
-}
+    if (outcome != null) {
+      return outcome;
+    }
+    Outcome resolved = resolveRejection(answer);
+    // The answer of a pending attempt cuts the resolution short.
+    return Objects.requireNonNullElse(findDirectOutcome(), resolved);
+  }
 
-private Outcome resolveRejection(Response rejection) throws InterruptedException {
-// An attempt that ends during the read may have committed after it.
-boolean wasInDoubt = write.isInDoubt();
-// Most such rejections are the duplicate key of an attempt that committed, and need no fence.
-Outcome outcome = readOutcome(rejection);
-if (outcome.status() != Status.REJECTED || !wasInDoubt) { return outcome; }
-// A fence writes to every fragment, so it is slower than a node that still makes progress.
-write.awaitActiveAttempts();
-// A server other than Lepanto has no fence, so there only an attempt's own answer ends it.
-return !write.isInDoubt() || fenceAttempts() || write.awaitAllOutcomes() ? readOutcome(rejection) : createOutcome(Status.UNKNOWN, resolutionError);
-}
+  private Outcome resolveRejection(Response rejection) throws InterruptedException {
+    // An attempt that ends during the read may have committed after it.
+    boolean wasInDoubt = write.isInDoubt();
+    // Most such rejections are the duplicate key of an attempt that committed, and need no fence.
+    Outcome outcome = readOutcome(rejection);
+    if (outcome.status() != Status.REJECTED || !wasInDoubt) {
+      return outcome;
+    }
+    // A fence writes to every fragment, so it is slower than a node that still makes progress.
+    write.awaitActiveAttempts();
+    // A server other than Lepanto has no fence, so there only an attempt's own answer ends it.
+    return !write.isInDoubt() || fenceAttempts() || write.awaitAllOutcomes()
+        ? readOutcome(rejection)
+        : createOutcome(Status.UNKNOWN, resolutionError);
+  }
 
-/** Returns the outcome if the attempts' own answers decide it. */
-private @Nullable Outcome findDirectOutcome() {
-boolean isRejected = !write.isInDoubt();
-for (Response answer : write.getAnswers()) {
-if (answer.result()) { return createOutcome(Status.COMMITTED, null); }
-isRejected &= task.provesNoChange(answer.error());
-}
-return isRejected ? createOutcome(Status.REJECTED, write.getAnswers().getFirst().error()) : null;
-}
+  /** Returns the outcome if the attempts' own answers decide it. */
+  private @Nullable Outcome findDirectOutcome() {
+    boolean isRejected = !write.isInDoubt();
+    for (Response answer : write.getAnswers()) {
+      if (answer.result()) {
+        return createOutcome(Status.COMMITTED, null);
+      }
+      isRejected &= task.provesNoChange(answer.error());
+    }
+    return isRejected
+        ? createOutcome(Status.REJECTED, write.getAnswers().getFirst().error())
+        : null;
+  }
 
-private Outcome readOutcome(Response rejection) throws InterruptedException {
+  private Outcome readOutcome(Response rejection) throws InterruptedException {
     Response read = runResolvingTask(transaction::isCommitted);
     if (read == null) {
       // The read fails like the transaction itself if, for example, their table does not exist.
-      boolean isRolledBack = !write.isInDoubt() && write.getAnswers().stream().map(Response::error).allMatch(ErrorClass::isFromServer);
+      boolean isRolledBack =
+          !write.isInDoubt()
+              && write.getAnswers().stream()
+                  .map(Response::error)
+                  .allMatch(ErrorClass::isFromServer);
       return isRolledBack
           ? createOutcome(Status.REJECTED, rejection.error())
           : createOutcome(Status.UNKNOWN, resolutionError);

@@ -1,6 +1,5 @@
 package io.lepanto.client;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
@@ -176,32 +176,48 @@ class TerminalClientTest extends ProxiedServerTest {
   }
 
   @ParameterizedTest
-@CsvSource({"1, COMMITTED", "2, REJECTED"})
-void takesOutcomeFromLateAnswerWhileReadIsBlocked(int firstOrderId, Status expectedStatus) throws Exception {
-server.executeSql("INSERT INTO orders VALUES (2, 5)");
-Order order = new Order(attempt -> "INSERT INTO orders VALUES (%d, 5)".formatted(attempt == 1 ? firstOrderId : 2));
-CompletableFuture<Boolean> readResult = new CompletableFuture<>();
-IdempotentTransaction transaction = new IdempotentTransaction() {
-@Override public boolean applyChanges(Connection connection) throws SQLException { return order.applyChanges(connection); }
+  @CsvSource({"1, COMMITTED", "2, REJECTED"})
+  void takesOutcomeFromLateAnswerWhileReadIsBlocked(int firstOrderId, Status expectedStatus)
+      throws Exception {
+    server.executeSql("INSERT INTO orders VALUES (2, 5)");
+    Order order =
+        new Order(
+            attempt ->
+                "INSERT INTO orders VALUES (%d, 5)".formatted(attempt == 1 ? firstOrderId : 2));
+    CompletableFuture<Boolean> readResult = new CompletableFuture<>();
+    IdempotentTransaction transaction =
+        new IdempotentTransaction() {
+          @Override
+          public boolean applyChanges(Connection connection) throws SQLException {
+            return order.applyChanges(connection);
+          }
 
-@Override public boolean isCommitted(Connection connection) { firstNode.resumeTraffic(); return readResult.join(); }
-};
-RetryPolicy policy = new RetryPolicy(true, Duration.ofMillis(500), LONG_TIME, LONG_TIME);
-try (TerminalClient client = TerminalClient.openClient(endpoints, 0, policy)) {
-firstNode.pauseTraffic();
-assertThat(client.runTransaction(transaction).status()).isEqualTo(expectedStatus);
-} finally { readResult.complete(false); }
-}
+          @Override
+          public boolean isCommitted(Connection connection) {
+            firstNode.resumeTraffic();
+            return readResult.join();
+          }
+        };
+    RetryPolicy policy = new RetryPolicy(true, Duration.ofMillis(500), LONG_TIME, LONG_TIME);
+    try (TerminalClient client = TerminalClient.openClient(endpoints, 0, policy)) {
+      firstNode.pauseTraffic();
+      assertThat(client.runTransaction(transaction).status()).isEqualTo(expectedStatus);
+    } finally {
+      readResult.complete(false);
+    }
+  }
 
-@Test void raisesHedgeDelayOnlyAfterConsecutiveSlowAnswers() {
-TerminalConnections connections = new TerminalConnections(endpoints, 0, HEDGING);
-connections.recordLatency(Duration.ofMillis(400).toNanos());
-assertThat(connections.getHedgeDelayNanos()).isEqualTo(SHORT_TIME.toNanos());
-connections.recordLatency(Duration.ofMillis(400).toNanos());
-assertThat(connections.getHedgeDelayNanos()).isEqualTo(Duration.ofMillis(300).toNanos());
-}
+  @Test
+  void raisesHedgeDelayOnlyAfterConsecutiveSlowAnswers() {
+    TerminalConnections connections = new TerminalConnections(endpoints, 0, HEDGING);
+    connections.recordLatency(Duration.ofMillis(400).toNanos());
+    assertThat(connections.getHedgeDelayNanos()).isEqualTo(SHORT_TIME.toNanos());
+    connections.recordLatency(Duration.ofMillis(400).toNanos());
+    assertThat(connections.getHedgeDelayNanos()).isEqualTo(Duration.ofMillis(300).toNanos());
+  }
 
-@Test void commitsLaterTransactionWhileRefusedOneIsRetried() throws Exception {
+  @Test
+  void commitsLaterTransactionWhileRefusedOneIsRetried() throws Exception {
     AtomicBoolean isAvailable = new AtomicBoolean();
     try (TerminalClient client = TerminalClient.openClient(endpoints, 0, NEVER_HEDGING)) {
       List<CompletableFuture<Outcome>> refused = new ArrayList<>();

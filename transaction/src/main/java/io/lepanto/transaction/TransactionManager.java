@@ -39,6 +39,14 @@ public interface TransactionManager {
     return executeAndCommit(calls, generatePriority(), new Cancellation());
   }
 
+  /** Runs each of {@code calls} as a transaction of its own. They may share messages. */
+  default CompletableFuture<Void> commitSeparately(List<ProcedureCall> calls) {
+    return CompletableFuture.allOf(
+        calls.stream()
+            .map(call -> executeAndCommit(List.of(call)))
+            .toArray(CompletableFuture[]::new));
+  }
+
   /** Runs a read-only call as a transaction of its own: linearizable, and without locks. */
   CompletableFuture<ProcedureResult> readLatest(ProcedureCall call);
 

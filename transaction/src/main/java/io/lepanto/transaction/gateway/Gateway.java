@@ -76,6 +76,17 @@ public final class Gateway implements TransactionManager {
   }
 
   @Override
+  public CompletableFuture<Void> commitSeparately(List<ProcedureCall> calls) {
+    return scheduler.callOnLoop(
+        () -> {
+          List<CompletableFuture<?>> commits = new ArrayList<>();
+          node.router()
+              .sendRound(() -> calls.forEach(call -> commits.add(executeAndCommit(List.of(call)))));
+          return CompletableFuture.allOf(commits.toArray(CompletableFuture[]::new));
+        });
+  }
+
+  @Override
   public CompletableFuture<ProcedureResult> readLatest(ProcedureCall call) {
     return readWithoutSnapshot(call, ReadMode.SERIALIZABLE);
   }

@@ -46,6 +46,16 @@ class RequestRelayTest {
   }
 
   @Test
+  void commitsSeparateTransactionsThroughRelays() {
+    cluster.getNetwork().blockConnection(0, RELAYED_ROW.fragmentId(), TrafficClass.COMMIT);
+
+    cluster.awaitWithin(
+        Duration.ofMillis(20), cluster.getGateway(0).commitSeparately(List.of(calls)));
+
+    assertThat(cluster.readWriters(5, RELAYED_ROW)).containsExactly(1);
+  }
+
+  @Test
   void choosesAnotherRelayWhenTheFirstCannotReachAFragment() {
     cluster
         .getNetwork()
