@@ -54,4 +54,4 @@ verified on them, but its times say nothing: the report on 10 million tickets to
 
 A snapshot, a write to a replicated table and a new configuration still go from one node to all. A tree would put a relay, which may be
 the failed node, on the path of a commit and of a failover. By the packet cost above, closing a draw blocks that draw's purchases for
-about 130 ms on 256 one-core machines, and for about half a second on 1,000.
+about 130 ms on 256 one-core machines, and for about half a second on 1,000. [Relays](fan-out.md) have since replaced that.
