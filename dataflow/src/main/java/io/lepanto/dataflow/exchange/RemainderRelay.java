@@ -16,7 +16,7 @@ import java.util.Queue;
  */
 final class RemainderRelay {
   /** Forwarding more bytes than this takes longer than their offer, grant and chunk. */
-  private static final int MAX_RELAYED_BYTES = 32 << 10;
+  private static final int MAX_RELAYED_BYTES = 16 << 10;
 
   private static final Codec<Remainder> CODEC = RecordCodec.of(Remainder.class);
 
