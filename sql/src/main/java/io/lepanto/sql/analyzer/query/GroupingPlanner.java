@@ -10,8 +10,6 @@ import io.lepanto.sql.analyzer.scope.AnalysisContext;
 import io.lepanto.sql.analyzer.scope.Ordering;
 import io.lepanto.sql.analyzer.scope.ProjectionBuilder;
 import io.lepanto.sql.analyzer.scope.QueryLevel.AggregateUse;
-import io.lepanto.sql.analyzer.scope.QueryLevel.GroupModeUse;
-import io.lepanto.sql.analyzer.scope.QueryLevel.GroupPositionUse;
 import io.lepanto.sql.analyzer.scope.QueryLevel.GroupingUse;
 import io.lepanto.sql.analyzer.scope.QueryLevel.Origin;
 import io.lepanto.sql.analyzer.scope.Scope;
@@ -174,31 +172,19 @@ final class GroupingPlanner {
     Map<Column, AggregateUse> uses = scope.level().getUses(AggregateUse.class);
     List<List<Expression>> keyRows =
         sets.size() > 1 ? listKeyRows() : List.of(Expressions.createReferences(keyInputs.values()));
-    Map<Column, GroupPositionUse> positions = scope.level().getUses(GroupPositionUse.class);
-    Map<Column, GroupModeUse> modes = scope.level().getUses(GroupModeUse.class);
-    if (!positions.isEmpty() || !modes.isEmpty()) {
-      if (sets.size() > 1) {
-        uses.values().forEach(GroupingPlanner::requireRepeatable);
-        keyRows = List.of(repeatInputRows(keyRows));
-      }
-      addGroupPositions(keyRows.getFirst(), positions, modes);
-    }
+
     AggregateFilters filters = new AggregateFilters(projection, uses, AggregateUse::filter);
     List<AggregateCall> calls = new ArrayList<>();
     uses.forEach((output, use) -> calls.add(projectCall(output, use, filters)));
+    PercentilePlanner percentiles = new PercentilePlanner(context, scope.level());
+    if (!percentiles.listValueColumns().isEmpty()) {
+      return buildTwoLevels(keyRows, calls, percentiles);
+    }
     if (sets.size() > 1) {
-      return buildGroupingSets(keyRows, calls);
+      return buildGroupingSets(listGroupColumns(), keyRows, List.of(), calls);
     }
     return new PlanNode.Aggregate(
         projection.buildPlan(), List.copyOf(keyOutputs.values()), List.copyOf(calls));
-  }
-
-  private static void requireRepeatable(AggregateUse use) {
-    if (Stream.concat(use.arguments().stream(), Stream.ofNullable(use.filter()))
-        .anyMatch(Trees::isVolatile)) {
-      throw DatabaseException.createUnsupported(
-          "a volatile aggregate argument together with WITHIN GROUP and several grouping sets");
-    }
   }
 
   /** Returns, for each set, its index followed by the value that each key has in it. */
@@ -223,74 +209,60 @@ final class GroupingPlanner {
     return Stream.concat(Stream.of(setIndex), keyOutputs.values().stream()).toList();
   }
 
-  /** Emits, for each input row, each of {@code keyRows} followed by {@code operands}. */
-  private PlanNode expandRows(
-      List<List<Expression>> keyRows, Collection<Column> operands, List<Column> outputs) {
-    context.countNodes(keyRows.size() * operands.size());
-    List<Expression> values = Expressions.createReferences(operands);
-    return new PlanNode.Expand(
-        projection.buildPlan(),
-        outputs,
-        keyRows.stream()
-            .map(keys -> Stream.concat(keys.stream(), values.stream()).toList())
-            .toList());
+  /** The first level has, for each set, a further one for each value that is ranked. */
+  private PlanNode buildTwoLevels(
+      List<List<Expression>> keyRows, List<AggregateCall> calls, PercentilePlanner percentiles) {
+    List<Column> values = projection.addColumns(percentiles.listValueExpressions(), "value");
+    List<List<Expression>> callRows = new ArrayList<>();
+    List<List<Expression>> valueRows = new ArrayList<>();
+    for (List<Expression> keyRow : keyRows) {
+      List<Expression> row = concatenate(keyRow, createNulls(values));
+      context.countNodes(row.size() * values.size());
+      if (!calls.isEmpty()) {
+        callRows.add(row);
+      }
+      for (int index = 0; index < values.size(); index++) {
+        valueRows.add(new ArrayList<>(row));
+        valueRows.getLast().set(keyRow.size() + index, new ColumnReference(values.get(index)));
+      }
+    }
+    Map<Column, Column> results = new LinkedHashMap<>();
+    List<AggregateCall> firstCalls =
+        calls.stream()
+            .map(
+                call ->
+                    call.withOutput(
+                        results.computeIfAbsent(
+                            call.output(),
+                            output -> context.createColumn(output.name(), output.type()))))
+            .toList();
+    List<Column> outputKeys =
+        sets.size() > 1 ? listGroupColumns() : List.copyOf(keyOutputs.values());
+    List<Column> keys = context.copyColumns(outputKeys);
+    PlanNode.Aggregate first =
+        buildGroupingSets(
+            concatenate(keys, percentiles.listValueColumns()), callRows, valueRows, firstCalls);
+    PlanNode second =
+        percentiles.buildSecondLevel(
+            new PlanNode.Aggregate(
+                first.input(),
+                first.groupColumns(),
+                concatenate(first.aggregates(), percentiles.listFrequencyCalls())),
+            keys,
+            results);
+    List<Column> outputs = second.getOutputs();
+    return new PlanNode.Project(
+        second,
+        concatenate(outputKeys, outputs.subList(keys.size(), outputs.size())),
+        Expressions.createReferences(outputs));
   }
 
-  /**
-   * Repeats each row for each set, in which it has its own rank. Returns the keys of the copies.
-   */
-  private List<Expression> repeatInputRows(List<List<Expression>> keyRows) {
-    List<Column> keys = context.copyColumns(listGroupColumns());
-    List<Column> inputs = projection.buildPlan().getOutputs();
-    List<Column> columns = Stream.concat(keys.stream(), inputs.stream()).toList();
-    List<Column> copies = context.copyColumns(columns);
-    projection =
-        new ProjectionBuilder(
-            context,
-            new PlanNode.Project(
-                expandRows(keyRows, inputs, copies),
-                columns,
-                Expressions.createReferences(copies)));
-    return Expressions.createReferences(keys);
+  private static <T> List<T> concatenate(Collection<T> first, Collection<T> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
   }
 
-  /**
-   * Computes the ranks and counts that percentiles and modes need, with windows over the groups.
-   */
-  private void addGroupPositions(
-      List<Expression> keys,
-      Map<Column, GroupPositionUse> positions,
-      Map<Column, GroupModeUse> modes) {
-    Map<Column, WindowUse> windows = new LinkedHashMap<>();
-    positions.forEach(
-        (output, use) -> {
-          List<Expression> arguments = use.isRank() ? List.of() : List.of(use.key().expression());
-          WindowUse.Definition window = new WindowUse.Definition(keys, List.of(use.key()));
-          windows.put(
-              output,
-              WindowPlanner.createPartitionCall(
-                  context, use.isRank() ? "row_number" : "count", arguments, window));
-        });
-    Map<Column, WindowUse> modeWindows = new LinkedHashMap<>();
-    modes.forEach(
-        (output, use) -> {
-          List<Expression> value = List.of(use.key().expression());
-          Column frequency = context.createColumn("frequency", DataType.BIGINT);
-          List<Expression> valueKeys = Stream.concat(keys.stream(), value.stream()).toList();
-          windows.put(
-              frequency,
-              WindowPlanner.createPartitionCall(
-                  context, "count", value, new WindowUse.Definition(valueKeys, List.of())));
-          List<Ordering> order =
-              List.of(new Ordering(new ColumnReference(frequency), true, false), use.key());
-          modeWindows.put(
-              output,
-              WindowPlanner.createPartitionCall(
-                  context, "first_value", value, new WindowUse.Definition(keys, order)));
-        });
-    PlanNode ranked = WindowPlanner.addWindows(context, projection.buildPlan(), windows);
-    projection =
-        new ProjectionBuilder(context, WindowPlanner.addWindows(context, ranked, modeWindows));
+  private static List<Expression> createNulls(Collection<Column> columns) {
+    return columns.stream().<Expression>map(column -> new Constant(column.type(), null)).toList();
   }
 
   private AggregateCall projectCall(Column output, AggregateUse use, AggregateFilters filters) {
@@ -321,10 +293,20 @@ final class GroupingPlanner {
    * Repeats each row for each set, and groups by all keys and the index of the set. An empty set
    * has a group even if there is no input, so it gets a placeholder row that every aggregate
    * filters out.
+   *
+   * @param skippedRows the keys of further copies, which all {@code calls} filter out
    */
-  private PlanNode buildGroupingSets(List<List<Expression>> keyRows, List<AggregateCall> calls) {
-    boolean hasEmptySet = sets.stream().anyMatch(Set::isEmpty);
-    Column isInputRow = hasEmptySet ? projection.addColumn(Constant.TRUE, "is_input_row") : null;
+  private PlanNode.Aggregate buildGroupingSets(
+      List<Column> groupColumns,
+      List<List<Expression>> keyRows,
+      List<List<Expression>> skippedRows,
+      List<AggregateCall> calls) {
+    boolean hasEmptySet =
+        sets.stream().anyMatch(Set::isEmpty) && (sets.size() > 1 || !calls.isEmpty());
+    Column isInputRow =
+        hasEmptySet || !skippedRows.isEmpty()
+            ? projection.addColumn(Constant.TRUE, "is_input_row")
+            : null;
     Map<Column, Column> operands = new LinkedHashMap<>();
     UnaryOperator<Column> copyOperand =
         column ->
@@ -334,20 +316,26 @@ final class GroupingPlanner {
         calls.stream()
             .map(call -> call.withDefaultFilter(isInputRow).mapInputs(copyOperand))
             .toList();
-    List<Column> groupColumns = listGroupColumns();
-    List<Column> columns =
-        Stream.concat(groupColumns.stream(), operands.values().stream()).toList();
+    List<Column> columns = concatenate(groupColumns, operands.values());
+    context.countNodes((keyRows.size() + skippedRows.size()) * operands.size());
+    List<List<Expression>> rows = new ArrayList<>();
+    keyRows.forEach(
+        keys -> rows.add(concatenate(keys, Expressions.createReferences(operands.keySet()))));
+    skippedRows.forEach(keys -> rows.add(concatenate(keys, createNulls(operands.keySet()))));
+    List<Column> copyColumns = hasEmptySet ? context.copyColumns(columns) : columns;
     PlanNode expanded =
-        expandRows(
-            keyRows, operands.keySet(), hasEmptySet ? context.copyColumns(columns) : columns);
+        rows.size() == 1
+            ? new PlanNode.Project(projection.buildPlan(), copyColumns, rows.getFirst())
+            : new PlanNode.Expand(projection.buildPlan(), copyColumns, List.copyOf(rows));
     if (hasEmptySet) {
       List<List<Expression>> placeholders = new ArrayList<>();
       for (int index = 0; index < sets.size(); index++) {
         if (sets.get(index).isEmpty()) {
           context.countNodes(columns.size());
-          List<Expression> row = new ArrayList<>();
-          columns.forEach(column -> row.add(new Constant(column.type(), null)));
-          row.set(0, new Constant(DataType.BIGINT, (long) index));
+          List<Expression> row = new ArrayList<>(createNulls(columns));
+          if (sets.size() > 1) {
+            row.set(0, new Constant(DataType.BIGINT, (long) index));
+          }
           placeholders.add(List.copyOf(row));
         }
       }

@@ -7,10 +7,11 @@ import io.lepanto.sql.analyzer.result.AnalysisErrors;
 import io.lepanto.sql.analyzer.scope.AnalysisContext;
 import io.lepanto.sql.analyzer.scope.Ordering;
 import io.lepanto.sql.analyzer.scope.QueryLevel;
-import io.lepanto.sql.analyzer.scope.QueryLevel.AggregateUse;
-import io.lepanto.sql.analyzer.scope.QueryLevel.GroupModeUse;
-import io.lepanto.sql.analyzer.scope.QueryLevel.GroupPositionUse;
+import io.lepanto.sql.analyzer.scope.QueryLevel.DistinctValueUse;
 import io.lepanto.sql.analyzer.scope.QueryLevel.Origin;
+import io.lepanto.sql.analyzer.scope.QueryLevel.PercentileUse;
+import io.lepanto.sql.analyzer.scope.QueryLevel.ValueStatistic;
+import io.lepanto.sql.analyzer.scope.QueryLevel.ValueStatisticUse;
 import io.lepanto.sql.analyzer.scope.Scope;
 import io.lepanto.sql.analyzer.scope.Trees;
 import io.lepanto.sql.analyzer.typing.Operand;
@@ -20,7 +21,6 @@ import io.lepanto.sql.ast.ValueExpression;
 import io.lepanto.sql.ast.ValueExpression.FunctionCall;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
-import io.lepanto.sql.plan.Expression.Call;
 import io.lepanto.sql.plan.Expression.Cast;
 import io.lepanto.sql.plan.Expression.Comparison;
 import io.lepanto.sql.plan.Expression.ComparisonOperator;
@@ -28,12 +28,12 @@ import io.lepanto.sql.plan.Expression.Constant;
 import io.lepanto.sql.plan.Expression.Or;
 import io.lepanto.sql.plan.Expressions;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lowers {@code percentile_cont}, {@code percentile_disc} and {@code mode}. A window ranks the rows
- * of each group, and ordinary aggregates then pick the rows at the required ranks, so no group is
- * held in memory.
+ * Lowers {@code percentile_cont}, {@code percentile_disc} and {@code mode}. Each picks among the
+ * ranked distinct values of a group, which {@link PercentilePlanner} provides.
  */
 final class PercentileAnalyzer {
   private final AnalysisContext context;
@@ -116,7 +116,8 @@ final class PercentileAnalyzer {
 
   private Expression selectFirstCovering(Group group, Expression fraction) {
     Expression rank =
-        group.createCall("ceil", group.createCall("*", fraction, group.createPosition(false)));
+        group.createCall(
+            "ceil", group.createCall("*", fraction, group.createCount(ValueStatistic.TOTAL)));
     Expression isZero = new Comparison(ComparisonOperator.EQUAL, rank, createDouble(0));
     return group.selectValue(Expressions.createChoice(isZero, createDouble(1), rank));
   }
@@ -124,7 +125,9 @@ final class PercentileAnalyzer {
   private Expression interpolateValues(Group group, Expression fraction) {
     Expression offset =
         group.createCall(
-            "*", fraction, group.createCall("-", group.createPosition(false), createDouble(1)));
+            "*",
+            fraction,
+            group.createCall("-", group.createCount(ValueStatistic.TOTAL), createDouble(1)));
     Expression wholeOffset = group.createCall("floor", offset);
     Expression first = group.selectValue(group.createCall("+", wholeOffset, createDouble(1)));
     Expression second =
@@ -137,47 +140,62 @@ final class PercentileAnalyzer {
         new Comparison(ComparisonOperator.EQUAL, first, second), first, blend);
   }
 
-  /** Builds expressions over the rows of a group, which are ordered by {@code key}. */
+  /** Builds expressions over the distinct values of a group, which are ordered by {@code key}. */
   private final class Group {
     private final QueryLevel level;
-    private final Ordering key;
+    private final Expression.ColumnReference value;
     private final int position;
 
     Group(QueryLevel level, Ordering key, int position) {
       this.level = level;
-      this.key = key;
       this.position = position;
+      value =
+          level.addUse(
+              new DistinctValueUse(key),
+              Origin.INPUT,
+              context.createColumn("value", key.expression().type()),
+              false,
+              position);
     }
 
     Expression createCall(String name, Expression... arguments) {
       return functions.createCall(name, List.of(arguments), position);
     }
 
-    Expression createPosition(boolean isRank) {
-      Column column = context.createColumn(isRank ? "rank" : "value_count", DataType.BIGINT);
-      return new Cast(
-          level.addUse(new GroupPositionUse(key, isRank), Origin.INPUT, column, false, position),
-          DataType.DOUBLE,
-          false);
+    Expression createCount(ValueStatistic statistic) {
+      return new Cast(addStatistic(statistic, DataType.BIGINT), DataType.DOUBLE, false);
     }
 
     Expression selectMode() {
-      Column column = context.createColumn("mode", key.expression().type());
-      return addAggregate(
-          level.addUse(new GroupModeUse(key), Origin.INPUT, column, false, position), null);
+      return addAggregate(addStatistic(ValueStatistic.MODE, value.type()), null);
     }
 
     Expression selectValue(Expression rank) {
+      Expression lastRank = createCount(ValueStatistic.LAST_RANK);
       return addAggregate(
-          key.expression(), new Comparison(ComparisonOperator.EQUAL, createPosition(true), rank));
+          value,
+          new Expression.And(
+              List.of(
+                  new Comparison(ComparisonOperator.GREATER_OR_EQUAL, lastRank, rank),
+                  new Comparison(
+                      ComparisonOperator.LESS,
+                      createCall("-", lastRank, createCount(ValueStatistic.FREQUENCY)),
+                      rank))));
     }
 
-    Expression addAggregate(Expression value, @Nullable Expression filter) {
-      Call call = functions.createCall("any_value", List.of(value), position);
-      AggregateUse use =
-          new AggregateUse(call.function(), call.arguments(), false, filter, List.of());
+    Expression addAggregate(Expression result, @Nullable Expression filter) {
       return level.addUse(
-          use, Origin.AGGREGATE, context.createColumn("percentile", call.type()), false, position);
+          new PercentileUse(result, filter),
+          Origin.AGGREGATE,
+          context.createColumn("percentile", result.type()),
+          false,
+          position);
+    }
+
+    private Expression addStatistic(ValueStatistic statistic, DataType type) {
+      Column column = context.createColumn(statistic.name().toLowerCase(Locale.ROOT), type);
+      return level.addUse(
+          new ValueStatisticUse(value.column(), statistic), Origin.INPUT, column, false, position);
     }
   }
 }

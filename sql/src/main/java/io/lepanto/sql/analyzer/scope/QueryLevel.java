@@ -34,13 +34,27 @@ public final class QueryLevel {
       List<Ordering> orderBy) {}
 
   /**
-   * A number that aggregates may use, for each input row: its rank by {@code key} within its group,
-   * or if {@code isRank} is false, the number of rows in the group whose key is not NULL.
+   * The distinct values of {@code key} in each group, which only a {@link PercentileUse} may read.
    */
-  public record GroupPositionUse(Ordering key, boolean isRank) {}
+  public record DistinctValueUse(Ordering key) {}
 
-  /** The most frequent value of {@code key} in a row's group; of several, the first. */
-  public record GroupModeUse(Ordering key) {}
+  /** A property of each of the distinct values in the column {@code value}. */
+  public record ValueStatisticUse(Column value, ValueStatistic statistic) {}
+
+  /** What is known about a distinct value within its group. No count includes NULLs. */
+  public enum ValueStatistic {
+    /** The rows that have the value. */
+    FREQUENCY,
+    /** The rows that have the value or an earlier one. */
+    LAST_RANK,
+    /** The rows of the group. */
+    TOTAL,
+    /** The most frequent value of the group; of several, the first. */
+    MODE
+  }
+
+  /** The {@code result} for any of a group's distinct values that passes {@code filter}. */
+  public record PercentileUse(Expression result, @Nullable Expression filter) {}
 
   /** The kinds of column that an expression of this level can refer to. */
   public enum Origin {
