@@ -135,6 +135,10 @@ final class AggregatePlanner {
   }
 
   private PlanNode splitLevels() {
+    PlanNode branches = AggregateBranches.splitAggregate(context, aggregate);
+    if (branches != null) {
+      return branches;
+    }
     List<AggregateCall> distinctCalls =
         Plans.selectMatching(aggregate.aggregates(), AggregateCall::isDistinct);
     List<AggregateCall> plainCalls =
