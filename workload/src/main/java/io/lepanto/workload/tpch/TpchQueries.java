@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.duckdb.DuckDBConnection;
 
 /** The 22 TPC-H queries with their validation parameters, read from the generator's jar. */
 public final class TpchQueries {
@@ -35,7 +36,12 @@ public final class TpchQueries {
 
   /** Runs a query and returns its rows as text that can be compared between systems. */
   public static List<String> fetchRows(Connection connection, String query) throws SQLException {
-    return QueryRows.fetchRows(connection, query, number -> number.round(COMPARED_DIGITS));
+    // DuckDB's operator matches the whole text, and this function any part of it.
+    String text =
+        connection instanceof DuckDBConnection
+            ? query.replaceAll("(\\w+) ~ ('[^']*')", "regexp_matches($1, $2)")
+            : query;
+    return QueryRows.fetchRows(connection, text, number -> number.round(COMPARED_DIGITS));
   }
 
   /** Returns the statements that precede the queries in their files. */
