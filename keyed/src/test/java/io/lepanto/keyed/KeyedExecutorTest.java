@@ -276,7 +276,7 @@ class KeyedExecutorTest {
       strings = {
         "SELECT factorial(total * 3000) FROM orders WHERE id = 1",
         "SELECT exp(total * 500.0) FROM orders WHERE id = 1",
-        "SELECT strpos(repeat('a', total * 9000), repeat('a', 9000) || 'b') FROM orders WHERE id = 1",
+        "SELECT strpos(repeat('a', total * 9000), repeat('a', 9000) || 'ba') FROM orders WHERE id = 1",
         "SELECT repeat('a', total * 900) LIKE '%' || repeat('_', 900) || 'b' FROM orders WHERE id = 1",
         "INSERT INTO events VALUES (length(repeat(random()::text, 1000000)))"
       })
