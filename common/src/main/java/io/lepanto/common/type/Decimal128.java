@@ -52,6 +52,13 @@ public final class Decimal128 {
 
   /** Gives both numbers the larger of their scales. */
   public boolean tryAlignScales(Decimal128 other) {
+    int difference = other.scale - scale;
+    if (fitsLong() && other.fitsLong() && Math.abs(difference) <= Numerics.MAX_LONG_DIGITS) {
+      // Raising both, one by nothing, needs no branch on scales that vary between rows.
+      appendZeros(Math.max(difference, 0));
+      other.appendZeros(Math.max(-difference, 0));
+      return true;
+    }
     return scale < other.scale ? tryRaiseScale(other.scale) : other.tryRaiseScale(scale);
   }
 
@@ -149,7 +156,16 @@ public final class Decimal128 {
     return true;
   }
 
+  /** Raises the scale of a value that fits a long by at most 18. */
+  private void appendZeros(int digitCount) {
+    long factor = Numerics.getPowerOfTen(digitCount);
+    setWords(Math.multiplyHigh(low, factor), low * factor, scale + digitCount);
+  }
+
   private boolean tryRaiseScale(int newScale) {
+    if (fitsLong()) {
+      appendZeros(Math.min(newScale - scale, Numerics.MAX_LONG_DIGITS));
+    }
     while (scale < newScale && (high | low) != 0) {
       int digitCount = Math.min(newScale - scale, Numerics.MAX_LONG_DIGITS);
       if (!tryMultiplyWords(Numerics.getPowerOfTen(digitCount))) {
@@ -177,9 +193,10 @@ public final class Decimal128 {
       low = dividend / divisor;
       return dividend - low * divisor;
     }
-    long remainder = high % divisor;
+    long remainder = high;
     long pendingBits = low;
-    high /= divisor;
+    high = high < divisor ? 0 : high / divisor;
+    remainder -= high * divisor;
     low = 0;
     // Each step appends as many bits to the remainder as an unsigned long has room for.
     int stepBitCount = Long.numberOfLeadingZeros(divisor);
@@ -200,7 +217,7 @@ public final class Decimal128 {
     high += (previousLow & ~low) >>> 63;
   }
 
-  private void negateIf(boolean condition) {
+  public void negateIf(boolean condition) {
     if (condition) {
       high = low == 0 ? -high : ~high;
       low = -low;

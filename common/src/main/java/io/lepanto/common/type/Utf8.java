@@ -30,11 +30,23 @@ public final class Utf8 {
     return characterCount;
   }
 
+  /** Returns how often {@code value}, which is not zero, occurs in a range. */
+  public static int countByte(byte[] bytes, int offset, int end, byte value) {
+    int count = 0;
+    for (int index = offset; index < end; index += Long.BYTES) {
+      long difference = loadWord(bytes, index, end) ^ (LOW_BITS * (value & 0xff));
+      count += Long.bitCount(~(((difference & ~HIGH_BITS) + ~HIGH_BITS) | difference) & HIGH_BITS);
+    }
+    return count;
+  }
+
   public static boolean isAscii(byte[] bytes, int offset, int end) {
     long bits = 0;
-    for (int index = offset; index < end; index += Long.BYTES) {
-      bits |= loadWord(bytes, index, end);
+    int index = offset;
+    for (; index < end - Long.BYTES; index += Long.BYTES) {
+      bits |= (long) LONG.get(bytes, index);
     }
+    bits |= index < end ? loadWord(bytes, index, end) : 0;
     return (bits & HIGH_BITS) == 0;
   }
 

@@ -47,6 +47,9 @@ public final class BytesVector extends ColumnVector {
   /** What a pooled value counts as: more than it takes, since it may have to leave its pool. */
   private static final int POOLED_VALUE_BYTES = 16;
 
+  /** The constants of small statements would only fill the pool. */
+  private static final int MIN_POOLED_CONSTANT_SIZE = 64;
+
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -263,7 +266,7 @@ public final class BytesVector extends ColumnVector {
     gatherInts(strings.getLengths(), indexes, 0, count, lengths, 0);
   }
 
-  private static void gatherInts(
+  static void gatherInts(
       int[] source, int[] indexes, int start, int count, int[] target, int offset) {
     for (int index = 0; index < count; index++) {
       target[offset + index] = source[indexes[start + index]];
@@ -275,6 +278,9 @@ public final class BytesVector extends ColumnVector {
     BytesVector that = (BytesVector) other;
     int start = starts[index];
     int otherStart = that.starts[otherIndex];
+    if (start == otherStart && pool != null && data == that.data && that.pool != null) {
+      return 0;
+    }
     return Arrays.compareUnsigned(
         data,
         start,
@@ -453,6 +459,36 @@ public final class BytesVector extends ColumnVector {
       }
       starts[index] = position;
       position += length;
+    }
+  }
+
+  @Override
+  boolean tryScatterValues(ColumnVector source, int[] positions) {
+    BytesVector strings = (BytesVector) source;
+    StringPool commonPool = getPool();
+    if (commonPool == null || !commonPool.equals(strings.getPool())) {
+      return false;
+    }
+    for (int index = 0; index < source.size; index++) {
+      starts[positions[index]] = strings.starts[index];
+    }
+    areLengthsStale = true;
+    return true;
+  }
+
+  /** A pooled constant keeps the vectors pooled into which it is copied. */
+  @Override
+  void finishFill() {
+    if (size >= MIN_POOLED_CONSTANT_SIZE) {
+      StringPool currentPool = StringPool.getCurrent();
+      int start =
+          nulls[0]
+              ? currentPool.addString(data, 0, 0)
+              : currentPool.addString(data, starts[0], lengths[0]);
+      if (start != StringPool.REJECTED) {
+        Arrays.fill(starts, 0, size, start);
+        adoptPool(currentPool);
+      }
     }
   }
 

@@ -177,6 +177,27 @@ public abstract sealed class ColumnVector permits LongVector, DecimalVector, Byt
       setNonNullValue(0, value);
       repeatFirstValue();
     }
+    finishFill();
+  }
+
+  /** Overwrites the value at each {@code positions[i]} with a copy of {@code source[i]}. */
+  public final void scatter(ColumnVector source, int[] positions) {
+    if (!tryScatterValues(source, positions)) {
+      for (int index = 0; index < source.size; index++) {
+        copyValue(positions[index], source, index);
+      }
+    } else if (mayHaveNulls || source.mayHaveNulls) {
+      for (int index = 0; index < source.size; index++) {
+        nulls[positions[index]] = source.nulls[index];
+      }
+      mayHaveNulls = false;
+      detectNulls(0, size);
+    }
+  }
+
+  /** Returns longs that compare among each other like the values, or null if it has none. */
+  public long @Nullable [] getComparableLongs() {
+    return null;
   }
 
   /** Compares two values, neither of which is NULL. */
@@ -259,6 +280,12 @@ public abstract sealed class ColumnVector permits LongVector, DecimalVector, Byt
       copyValue(offset + index, source, indexes[start + index]);
     }
   }
+
+  /** Runs when all values have become equal. */
+  void finishFill() {}
+
+  /** Scatters all but the NULL flags, or returns false if the values must be copied one by one. */
+  abstract boolean tryScatterValues(ColumnVector source, int[] positions);
 
   abstract void discardValues();
 

@@ -3,6 +3,7 @@ package io.lepanto.common.vector;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.memory.AllocationMeter;
+import io.lepanto.common.simd.ArrayKernels;
 import io.lepanto.common.type.Decimal128;
 import io.lepanto.common.type.Hashing;
 import io.lepanto.common.type.Numerics;
@@ -67,6 +68,11 @@ public final class DecimalVector extends ColumnVector {
     return unscaledValues;
   }
 
+  @Override
+  public long @Nullable [] getComparableLongs() {
+    return isWide ? null : unscaledValues;
+  }
+
   /** Resets this to a compact vector whose unscaled values the caller then sets. */
   public void resetCompact(int newSize, int newScale) {
     reset(newSize);
@@ -87,13 +93,42 @@ public final class DecimalVector extends ColumnVector {
 
   /** Copies a value that is not NULL to {@code target}; returns false if it has too many bits. */
   public boolean tryLoadValue(int index, Decimal128 target) {
-    long lowWord = unscaledValues[index];
-    if (!isWide) {
-      target.setWords(lowWord >> 63, lowWord, getScale());
-      return true;
+    target.setWords(getHighWord(index), unscaledValues[index], getValueScale(index));
+    return target.getScale() != OBJECT_SCALE;
+  }
+
+  /**
+   * Adds {@code addends[row]} to the value at {@code indexes[row]}, from {@code startRow} on.
+   * Returns the size of {@code addends}, or the first row whose target is absent, is NULL, has a
+   * smaller or much larger scale, or would need an object.
+   */
+  public int addToValues(int[] indexes, DecimalVector addends, int startRow) {
+    if (!tryPrepareWideCopy(addends)) {
+      return startRow;
     }
-    target.setWords(highWords[index], lowWord, scales[index]);
-    return scales[index] != OBJECT_SCALE;
+    for (int row = startRow; row < addends.size; row++) {
+      int index = indexes[row];
+      int digitCount =
+          index < size && !nulls[index] ? scales[index] - addends.getValueScale(row) : -1;
+      if (digitCount < 0 || digitCount > Numerics.MAX_LONG_DIGITS) {
+        return row;
+      }
+      long factor = Numerics.getPowerOfTen(digitCount);
+      long upperProduct = addends.getHighWord(row) * factor;
+      // Three terms below 2^61 and a carry cannot overflow.
+      if (Math.multiplyHigh(addends.getHighWord(row), factor) != upperProduct >> 63
+          || upperProduct >> 61 != upperProduct >> 63
+          || highWords[index] >> 61 != highWords[index] >> 63) {
+        return row;
+      }
+      long addend = addends.unscaledValues[row] * factor;
+      long previous = unscaledValues[index];
+      long carry = ((previous & addend) | ((previous | addend) & ~(previous + addend))) >>> 63;
+      highWords[index] +=
+          upperProduct + Math.unsignedMultiplyHigh(addends.unscaledValues[row], factor) + carry;
+      unscaledValues[index] = previous + addend;
+    }
+    return addends.size;
   }
 
   /** Sets a value and leaves its NULL flag unchanged. */
@@ -143,6 +178,11 @@ public final class DecimalVector extends ColumnVector {
 
   @Override
   public void absorbInto(long[] hashes) {
+    if (!isWide && getScale() == 0) {
+      ArrayKernels.addReplacingFlagged(unscaledValues, nulls, size, Hashing.NULL_WORD, hashes);
+      mixHashes(hashes);
+      return;
+    }
     Decimal128 value = new Decimal128();
     for (int index = 0; index < size; index++) {
       long word = Hashing.NULL_WORD;
@@ -197,8 +237,8 @@ public final class DecimalVector extends ColumnVector {
       reservedObjectBytes = objectBytes;
     }
     if (objects.length < nulls.length) {
-      AllocationMeter.reserveBytes(this, (long) Integer.BYTES * (nulls.length - objects.length));
       objects = Arrays.copyOf(objects, nulls.length);
+      AllocationMeter.reserveBytes(objects, (long) Integer.BYTES * objects.length);
     }
     objects[index] = value;
     scales[index] = OBJECT_SCALE;
@@ -249,7 +289,7 @@ public final class DecimalVector extends ColumnVector {
     isWide = false;
     if (objects.length > 0) {
       Arrays.fill(scales, 0);
-      Arrays.fill(objects, null);
+      objects = new BigDecimal[0];
       objectBytes = 0;
     }
   }
@@ -304,9 +344,53 @@ public final class DecimalVector extends ColumnVector {
     if (adoptScaleOf(decimals)) {
       LongVector.gatherLongs(
           decimals.unscaledValues, indexes, start, count, unscaledValues, offset);
+    } else if (decimals.isWide && tryPrepareWideCopy(decimals)) {
+      LongVector.gatherLongs(
+          decimals.unscaledValues, indexes, start, count, unscaledValues, offset);
+      LongVector.gatherLongs(decimals.highWords, indexes, start, count, highWords, offset);
+      BytesVector.gatherInts(decimals.scales, indexes, start, count, scales, offset);
     } else {
       super.copySelected(offset, source, indexes, start, count);
     }
+  }
+
+  @Override
+  boolean tryScatterValues(ColumnVector source, int[] positions) {
+    DecimalVector decimals = (DecimalVector) source;
+    if (!adoptScaleOf(decimals)) {
+      if (!tryPrepareWideCopy(decimals)) {
+        return false;
+      }
+      for (int index = 0; index < source.size; index++) {
+        highWords[positions[index]] = decimals.getHighWord(index);
+        scales[positions[index]] = decimals.getValueScale(index);
+      }
+    }
+    LongVector.scatterLongs(decimals.unscaledValues, positions, source.size, unscaledValues);
+    return true;
+  }
+
+  /**
+   * Makes this vector wide and returns true if {@code source} has values and neither has an object.
+   */
+  private boolean tryPrepareWideCopy(DecimalVector source) {
+    if (objects.length > 0
+        || source.objects.length > 0
+        || (!source.isWide && source.scale == NO_SCALE)) {
+      return false;
+    }
+    if (!isWide) {
+      convertToWide();
+    }
+    return true;
+  }
+
+  private long getHighWord(int index) {
+    return isWide ? highWords[index] : unscaledValues[index] >> 63;
+  }
+
+  private int getValueScale(int index) {
+    return isWide ? scales[index] : getScale();
   }
 
   @Override

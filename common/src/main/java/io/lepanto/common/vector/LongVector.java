@@ -25,6 +25,11 @@ public final class LongVector extends ColumnVector {
     return values;
   }
 
+  @Override
+  public long[] getComparableLongs() {
+    return values;
+  }
+
   public void appendLong(long value) {
     int index = extend(1);
     values[index] = value;
@@ -134,6 +139,19 @@ public final class LongVector extends ColumnVector {
       long[] source, int[] indexes, int start, int count, long[] target, int offset) {
     for (int index = 0; index < count; index++) {
       target[offset + index] = source[indexes[start + index]];
+    }
+  }
+
+  @Override
+  boolean tryScatterValues(ColumnVector source, int[] positions) {
+    constantCount = 0;
+    scatterLongs(((LongVector) source).values, positions, source.size, values);
+    return true;
+  }
+
+  static void scatterLongs(long[] source, int[] positions, int count, long[] target) {
+    for (int index = 0; index < count; index++) {
+      target[positions[index]] = source[index];
     }
   }
 

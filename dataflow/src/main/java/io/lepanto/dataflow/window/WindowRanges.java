@@ -2,6 +2,7 @@ package io.lepanto.dataflow.window;
 
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.DecimalVector;
 import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.operator.Batches;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +51,10 @@ final class WindowRanges {
   /** For each splitter, the first one that is greater. */
   private final int[] tieEnds;
 
-  /** For each large partition, its splitters if their first sort key is a long; otherwise null. */
+  /**
+   * For each large partition, its splitters if their first sort key compares as a long; otherwise
+   * null.
+   */
   private final @Nullable LongSplitters[] longSplitters;
 
   private final RowComparator partitionComparator;
@@ -127,13 +132,15 @@ final class WindowRanges {
         tieEnds, row -> WindowOrder.findUpperBound(comparator, splitters, splitters, row));
     partitionComparator = new RowComparator(ordering.subList(0, partitionColumns.length));
     longSplitters = new LongSplitters[largeHashes.length];
-    if (isOrdered && splitters.getColumn(partitionColumns.length) instanceof LongVector firstKeys) {
+    if (isOrdered && splitters.getColumn(partitionColumns.length).getComparableLongs() != null) {
       extractLongSplitters(
-          firstKeys, ordering.get(partitionColumns.length).isDescending() ? -1 : 0);
+          splitters.getColumn(partitionColumns.length),
+          ordering.get(partitionColumns.length).isDescending() ? -1 : 0);
     }
   }
 
-  private void extractLongSplitters(LongVector firstKeys, long flip) {
+  private void extractLongSplitters(ColumnVector firstKeys, long flip) {
+    long[] keys = Objects.requireNonNull(firstKeys.getComparableLongs());
     long[] hashes = new long[splitters.getRowCount()];
     splitters.computeHashes(IntStream.range(0, partitionColumns.length).toArray(), hashes);
     for (int start = 0, end; start < hashes.length; start = end) {
@@ -141,10 +148,7 @@ final class WindowRanges {
       int[] indexes =
           IntStream.range(start, end).filter(index -> !firstKeys.isNull(index)).toArray();
       if (indexes.length > 0) {
-        long[] values =
-            Arrays.stream(indexes)
-                .mapToLong(index -> firstKeys.getValues()[index] ^ flip)
-                .toArray();
+        long[] values = Arrays.stream(indexes).mapToLong(index -> keys[index] ^ flip).toArray();
         longSplitters[Arrays.binarySearch(largeHashes, hashes[start])] =
             new LongSplitters(indexes[0], values, flip);
       }
@@ -200,10 +204,17 @@ final class WindowRanges {
   private int findRange(RowBatch keys, int row, int partition) {
     LongSplitters candidates = longSplitters[partition];
     ColumnVector firstKeys = keys.getColumn(partitionColumns.length);
+    long[] values =
+        firstKeys instanceof DecimalVector decimals
+                && !decimals.hasScaleOf(
+                    (DecimalVector) splitters.getColumn(partitionColumns.length))
+            ? null
+            : firstKeys.getComparableLongs();
     if (candidates != null
+        && values != null
         && !firstKeys.isNull(row)
         && partitionComparator.compareRows(splitters, candidates.start(), keys, row) == 0) {
-      int range = candidates.findRange(((LongVector) firstKeys).getValues()[row]);
+      int range = candidates.findRange(values[row]);
       if (range >= 0) {
         return range;
       }

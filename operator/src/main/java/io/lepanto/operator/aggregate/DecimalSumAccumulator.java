@@ -112,7 +112,13 @@ final class DecimalSumAccumulator implements Accumulator {
       addCompactValues(groups, compactValues, count);
     } else {
       for (int row = 0; row < count; row++) {
-        addToWidePart(groups[row], values, row);
+        row =
+            values instanceof DecimalVector decimals
+                ? wideParts.addToValues(groups, decimals, row)
+                : row;
+        if (row < count) {
+          addToWidePart(groups[row], values, row);
+        }
       }
     }
   }
@@ -168,6 +174,18 @@ final class DecimalSumAccumulator implements Accumulator {
   }
 
   private DecimalVector computeSquares(ColumnVector values) {
+    long[] longs = values.getComparableLongs();
+    if (longs != null
+        && Arrays.stream(ArrayKernels.findExtremes(longs, values.getSize()))
+            .allMatch(value -> value == (int) value)) {
+      squares.resetCompact(
+          values.getSize(), values instanceof DecimalVector decimals ? 2 * decimals.getScale() : 0);
+      long[] products = squares.getUnscaledValues();
+      for (int row = 0, count = values.getSize(); row < count; row++) {
+        products[row] = longs[row] * longs[row];
+      }
+      return squares;
+    }
     squares.reset(values.getSize());
     for (int row = 0; row < values.getSize(); row++) {
       if (tryLoadValue(values, row, result)

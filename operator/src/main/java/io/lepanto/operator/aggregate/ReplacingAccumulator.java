@@ -3,6 +3,7 @@ package io.lepanto.operator.aggregate;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.DecimalVector;
 import io.lepanto.common.vector.RowBatch;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +22,46 @@ final class ReplacingAccumulator implements Accumulator.SelfMerging {
   @FunctionalInterface
   interface Reducer {
     void reduceValue(ColumnVector states, int group, ColumnVector values, int row);
+
+    /**
+     * Adds all values at once, given that the first has been added, or does nothing and returns
+     * false.
+     */
+    default boolean tryReduceBatch(ColumnVector states, int[] groups, ColumnVector values) {
+      return false;
+    }
+  }
+
+  private record Extreme(int sign) implements Reducer {
+    @Override
+    public void reduceValue(ColumnVector states, int group, ColumnVector values, int row) {
+      if (Integer.signum(values.compareValues(row, states, group)) == sign) {
+        states.copyValue(group, values, row);
+      }
+    }
+
+    @Override
+    public boolean tryReduceBatch(ColumnVector states, int[] groups, ColumnVector values) {
+
+      if (!(states instanceof DecimalVector extremes
+          && values instanceof DecimalVector decimals
+          && extremes.hasScaleOf(decimals))) {
+        return false;
+      }
+      long[] current = extremes.getUnscaledValues();
+      long[] candidates = decimals.getUnscaledValues();
+      boolean[] isEmpty = states.getWritableNulls();
+      long inversion = sign >> 1;
+      for (int row = 0; row < values.getSize(); row++) {
+        int group = groups[row];
+        current[group] =
+            isEmpty[group]
+                ? candidates[row]
+                : Math.max(current[group] ^ inversion, candidates[row] ^ inversion) ^ inversion;
+        isEmpty[group] = false;
+      }
+      return true;
+    }
   }
 
   ReplacingAccumulator(Representation representation, Reducer reducer) {
@@ -30,13 +71,7 @@ final class ReplacingAccumulator implements Accumulator.SelfMerging {
 
   /** Returns an accumulator of the maximum if {@code sign} is 1, and of the minimum if it is -1. */
   static ReplacingAccumulator createExtreme(Representation representation, int sign) {
-    return new ReplacingAccumulator(
-        representation,
-        (states, group, values, row) -> {
-          if (Integer.signum(values.compareValues(row, states, group)) == sign) {
-            states.copyValue(group, values, row);
-          }
-        });
+    return new ReplacingAccumulator(representation, new Extreme(sign));
   }
 
   @Override
@@ -63,6 +98,9 @@ final class ReplacingAccumulator implements Accumulator.SelfMerging {
         states.copyValue(groups[row], values, row);
       } else {
         reducer.reduceValue(states, groups[row], values, row);
+      }
+      if (row == 0 && reducer.tryReduceBatch(states, groups, values)) {
+        break;
       }
     }
     if (states instanceof BytesVector && states.getRetainedBytes() > compactionBytes) {

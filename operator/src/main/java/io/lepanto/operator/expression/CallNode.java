@@ -100,6 +100,6 @@ final class CallNode extends Node {
     Arrays.setAll(vectors, nonNullArguments::getColumn);
     nonNullResult.reset(nonNullCount);
     kernel.apply(vectors, nonNullResult, context);
-    scatter(nonNullResult, positions, result);
+    result.scatter(nonNullResult, positions);
   }
 }

@@ -1,6 +1,8 @@
 package io.lepanto.operator.expression;
 
+import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
 import java.util.List;
@@ -23,7 +25,12 @@ final class CaseNode extends Node {
 
   @Override
   ColumnVector evaluate(Frame frame, int[] rows, int count) {
-    result.reset(count);
+    if (result instanceof BytesVector) {
+      // It is then pooled, and stays so if all branches are.
+      result.fill(ByteString.EMPTY, count);
+    } else {
+      result.reset(count);
+    }
     pending.setRows(rows, count);
     for (int index = 0; index < operands.size() - 1 && !pending.isEmpty(); index += 2) {
       pending.removeEqual((LongVector) pending.evaluate(operands.get(index), frame), 1, matched);
@@ -35,7 +42,7 @@ final class CaseNode extends Node {
 
   private void evaluateBranch(Node branch, Frame frame, RowSubset subset) {
     if (!subset.isEmpty()) {
-      scatter(subset.evaluate(branch, frame), subset.getPositions(), result);
+      result.scatter(subset.evaluate(branch, frame), subset.getPositions());
     }
   }
 }

@@ -28,7 +28,7 @@ final class CoalesceNode extends Node {
     pending.retainNulls(first);
     for (int index = 1; index < operands.size() && !pending.isEmpty(); index++) {
       ColumnVector values = pending.evaluate(operands.get(index), frame);
-      scatter(values, pending.getPositions(), result);
+      result.scatter(values, pending.getPositions());
       pending.retainNulls(values);
     }
     return result;

@@ -6,11 +6,13 @@ import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.DecimalVector;
 import io.lepanto.common.vector.LongVector;
+import io.lepanto.operator.function.DecimalArithmetic;
 import io.lepanto.operator.function.ValueOrder;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.KeyTypes;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.Comparator;
 
 /** A comparison. A filter that compares longs with a scalar runs as one range test. */
@@ -84,8 +86,13 @@ final class ComparisonNode extends Node {
       compareLongs(longs.getValues(), ((LongVector) rightValues).getValues(), orderMask);
     } else if (leftValues instanceof DecimalVector decimals
         && rightValues instanceof DecimalVector other
-        && decimals.hasScaleOf(other)) {
-      compareLongs(decimals.getUnscaledValues(), other.getUnscaledValues(), orderMask);
+        && tryAlignScales(decimals, other)) {
+      compareLongs(
+          decimals.getScale() < other.getScale()
+              ? result.getValues()
+              : decimals.getUnscaledValues(),
+          other.getScale() < decimals.getScale() ? result.getValues() : other.getUnscaledValues(),
+          orderMask);
     } else if (leftValues instanceof BytesVector strings
         && KeyTypes.isCanonical(type)
         && Comparisons.testOrder(orderMask, -1) == Comparisons.testOrder(orderMask, 1)) {
@@ -105,6 +112,21 @@ final class ComparisonNode extends Node {
       }
     }
     return result;
+  }
+
+  /**
+   * Returns whether both are compact, and stores the one with a smaller scale, at the other's, in
+   * the result.
+   */
+  private boolean tryAlignScales(DecimalVector first, DecimalVector second) {
+    return first.hasScaleOf(second)
+        || (first.isCompact()
+            && second.isCompact()
+            && DecimalArithmetic.tryRoundCompact(
+                first.getScale() < second.getScale() ? first : second,
+                Math.max(first.getScale(), second.getScale()),
+                RoundingMode.DOWN,
+                result.getValues()));
   }
 
   private void compareLongs(long[] leftValues, long[] rightValues, int orderMask) {

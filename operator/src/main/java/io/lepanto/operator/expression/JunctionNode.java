@@ -44,7 +44,7 @@ final class JunctionNode extends Node {
 
   private void mergeOperand(LongVector operand, long decisiveValue) {
     if (!operand.mayHaveNulls() && !result.mayHaveNulls()) {
-      scatter(operand, pending.getPositions(), result);
+      result.scatter(operand, pending.getPositions());
       return;
     }
     int[] positions = pending.getPositions();

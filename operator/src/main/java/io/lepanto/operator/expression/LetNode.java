@@ -42,7 +42,7 @@ final class LetNode extends Node {
   @Override
   ColumnVector evaluate(Frame frame, int[] rows, int count) {
     binding.values.reset(frame.batch().getRowCount());
-    scatter(value.evaluate(frame, rows, count), rows, binding.values);
+    binding.values.scatter(value.evaluate(frame, rows, count), rows);
     return body.evaluate(frame, rows, count);
   }
 }

@@ -3,6 +3,7 @@ package io.lepanto.operator.expression;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.type.Values;
 import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.DecimalVector;
 import io.lepanto.common.vector.LongVector;
 import io.lepanto.operator.function.Kernel;
 import io.lepanto.operator.function.StatementContext;
@@ -36,11 +37,15 @@ final class MembershipKernel implements Kernel {
   public void apply(ColumnVector[] arguments, ColumnVector result, StatementContext context) {
     loadCandidates(context);
     ColumnVector operand = arguments[0];
-    if (operand instanceof LongVector longs
+    boolean hasLongs =
+        operand instanceof LongVector
+            || (operand instanceof DecimalVector decimals
+                && decimals.hasScaleOf((DecimalVector) sortedCandidates));
+    if (hasLongs
         && !hasNullCandidate
         && sortedCandidates.getSize() > 0
         && sortedCandidates.getSize() <= MAX_LINEAR_CANDIDATES) {
-      compareWithEach(longs.getValues(), (LongVector) result);
+      compareWithEach(getLongs(operand), (LongVector) result);
       Node.addNulls(operand, result);
       return;
     }
@@ -56,12 +61,16 @@ final class MembershipKernel implements Kernel {
     }
   }
 
+  private static long[] getLongs(ColumnVector vector) {
+    return Objects.requireNonNull(vector.getComparableLongs());
+  }
+
   private void compareWithEach(long[] values, LongVector result) {
     long[] output = result.getValues();
     int rowCount = result.getSize();
     Arrays.fill(output, 0, rowCount, 0);
     for (int index = 0; index < sortedCandidates.getSize(); index++) {
-      long candidate = ((LongVector) sortedCandidates).getValues()[index];
+      long candidate = getLongs(sortedCandidates)[index];
       for (int row = 0; row < rowCount; row++) {
         long difference = values[row] ^ candidate;
         output[row] |= (~difference & (difference - 1)) >>> 63;

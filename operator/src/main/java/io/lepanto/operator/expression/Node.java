@@ -55,19 +55,4 @@ abstract class Node {
       }
     }
   }
-
-  /** Copies each {@code source[i]} to {@code result[positions[i]]}. */
-  static void scatter(ColumnVector source, int[] positions, ColumnVector result) {
-    if (source instanceof LongVector longs && !source.mayHaveNulls() && !result.mayHaveNulls()) {
-      long[] values = longs.getValues();
-      long[] resultValues = ((LongVector) result).getValues();
-      for (int index = 0; index < source.getSize(); index++) {
-        resultValues[positions[index]] = values[index];
-      }
-    } else {
-      for (int index = 0; index < source.getSize(); index++) {
-        result.copyValue(positions[index], source, index);
-      }
-    }
-  }
 }

@@ -99,6 +99,6 @@ final class PooledPredicateNode extends Node {
         outcomes[code] = (byte) (evaluated.getValues()[index] + 1);
       }
     }
-    scatter(evaluated, unknownPositions, result);
+    result.scatter(evaluated, unknownPositions);
   }
 }

@@ -17,6 +17,7 @@ import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.DecimalVector;
 import io.lepanto.common.vector.LongVector;
+import io.lepanto.sql.plan.Expression;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -39,7 +40,7 @@ final class Arguments {
   private static final int TEXT_COPY_COUNT = 6;
 
   /** Less work is collected, because each report looks up the thread's meter. */
-  private static final int MIN_REPORTED_WORK_UNITS = 1024;
+  private static final int MIN_REPORTED_WORK_UNITS = 8192;
 
   private final List<DataType> types;
   private final @Nullable TypeCodec[] codecs;
@@ -64,6 +65,11 @@ final class Arguments {
     parsedTexts = new ByteString[types.size()];
     parsedValues = new Object[types.size()];
     parsedRanges = new long[types.size()];
+  }
+
+  /** Returns whether {@code argument} obviously has the same value in every row of a statement. */
+  static boolean isInvariant(Expression argument) {
+    return argument instanceof Expression.Constant || argument instanceof Expression.Parameter;
   }
 
   void bindVectors(ColumnVector[] newVectors, StatementContext newContext) {

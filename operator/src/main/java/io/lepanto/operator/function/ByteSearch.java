@@ -11,6 +11,9 @@ final class ByteSearch {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long LOW_BITS = 0x0101010101010101L;
 
+  /** The caller reports the length of the text, which covers the comparisons of a short literal. */
+  private static final int MAX_UNMETERED_LENGTH = 16;
+
   private ByteSearch() {}
 
   /**
@@ -40,7 +43,9 @@ final class ByteSearch {
         if (candidate < startLimit && isAt(text, candidate, literal, literalStart, literalLength)) {
           return candidate;
         }
-        WorkMeter.addWork(literalLength);
+        if (literalLength > MAX_UNMETERED_LENGTH) {
+          WorkMeter.addWork(literalLength);
+        }
       }
     }
     for (; index < startLimit; index++) {

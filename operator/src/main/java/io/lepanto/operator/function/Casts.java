@@ -7,7 +7,6 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.common.format.TypeCodec;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
-import io.lepanto.common.type.DateTimes;
 import io.lepanto.common.type.Decimal128;
 import io.lepanto.common.type.Numerics;
 import io.lepanto.common.type.TypeKind;
@@ -84,8 +83,7 @@ public final class Casts {
     } else if (isNumber(source) && isNumber(target)) {
       return createNumberKernel(source, target);
     } else if (isDateTime(source) && isDateTime(target)) {
-      return new RowKernel(
-          List.of(source), RowKernel.createLongWriter(call -> convertDateTime(call, target)));
+      return new DateTimeCastKernel(source, target);
     }
     throw new DatabaseException(
         SqlState.CANNOT_COERCE, "cannot cast type %s to %s".formatted(source, target));
@@ -111,8 +109,14 @@ public final class Casts {
               ? (values, _, result, count) -> System.arraycopy(values, 0, result, 0, count)
               : LongKernel.createUnary(value -> roundToLong(Values.decodeDouble(value))));
     } else if (isInteger(source)) {
-      return LongKernel.createUnary(
-          value -> Values.encodeDouble(isReal ? (double) (float) value : (double) value));
+      return (LongKernel)
+          (values, _, result, count) -> {
+            for (int index = 0; index < count; index++) {
+              result[index] =
+                  Values.encodeDouble(
+                      isReal ? (double) (float) values[index] : (double) values[index]);
+            }
+          };
     }
     return FloatArithmetic.createUnary(
         value -> FloatArithmetic.checkResult((float) value, Double.isInfinite(value), value == 0));
@@ -172,6 +176,11 @@ public final class Casts {
   private static void roundToIntegers(DecimalVector source, TypeKind kind, long[] results) {
     Decimal128 value = new Decimal128();
     long maximum = Numerics.getMaximum(kind);
+    if (DecimalArithmetic.tryRoundCompact(source, 0, RoundingMode.HALF_UP, results)
+        && IntegerArithmetic.countSignificantBits(results, source.getSize())
+            <= Long.bitCount(maximum)) {
+      return;
+    }
     for (int index = 0; index < source.getSize(); index++) {
       boolean isInRange =
           source.tryLoadValue(index, value)
@@ -226,22 +235,6 @@ public final class Casts {
   static ByteString removePadding(ByteString text) {
     return ByteString.copyOf(
         text.getBytes(), 0, Utf8.trimSpaces(text.getBytes(), 0, text.getLength()));
-  }
-
-  private static long convertDateTime(Arguments call, DataType target) {
-    TypeKind sourceKind = call.getType(0).kind();
-    long value = call.getLong(0);
-    if (sourceKind == TypeKind.DATE) {
-      value = DateTimes.convertDateToTimestamp(value);
-    }
-    if (sourceKind == TypeKind.TIMESTAMPTZ && target.kind() != TypeKind.TIMESTAMPTZ) {
-      value = DateTimes.convertToLocal(value, call.getTimeZone());
-    } else if (sourceKind != TypeKind.TIMESTAMPTZ && target.kind() == TypeKind.TIMESTAMPTZ) {
-      value = DateTimes.convertToInstant(value, call.getTimeZone());
-    }
-    return target.kind() == TypeKind.DATE
-        ? DateTimes.convertTimestampToDate(value)
-        : DateTimes.applyPrecision(value, target);
   }
 
   private static Kernel createArrayKernel(DataType source, DataType target, boolean isExplicit) {

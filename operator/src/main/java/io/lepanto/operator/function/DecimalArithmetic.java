@@ -1,5 +1,6 @@
 package io.lepanto.operator.function;
 
+import io.lepanto.common.simd.ArrayKernels;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.Decimal128;
 import io.lepanto.common.type.Numerics;
@@ -9,14 +10,13 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.BinaryOperator;
-import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 
 /**
  * The exact operators and rounding functions of numeric. Each tries the cheapest form first: longs
  * of one scale for a whole batch, then {@link Decimal128} for each row, and then BigDecimal.
  */
-final class DecimalArithmetic {
+public final class DecimalArithmetic {
   /** Computes all rows from compact vectors, or throws ArithmeticException. */
   @FunctionalInterface
   private interface CompactOperator {
@@ -62,10 +62,8 @@ final class DecimalArithmetic {
           return call.getDecimal(0).subtract(quotient.multiply(call.getDecimal(1)));
         });
     functions.define("+(numeric) numeric", call -> call.getDecimal(0));
-    functions.defineKernel(
-        "-(numeric) numeric", createSignKernel(Math::negateExact, BigDecimal::negate));
-    functions.defineKernel(
-        "@ abs(numeric) numeric", createSignKernel(Math::absExact, BigDecimal::abs));
+    functions.defineKernel("-(numeric) numeric", createSignKernel(-1, BigDecimal::negate));
+    functions.defineKernel("@ abs(numeric) numeric", createSignKernel(0, BigDecimal::abs));
     functions.define(
         "sign(numeric) numeric", call -> BigDecimal.valueOf(call.getDecimal(0).signum()));
     functions.define("scale(numeric) int4", call -> call.getDecimal(0).scale());
@@ -96,15 +94,25 @@ final class DecimalArithmetic {
     return Numerics.getPowerOfTen(Math.min(type.precision(), Numerics.MAX_LONG_DIGITS));
   }
 
-  private static Kernel createSignKernel(
-      LongUnaryOperator compact, UnaryOperator<BigDecimal> wide) {
-    return createRowKernel(
-        (value, _) -> {
-          if (!value.fitsLong() || value.getLowWord() == Long.MIN_VALUE) {
-            return false;
+  /**
+   * Returns a kernel that negates all values if {@code negationMask} is -1, and the negative ones
+   * if it is 0.
+   */
+  private static Kernel createSignKernel(long negationMask, UnaryOperator<BigDecimal> wide) {
+    return createKernel(
+        (source, _, result) -> {
+          long[] values = result.getUnscaledValues();
+          if (!tryRoundCompact(source, source.getScale(), RoundingMode.DOWN, values)) {
+            throw new ArithmeticException("a negated value may not fit a long");
           }
-          long result = compact.applyAsLong(value.getLowWord());
-          value.setWords(result >> 63, result, value.getScale());
+          result.resetCompact(source.getSize(), source.getScale());
+          for (int index = 0, count = source.getSize(); index < count; index++) {
+            long sign = (values[index] >> 63) | negationMask;
+            values[index] = (values[index] ^ sign) - sign;
+          }
+        },
+        (value, _) -> {
+          value.negateIf((value.getHighWord() | negationMask) < 0);
           return true;
         },
         (value, _) -> wide.apply(value));
@@ -209,27 +217,44 @@ final class DecimalArithmetic {
   }
 
   private static void rescaleCompact(DecimalVector source, DataType type, DecimalVector result) {
-    int scale = type.scale();
-    if (scale < 0) {
-      throw new ArithmeticException("a compact vector cannot have a negative scale");
-    }
-    long factor = Math.powExact(10L, Math.max(0, scale - source.getScale()));
-    long divisor = Math.powExact(10L, Math.max(0, source.getScale() - scale));
-    long limit = getCompactLimit(type);
     int count = result.getSize();
-    result.resetCompact(count, scale);
-    long[] values = source.getUnscaledValues();
-    long[] rescaled = result.getUnscaledValues();
-    for (int index = 0; index < count; index++) {
-      long value = Math.multiplyExact(values[index], factor);
-      if (divisor > 1) {
-        value = Math.addExact(value, Long.signum(value) * (divisor / 2)) / divisor;
-      }
-      if (Math.absExact(value) >= limit) {
-        throw new ArithmeticException("the value may exceed the precision");
-      }
-      rescaled[index] = value;
+    if (!tryRoundCompact(source, type.scale(), RoundingMode.HALF_UP, result.getUnscaledValues())) {
+      throw new ArithmeticException("the values do not fit longs");
     }
+    result.resetCompact(count, type.scale());
+    long[] extremes = ArrayKernels.findExtremes(result.getUnscaledValues(), count);
+    if (extremes[0] <= -getCompactLimit(type) || extremes[1] >= getCompactLimit(type)) {
+      throw new ArithmeticException("a value may exceed the precision");
+    }
+  }
+
+  /**
+   * Stores the unscaled values of {@code source} at {@code scale}; returns false unless it is
+   * compact and all surely fit.
+   */
+  public static boolean tryRoundCompact(
+      DecimalVector source, int scale, RoundingMode mode, long[] results) {
+    int digitCount = scale - source.getScale();
+    if (!source.isCompact()
+        || scale < 0
+        || scale > Numerics.MAX_SCALE
+        || Math.abs(digitCount) > Numerics.MAX_LONG_DIGITS) {
+      return false;
+    }
+    long factor = Numerics.getPowerOfTen(Math.abs(digitCount));
+    long[] values = source.getUnscaledValues();
+    int count = source.getSize();
+    if (!isSumOverflowFree(values, count, digitCount < 0 ? 1 : factor)) {
+      return false;
+    }
+    if (digitCount < 0) {
+      IntegerArithmetic.divideByConstant(values, factor, mode, results, count);
+    } else {
+      for (int index = 0; index < count; index++) {
+        results[index] = values[index] * factor;
+      }
+    }
+    return true;
   }
 
   private static BigDecimal divideToInteger(BigDecimal dividend, BigDecimal divisor) {
@@ -244,6 +269,12 @@ final class DecimalArithmetic {
       DecimalVector source = (DecimalVector) arguments[0];
       DecimalVector result = (DecimalVector) output;
       long[] scales = arguments.length > 1 ? ((LongVector) arguments[1]).getValues() : null;
+      int firstScale = scales == null ? 0 : (int) scales[0];
+      if ((scales == null || ArrayKernels.areAllEqual(scales, result.getSize()))
+          && tryRoundCompact(source, firstScale, mode, result.getUnscaledValues())) {
+        result.resetCompact(result.getSize(), firstScale);
+        return;
+      }
       Decimal128 value = new Decimal128();
       for (int index = 0; index < result.getSize(); index++) {
         int scale =

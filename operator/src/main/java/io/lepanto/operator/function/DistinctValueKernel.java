@@ -5,9 +5,13 @@ import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
+import io.lepanto.common.vector.RowBatch;
 import io.lepanto.common.vector.StringPool;
+import io.lepanto.operator.Batches;
+import io.lepanto.operator.hash.GroupTable;
 import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.Expression;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,22 +24,19 @@ final class DistinctValueKernel implements Kernel {
   private static final int MIN_ROW_COUNT = 64;
   private static final int MAX_VALUE_COUNT = 8192;
   private static final long MAX_RESULT_BYTES = 1 << 20;
-  private static final int SLOT_BITS = 14;
-  private static final int TABLE_BYTES = 128 << 10;
 
   private final Kernel kernel;
   private final int varyingIndex;
   private final ColumnVector results;
   private final ColumnVector newResults;
 
-  /** By hash, 1 plus an index in {@link #keys} and {@link #results}; 0 for a free slot. */
-  private short[] slots = new short[0];
+  /** Numbers the values in the order of {@link #results}. */
+  private @Nullable GroupTable table;
 
-  private long[] keys = new long[0];
   private int[] resultIndexes = new int[0];
-  private int[] newRows = new int[0];
+
   private @Nullable StatementContext lastContext;
-  private @Nullable StringPool lastPool;
+
   private boolean isDisabled;
 
   private DistinctValueKernel(Kernel kernel, int varyingIndex, Representation representation) {
@@ -49,10 +50,7 @@ final class DistinctValueKernel implements Kernel {
   static Kernel wrapKernel(Expression.Call call, Kernel kernel) {
     int[] varyingIndexes =
         IntStream.range(0, call.arguments().size())
-            .filter(
-                index ->
-                    !(call.arguments().get(index) instanceof Expression.Constant
-                        || call.arguments().get(index) instanceof Expression.Parameter))
+            .filter(index -> !Arguments.isInvariant(call.arguments().get(index)))
             .toArray();
     return varyingIndexes.length == 1
             && call.function().volatility() != FunctionSignature.Volatility.VOLATILE
@@ -61,7 +59,7 @@ final class DistinctValueKernel implements Kernel {
   }
 
   @Override
-  @SuppressWarnings("ReferenceEquality") // Another instance means another execution or pool.
+  @SuppressWarnings("ReferenceEquality") // Another instance means another execution.
   public void apply(ColumnVector[] arguments, ColumnVector result, StatementContext context) {
     int rowCount = result.getSize();
     ColumnVector values = arguments[varyingIndex];
@@ -72,16 +70,18 @@ final class DistinctValueKernel implements Kernel {
       kernel.apply(arguments, result, context);
       return;
     }
-    if (context != lastContext || pool != lastPool) {
-      AllocationMeter.reserveBytes(this, slots.length == 0 ? TABLE_BYTES : 0);
-      slots = new short[1 << SLOT_BITS];
-      keys = new long[MAX_VALUE_COUNT];
+    if (context != lastContext || table == null) {
+      table = new GroupTable(List.of(values.getRepresentation()));
       results.clear();
-      lastPool = pool;
     }
     lastContext = null; // If the kernel fails, the table has keys without results.
-    int newCount = findResults(values, rowCount);
-    if (newCount < 0) {
+    long previousBytes = table.getRetainedBytes();
+    resultIndexes = Batches.ensureLength(resultIndexes, rowCount);
+    table.findOrAddGroups(new RowBatch(new ColumnVector[] {values}, rowCount), resultIndexes);
+    AllocationMeter.reserveBytes(table, Math.max(0, table.getRetainedBytes() - previousBytes));
+    int newCount = table.getGroupCount() - results.getSize();
+    if (table.getGroupCount() > MAX_VALUE_COUNT) {
+      table = null;
       isDisabled = true;
       kernel.apply(arguments, result, context);
       return;
@@ -90,49 +90,23 @@ final class DistinctValueKernel implements Kernel {
       if (result instanceof BytesVector strings) {
         ((BytesVector) newResults).setSplitThreshold(strings.getSplitThreshold());
       }
-      appendResults(arguments, newCount, context);
+      appendResults(arguments, table.getGroupKeys().getColumn(0), newCount, context);
     }
     lastContext = context;
     result.clear();
     result.appendSelected(results, resultIndexes, 0, rowCount);
   }
 
-  /**
-   * Fills {@link #resultIndexes} and {@link #newRows}; returns the latter's size, or -1 if full.
-   */
-  private int findResults(ColumnVector values, int rowCount) {
-    if (resultIndexes.length < rowCount) {
-      resultIndexes = new int[rowCount];
-      newRows = new int[rowCount];
-    }
-    long[] numbers = values instanceof LongVector longs ? longs.getValues() : null;
-    int[] starts = values instanceof BytesVector strings ? strings.getStarts() : new int[0];
-    int newCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      long key = numbers == null ? starts[row] : numbers[row];
-      int slot = (int) ((key * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SLOT_BITS));
-      while (slots[slot] != 0 && keys[slots[slot] - 1] != key) {
-        slot = (slot + 1) & (slots.length - 1);
-      }
-      if (slots[slot] == 0) {
-        int index = results.getSize() + newCount;
-        if (index == MAX_VALUE_COUNT) {
-          return -1;
-        }
-        keys[index] = key;
-        slots[slot] = (short) (index + 1);
-        newRows[newCount++] = row;
-      }
-      resultIndexes[row] = slots[slot] - 1;
-    }
-    return newCount;
-  }
-
-  private void appendResults(ColumnVector[] arguments, int newCount, StatementContext context) {
+  private void appendResults(
+      ColumnVector[] arguments, ColumnVector values, int newCount, StatementContext context) {
     ColumnVector[] newArguments = new ColumnVector[arguments.length];
     for (int index = 0; index < arguments.length; index++) {
       newArguments[index] = ColumnVector.create(arguments[index].getRepresentation());
-      newArguments[index].gather(arguments[index], newRows, newCount);
+      if (index == varyingIndex) {
+        newArguments[index].appendRange(values, results.getSize(), newCount);
+      } else {
+        newArguments[index].gather(arguments[index], Batches.getIdentity(newCount), newCount);
+      }
     }
 
     newResults.reset(newCount);

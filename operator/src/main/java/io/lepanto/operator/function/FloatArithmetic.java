@@ -5,7 +5,6 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.Numerics;
 import io.lepanto.common.type.Values;
 import java.util.List;
-import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
 
 /** The arithmetic operators of real and double precision, which fail on overflow and underflow. */
@@ -20,10 +19,9 @@ final class FloatArithmetic {
             "(float8, float4) float8",
             "(float8, float8) float8")) {
       boolean isReal = types.endsWith("float4");
-      functions.defineLoop("+" + types, createKernel(isReal, false, Double::sum));
-      functions.defineLoop("-" + types, createKernel(isReal, false, (left, right) -> left - right));
-      functions.defineLoop("*" + types, createKernel(isReal, true, (left, right) -> left * right));
-      functions.defineLoop("/" + types, createKernel(isReal, true, FloatArithmetic::divide));
+      for (char operator : new char[] {'+', '-', '*', '/'}) {
+        functions.defineLoop(operator + types, createKernel(isReal, operator));
+      }
     }
     for (String types : List.of("(float4) float4", "(float8) float8")) {
       functions.defineLoop("+" + types, createUnary(value -> value));
@@ -49,13 +47,20 @@ final class FloatArithmetic {
     return result;
   }
 
-  private static LongKernel createKernel(
-      boolean isReal, boolean canUnderflow, DoubleBinaryOperator operator) {
+  /** A switch on the {@code operator} costs far less than a call that several kernels share. */
+  private static LongKernel createKernel(boolean isReal, char operator) {
+    boolean canUnderflow = operator == '*' || operator == '/';
     return (leftValues, rightValues, result, count) -> {
       for (int index = 0; index < count; index++) {
         double left = Values.decodeDouble(leftValues[index]);
         double right = Values.decodeDouble(rightValues[index]);
-        double value = operator.applyAsDouble(left, right);
+        double value =
+            switch (operator) {
+              case '+' -> left + right;
+              case '-' -> left - right;
+              case '*' -> left * right;
+              default -> divide(left, right);
+            };
         boolean hasInfiniteOperand = Double.isInfinite(left) || Double.isInfinite(right);
         boolean allowsZero = !canUnderflow || hasInfiniteOperand || left == 0 || right == 0;
         result[index] =

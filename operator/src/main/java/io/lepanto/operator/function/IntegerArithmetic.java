@@ -1,9 +1,11 @@
 package io.lepanto.operator.function;
 
+import io.lepanto.common.simd.ArrayKernels;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.Numerics;
 import io.lepanto.common.type.TypeKind;
 import io.lepanto.common.type.TypeOids;
+import java.math.RoundingMode;
 import java.util.List;
 
 /** The arithmetic operators of smallint, integer and bigint, which fail on overflow. */
@@ -56,13 +58,12 @@ final class IntegerArithmetic {
     };
   }
 
-  /** Returns the bitwise OR of the values, each of the negative ones complemented. */
+  /**
+   * Returns a number with as many bits as the largest value, after negative ones are complemented.
+   */
   private static long combineMagnitudes(long[] values, int count) {
-    long bits = 0;
-    for (int index = 0; index < count; index++) {
-      bits |= values[index] ^ (values[index] >> 63);
-    }
-    return bits;
+    long[] extremes = ArrayKernels.findExtremes(values, count);
+    return Math.max(0, ~extremes[0]) | Math.max(0, extremes[1]);
   }
 
   private static void add(long[] left, long[] right, long[] result, int count) {
@@ -87,6 +88,28 @@ final class IntegerArithmetic {
     }
     for (int index = 0; index < count; index++) {
       result[index] = Math.multiplyExact(left[index], right[index]);
+    }
+  }
+
+  /**
+   * Divides {@code values[0, count)}, which lie between -2^62 and 2^62, by a {@code divisor} from 2
+   * to 2^62, by multiplying with its reciprocal.
+   *
+   * @param mode HALF_UP, DOWN, FLOOR or CEILING
+   */
+  static void divideByConstant(
+      long[] values, long divisor, RoundingMode mode, long[] result, int count) {
+    long reciprocal = Long.MAX_VALUE / divisor;
+    long bias = mode == RoundingMode.HALF_UP ? divisor / 2 : 0;
+    long positiveBias = mode == RoundingMode.CEILING ? divisor - 1 : bias;
+    long negativeBias = mode == RoundingMode.FLOOR ? divisor - 1 : bias;
+    for (int index = 0; index < count; index++) {
+      long sign = values[index] >> 63;
+      long magnitude = Math.abs(values[index]) + ((sign & negativeBias) | (~sign & positiveBias));
+      // The estimate is at most 1 too small.
+      long quotient = Math.unsignedMultiplyHigh(magnitude << 1, reciprocal);
+      quotient += (divisor - 1 - (magnitude - quotient * divisor)) >>> 63;
+      result[index] = (quotient ^ sign) - sign;
     }
   }
 
@@ -119,12 +142,8 @@ final class IntegerArithmetic {
         : Math.absExact(Math.multiplyExact(left / computeGcd(left, right), right));
   }
 
-  /** Returns the least n for which all values are between -2^n and 2^n. It vectorizes. */
+  /** Returns the least n for which all values are between -2^n and 2^n. */
   static int countSignificantBits(long[] values, int count) {
-    long combinedBits = 0;
-    for (int index = 0; index < count; index++) {
-      combinedBits |= values[index] ^ (values[index] >> (Long.SIZE - 1));
-    }
-    return Long.SIZE - Long.numberOfLeadingZeros(combinedBits);
+    return Long.SIZE - Long.numberOfLeadingZeros(combineMagnitudes(values, count));
   }
 }

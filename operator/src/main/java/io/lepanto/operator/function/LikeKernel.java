@@ -22,9 +22,7 @@ final class LikeKernel implements Kernel {
 
   LikeKernel(Expression.Call call, boolean isNegated) {
     this.isNegated = isNegated;
-    Expression argument = call.arguments().getLast();
-    isPatternInvariant =
-        argument instanceof Expression.Constant || argument instanceof Expression.Parameter;
+    isPatternInvariant = Arguments.isInvariant(call.arguments().getLast());
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.lepanto.operator.function;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.Values;
 import java.util.function.DoubleUnaryOperator;
 
 /** The mathematical functions of double precision. */
@@ -9,8 +10,8 @@ final class MathFunctions {
   private MathFunctions() {}
 
   static void define(Definitions functions) {
-    defineUnary(functions, "ceil ceiling", Math::ceil);
-    defineUnary(functions, "floor", Math::floor);
+    functions.defineLoop("ceil ceiling(float8) float8", createFloorKernel(-1));
+    functions.defineLoop("floor(float8) float8", createFloorKernel(1));
     defineUnary(functions, "round", Math::rint);
     defineUnary(functions, "trunc", value -> value < 0 ? Math.ceil(value) : Math.floor(value));
     defineUnary(functions, "sign", value -> Double.isNaN(value) ? 0 : Math.signum(value));
@@ -74,6 +75,16 @@ final class MathFunctions {
       throw createPowerError(
           "a negative number raised to a non-integer power yields a complex result");
     }
+  }
+
+  /** Returns the kernel of the floor if {@code sign} is 1, and of the ceiling if it is -1. */
+  private static LongKernel createFloorKernel(double sign) {
+    return (values, _, result, count) -> {
+      for (int index = 0; index < count; index++) {
+        result[index] =
+            Values.encodeDouble(sign * Math.floor(sign * Values.decodeDouble(values[index])));
+      }
+    };
   }
 
   private static void defineUnary(

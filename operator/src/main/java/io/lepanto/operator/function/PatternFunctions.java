@@ -8,18 +8,26 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.Utf8;
 import io.lepanto.operator.regex.SimilarPatterns;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** The operators of LIKE, SIMILAR TO and regular expressions. */
 final class PatternFunctions {
   private PatternFunctions() {}
 
   static void define(Definitions functions) {
-    functions.defineCostlyKernel("~~(text, text) bool", call -> new LikeKernel(call, false));
-    functions.defineCostlyKernel("!~~(text, text) bool", call -> new LikeKernel(call, true));
-    defineOperator(functions, "~~*", PatternFunctions::matchesIgnoringCase);
-    defineOperator(functions, "~", call -> RegexFunctions.matches(call, ""));
-    defineOperator(functions, "~*", call -> RegexFunctions.matches(call, "i"));
+
+    for (boolean isNegated : new boolean[] {false, true}) {
+      String prefix = isNegated ? "!" : "";
+      functions.defineCostlyKernel(
+          prefix + "~~(text, text) bool", call -> new LikeKernel(call, isNegated));
+      functions.defineLong(
+          prefix + "~~*(text, text) bool", call -> matchesIgnoringCase(call) == isNegated ? 0 : 1);
+      functions.defineCostlyKernel(
+          prefix + "~(text, text) bool",
+          call -> RegexFunctions.createMatchKernel(call, "", isNegated));
+      functions.defineCostlyKernel(
+          prefix + "~*(text, text) bool",
+          call -> RegexFunctions.createMatchKernel(call, "i", isNegated));
+    }
     for (String arguments : List.of("(text) text", "(text, text) text")) {
       functions.define(
           "similar_to_escape" + arguments,
@@ -32,13 +40,6 @@ final class PatternFunctions {
 
   static String convertSimilarPattern(String pattern, String escape) {
     return SimilarPatterns.convertPattern(pattern, checkEscape(escape));
-  }
-
-  /** Defines an operator and its negation. */
-  private static void defineOperator(
-      Definitions functions, String symbol, Predicate<Arguments> predicate) {
-    functions.defineLong(symbol + "(text, text) bool", call -> predicate.test(call) ? 1 : 0);
-    functions.defineLong("!" + symbol + "(text, text) bool", call -> predicate.test(call) ? 0 : 1);
   }
 
   private static boolean matchesIgnoringCase(Arguments call) {

@@ -3,9 +3,13 @@ package io.lepanto.operator.function;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.WorkMeter;
+import io.lepanto.common.memory.AllocationMeter;
+import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeKind;
+import io.lepanto.common.vector.LongVector;
 import io.lepanto.operator.regex.RegexSearch;
 import io.lepanto.operator.regex.RegularExpression;
+import io.lepanto.sql.plan.Expression;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -83,7 +87,10 @@ final class RegexFunctions {
   }
 
   static boolean matches(Arguments call, String flags) {
-    RegularExpression pattern = compilePattern(call, flags);
+    return matches(call, compilePattern(call, flags));
+  }
+
+  private static boolean matches(Arguments call, RegularExpression pattern) {
     byte[] literal = pattern.getLiteral();
     if (literal != null) {
       return ByteSearch.findBytes(
@@ -93,6 +100,24 @@ final class RegexFunctions {
     return pattern.canScanBytes()
         ? pattern.occursIn(call.readData(0), call.getStart(0), call.getEnd(0))
         : pattern.occursIn(call.getText(0));
+  }
+
+  /** Returns the loop of a match operator, which looks up a constant pattern once for a batch. */
+  static Kernel createMatchKernel(Expression.Call expression, String flags, boolean isNegated) {
+    Arguments call = new Arguments(List.of(DataType.TEXT, DataType.TEXT));
+    boolean isPatternInvariant = Arguments.isInvariant(expression.arguments().getLast());
+    return (vectors, result, context) -> {
+      call.bindVectors(vectors, context);
+      long[] outcomes = ((LongVector) result).getValues();
+      RegularExpression pattern = null;
+      for (int row = 0; row < result.getSize(); row++) {
+        call.setRow(row);
+        pattern = pattern != null && isPatternInvariant ? pattern : compilePattern(call, flags);
+        outcomes[row] = matches(call, pattern) == isNegated ? 0 : 1;
+      }
+      call.reportWork();
+      AllocationMeter.releaseTemporaryBytes();
+    };
   }
 
   private static RegularExpression compilePattern(Arguments call, String flags) {

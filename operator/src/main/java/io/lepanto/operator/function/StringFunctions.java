@@ -8,6 +8,7 @@ import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Utf8;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.LongVector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -20,13 +21,16 @@ final class StringFunctions {
   /** A shorter text is copied in about the time that reporting its work would take. */
   private static final int MAX_UNMETERED_LENGTH = 128;
 
+  /** Texts are tested together if they fill at least this fraction of the bytes that they span. */
+  private static final int MAX_SPAN_RATIO = 4;
+
   private StringFunctions() {}
 
   static void define(Definitions functions) {
     defineConcatenation(functions);
     SubstringFunctions.define(functions);
-    functions.defineLong(
-        "length char_length character_length(text) int4", call -> countCharacters(call, 0));
+    functions.defineKernel(
+        "length char_length character_length(text) int4", StringFunctions::computeLengths);
     functions.defineLong("octet_length(text) int4", call -> call.getLength(0));
     functions.define("bit_length(text) int4", call -> call.getLength(0) * Byte.SIZE);
     functions.defineWriter("lower(text) text", createCaseConverter('A', Character::toLowerCase));
@@ -154,6 +158,34 @@ final class StringFunctions {
 
   private static DatabaseException createNegativeLengthError() {
     return new DatabaseException(SqlState.SUBSTRING_ERROR, "negative substring length not allowed");
+  }
+
+  private static void computeLengths(
+      ColumnVector[] arguments, ColumnVector output, StatementContext context) {
+    BytesVector texts = (BytesVector) arguments[0];
+    int[] starts = texts.getStarts();
+    int[] lengths = texts.getLengths();
+    long[] results = ((LongVector) output).getValues();
+    int spanStart = texts.getData().length;
+    int spanEnd = 0;
+    long totalBytes = 0;
+    for (int row = 0; row < output.getSize(); row++) {
+      spanStart = Math.min(spanStart, starts[row]);
+      spanEnd = Math.max(spanEnd, starts[row] + lengths[row]);
+      totalBytes += lengths[row];
+      results[row] = lengths[row];
+    }
+    WorkMeter.addWork(totalBytes / Long.BYTES);
+    // One test of all bytes avoids a mispredicted loop for each text.
+    if (spanEnd - spanStart > MAX_SPAN_RATIO * totalBytes
+        || !Utf8.isAscii(texts.getData(), spanStart, spanEnd)) {
+      for (int row = 0; row < output.getSize(); row++) {
+        if (lengths[row] > MAX_UNMETERED_LENGTH) {
+          WorkMeter.addWork(lengths[row]);
+        }
+        results[row] = Utf8.countCharacters(texts.getData(), starts[row], lengths[row]);
+      }
+    }
   }
 
   private static void concatenate(

@@ -101,6 +101,10 @@ final class SubstringFunctions {
   }
 
   private static int countOccurrences(Arguments call, byte[] text) {
+    if (call.getLength(1) == 1) {
+      return Utf8.countByte(
+          text, call.getStart(0), call.getEnd(0), call.readData(1)[call.getStart(1)]);
+    }
     int count = 0;
     for (int index = call.getStart(0);
         (index = findOccurrence(call, text, index)) >= 0;

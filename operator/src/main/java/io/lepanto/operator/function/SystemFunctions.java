@@ -3,14 +3,10 @@ package io.lepanto.operator.function;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.table.Partitioning;
-import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.DateTimes;
 import io.lepanto.common.type.Hashing;
-import io.lepanto.common.vector.ColumnVector;
-import io.lepanto.sql.plan.KeyTypes;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -39,9 +35,8 @@ final class SystemFunctions {
 
   static void define(Definitions functions) {
     functions.defineNullableKernel(
-        "greatest(any...) any", call -> createExtremeKernel(call.type(), 1));
-    functions.defineNullableKernel(
-        "least(any...) any", call -> createExtremeKernel(call.type(), -1));
+        "greatest(any...) any", call -> new ExtremeKernel(call.type(), 1));
+    functions.defineNullableKernel("least(any...) any", call -> new ExtremeKernel(call.type(), -1));
     functions.defineNullable("num_nulls(any...) int4", SystemFunctions::countNulls);
     functions.defineNullable(
         "num_nonnulls(any...) int4", call -> call.getCount() - countNulls(call));
@@ -104,32 +99,6 @@ final class SystemFunctions {
         call ->
             "PostgreSQL %s on Lepanto"
                 .formatted(call.getContext().settings().getOrDefault("server_version", "15")));
-  }
-
-  /**
-   * Returns the kernel of the greatest argument if {@code sign} is 1, and of the least if it is -1.
-   */
-  private static Kernel createExtremeKernel(DataType type, int sign) {
-    Comparator<Object> comparator =
-        KeyTypes.isCanonical(type) ? null : ValueOrder.getComparator(type);
-    return (arguments, result, _) -> {
-      for (int row = 0; row < result.getSize(); row++) {
-        ColumnVector extreme = arguments[0];
-        for (int index = 1; index < arguments.length; index++) {
-          ColumnVector next = arguments[index];
-          if (extreme.isNull(row)) {
-            extreme = next;
-          } else if (!next.isNull(row)) {
-            int order =
-                comparator == null
-                    ? next.compareValues(row, extreme, row)
-                    : comparator.compare(next.getValue(row), extreme.getValue(row));
-            extreme = Integer.signum(order) == sign ? next : extreme;
-          }
-        }
-        result.copyValue(row, extreme, row);
-      }
-    };
   }
 
   private static long countNulls(Arguments call) {

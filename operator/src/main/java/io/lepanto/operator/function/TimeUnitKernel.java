@@ -52,8 +52,7 @@ final class TimeUnitKernel implements Kernel {
   static Kernel create(Expression.Call call, RowKernel.RowFunction rowFunction, Resolver resolver) {
     Kernel rowKernel = RowKernel.create(call, rowFunction);
     TypeKind kind = call.arguments().get(1).type().kind();
-    Expression unit = call.arguments().getFirst();
-    return (unit instanceof Expression.Constant || unit instanceof Expression.Parameter)
+    return Arguments.isInvariant(call.arguments().getFirst())
             && (kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ)
         ? new TimeUnitKernel(rowKernel, resolver, kind == TypeKind.TIMESTAMPTZ)
         : rowKernel;

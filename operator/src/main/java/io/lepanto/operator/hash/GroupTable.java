@@ -21,6 +21,10 @@ public final class GroupTable {
   private final RowBatch groupKeys;
   private final int[] keyColumns;
   private final KeyVerifier verifier;
+  private final DirectGroupCache cache;
+  private final RowBatch missedKeys;
+  private int[] missedRows = new int[0];
+  private int[] missedGroups = new int[0];
   private long[] hashes = new long[0];
   private int[] selectedRows = new int[0];
   private int[] selectedGroups = new int[0];
@@ -29,6 +33,8 @@ public final class GroupTable {
     isSingleLong = Keys.isSingleLong(keyRepresentations);
     groupKeys = RowBatch.create(keyRepresentations);
     verifier = new KeyVerifier(keyRepresentations);
+    cache = new DirectGroupCache(keyRepresentations.size());
+    missedKeys = RowBatch.create(keyRepresentations);
     keyColumns = IntStream.range(0, keyRepresentations.size()).toArray();
   }
 
@@ -42,17 +48,35 @@ public final class GroupTable {
   }
 
   public long getRetainedBytes() {
-    return index.getRetainedBytes() + groupKeys.getRetainedBytes();
+    return index.getRetainedBytes() + groupKeys.getRetainedBytes() + cache.getRetainedBytes();
   }
 
   /** Removes all groups and keeps the capacity. */
   public void clear() {
     index.clear();
+    cache.clear();
     groupKeys.clear();
   }
 
   /** Stores the group of each row of {@code keys} in {@code groups}, adding groups as needed. */
   public void findOrAddGroups(RowBatch keys, int[] groups) {
+    int rowCount = keys.getRowCount();
+    if (!cache.tryFindGroups(keys, groups)) {
+      findOrAddByHash(keys, groups);
+    } else if (ArrayKernels.hasNegative(groups, rowCount)) {
+      missedRows = Batches.ensureLength(missedRows, rowCount);
+      int missedCount = Selections.selectNegative(groups, rowCount, missedRows);
+      missedGroups = Batches.ensureLength(missedGroups, missedCount);
+      missedKeys.gather(keys, missedRows, missedCount);
+      findOrAddByHash(missedKeys, missedGroups);
+      for (int missed = 0; missed < missedCount; missed++) {
+        groups[missedRows[missed]] = missedGroups[missed];
+        cache.recordGroup(missedRows[missed], missedGroups[missed]);
+      }
+    }
+  }
+
+  private void findOrAddByHash(RowBatch keys, int[] groups) {
     int rowCount = keys.getRowCount();
     selectedRows = Batches.ensureLength(selectedRows, rowCount);
     boolean[] nulls = getNullsOutsideWords(keys);

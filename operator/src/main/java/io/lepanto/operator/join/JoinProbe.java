@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * The pairs that pass the condition are emitted or only recorded, according to the join type.
  */
 final class JoinProbe extends ForwardingConsumer {
+  private static final int MIN_INTERLEAVED_CHAIN_COUNT = 128;
+
   private final OperatorContext context;
   private final JoinTable table;
   private final JoinType type;
@@ -178,6 +180,9 @@ final class JoinProbe extends ForwardingConsumer {
   private void matchChains(RowBatch batch) {
     int[] nextRows = table.getNextRows();
     boolean stopsAtFirstMatch = !type.emitsRightColumns();
+    if (!emitsPairs) {
+      advanceChainsTogether(batch, stopsAtFirstMatch);
+    }
     int pairCount = 0;
     for (int row = 0; row < batch.getRowCount(); row++) {
       for (int buildRow = heads[row]; buildRow != NO_ROW; buildRow = nextRows[buildRow]) {
@@ -197,6 +202,24 @@ final class JoinProbe extends ForwardingConsumer {
       }
     }
     matchPairs(batch, probeRows, buildRows, pairCount, false);
+  }
+
+  /** Takes one step along every chain while many remain, so that their cache misses overlap. */
+  private void advanceChainsTogether(RowBatch batch, boolean stopsAtFirstMatch) {
+    int[] nextRows = table.getNextRows();
+    int rowCount = batch.getRowCount();
+    for (int pairCount; (pairCount = pairHeads(rowCount)) >= MIN_INTERLEAVED_CHAIN_COUNT; ) {
+      for (int pair = 0; pair < pairCount; pair++) {
+        heads[probeRows[pair]] = nextRows[buildRows[pair]];
+      }
+      matchPairs(batch, probeRows, buildRows, pairCount, false);
+      if (stopsAtFirstMatch) {
+        for (int row = 0; row < rowCount; row++) {
+          heads[row] |= ~matches[row] >> 31;
+        }
+      }
+      context.checkpoint();
+    }
   }
 
   /** If {@code isWholeBatch}, pair i has probe row i, and every probe row has a pair. */

@@ -3,9 +3,12 @@ package io.lepanto.operator.regex;
 import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.type.Utf8;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
@@ -32,9 +35,10 @@ final class Automaton {
 
   private static final BitSet NO_TARGETS = new BitSet();
   private static final int ASCII_COUNT = 128;
-  private static final int STATE_BYTES = 800;
+  private static final int STATE_BYTES = 1056;
   private static final int TRANSITION_BYTES = 64;
   private static final int STEPS_PER_REPORT = 4096;
+  private static final int MAX_TABLE_ROW = Byte.MAX_VALUE;
 
   /** The instructions that are reached by consuming a character. */
   private static final class State {
@@ -59,6 +63,10 @@ final class Automaton {
   private static final class Closure {
     final BitSet reached;
     final boolean isAccepting;
+
+    /** Its row in {@link #searchTable}, or 0. */
+    int tableRow;
+
     final @Nullable State[] asciiSuccessors = new State[ASCII_COUNT];
     final Map<Integer, State> otherSuccessors = new HashMap<>();
 
@@ -76,6 +84,15 @@ final class Automaton {
   private final long textEndMask;
 
   private final Map<BitSet, State> states = new HashMap<>();
+
+  /** The closure of each row of {@link #searchTable} from 1. */
+  private final List<Closure> tableClosures = new ArrayList<>();
+
+  /**
+   * For each row and byte, the next row of a search. It is 0 if that is not known or ends the
+   * search.
+   */
+  private byte[] searchTable = new byte[0];
 
   private @Nullable State initialState;
 
@@ -127,13 +144,24 @@ final class Automaton {
   /**
    * Returns whether a forward automaton that {@link #hasOnlyTextAnchors} finds a match in UTF-8.
    */
-  @SuppressWarnings("ReferenceEquality") // Each state has one instance.
   boolean scanBytes(byte[] text, int start, int end, boolean isAnchored) {
     State state = enterProgram(getInitialState());
     Closure closure = getClosure(state, textStartMask | (start == end ? textEndMask : 0));
     int position = start;
     int reportedPosition = start;
     while (!closure.isAccepting && position < end) {
+      int row = closure.tableRow;
+      if (row != 0) {
+        // The last byte is left out, because the end of the text changes its closure.
+        int limit = Math.min(end - 1, position + STEPS_PER_REPORT);
+        for (int next;
+            position < limit
+                && (next = searchTable[(row << Byte.SIZE) | (text[position] & 0xff)]) != 0;
+            position++) {
+          row = next;
+        }
+        closure = tableClosures.get(row - 1);
+      }
       int character = text[position++];
       if (character < 0) {
         character &= 0xff >> Integer.numberOfLeadingZeros(~character << 24);
@@ -145,13 +173,16 @@ final class Automaton {
       if (isAnchored && successor.targets.isEmpty()) {
         return false;
       }
+      Closure previous = closure;
       closure =
           getClosure(
               isAnchored ? successor : enterProgram(successor), position == end ? textEndMask : 0);
-      // Characters that keep the state need no load that depends on the one before.
-      for (@Nullable State[] successors = closure.asciiSuccessors;
-          position < end - 1 && text[position] >= 0 && successors[text[position]] == successor; ) {
-        position++;
+      if (position < end
+          && character < ASCII_COUNT
+          && !closure.isAccepting
+          && tryAssignRow(previous)
+          && tryAssignRow(closure)) {
+        searchTable[(previous.tableRow << Byte.SIZE) | character] = (byte) closure.tableRow;
       }
       if (position - reportedPosition >= STEPS_PER_REPORT) {
         reportSteps(position - reportedPosition);
@@ -159,6 +190,15 @@ final class Automaton {
       }
     }
     return closure.isAccepting;
+  }
+
+  private boolean tryAssignRow(Closure closure) {
+    if (closure.tableRow == 0 && tableClosures.size() < MAX_TABLE_ROW) {
+      tableClosures.add(closure);
+      closure.tableRow = tableClosures.size();
+      searchTable = Arrays.copyOf(searchTable, (closure.tableRow + 1) << Byte.SIZE);
+    }
+    return closure.tableRow != 0;
   }
 
   private long getMask(Term.Anchor anchor) {
@@ -256,6 +296,9 @@ final class Automaton {
     if (!cache.tryReserveBytes(byteCount)) {
       states.clear();
       initialState = null;
+      tableClosures.forEach(closure -> closure.tableRow = 0);
+      tableClosures.clear();
+      searchTable = new byte[0];
     }
   }
 }

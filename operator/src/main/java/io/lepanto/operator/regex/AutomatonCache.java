@@ -4,6 +4,7 @@ import io.lepanto.common.memory.AllocationMeter;
 import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The automata of the terms of one regular expression, within a bound on their total size. */
 final class AutomatonCache {
@@ -13,8 +14,15 @@ final class AutomatonCache {
       new IdentityHashMap<>();
   private long reservedBytes;
   private long peakBytes;
+  private @Nullable Term lastTerm;
+  private Automaton.@Nullable Direction lastDirection;
+  private @Nullable Automaton lastAutomaton;
 
+  @SuppressWarnings("ReferenceEquality") // Terms are identified as in the map.
   Automaton getAutomaton(Term term, Automaton.Direction direction) {
+    if (term == lastTerm && direction == lastDirection && lastAutomaton != null) {
+      return lastAutomaton;
+    }
     Automaton automaton = automata.getOrDefault(term, Map.of()).get(direction);
     if (automaton == null) {
       automaton = new Automaton(term, direction, this);
@@ -22,6 +30,9 @@ final class AutomatonCache {
           .computeIfAbsent(term, _ -> new EnumMap<>(Automaton.Direction.class))
           .put(direction, automaton);
     }
+    lastTerm = term;
+    lastDirection = direction;
+    lastAutomaton = automaton;
     return automaton;
   }
 
@@ -36,6 +47,7 @@ final class AutomatonCache {
       return true;
     }
     automata.clear();
+    lastAutomaton = null;
     reservedBytes = 0;
     return false;
   }

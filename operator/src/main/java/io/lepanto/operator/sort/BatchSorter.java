@@ -3,13 +3,11 @@ package io.lepanto.operator.sort;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.DecimalVector;
-import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.vector.RowBatch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Sorts the rows of one batch, stably.
@@ -43,7 +41,10 @@ public final class BatchSorter {
     this.batch = batch;
     this.ordering = ordering;
     comparator = new RowComparator(ordering);
-    rows = IntStream.range(0, batch.getRowCount()).toArray();
+    rows = new int[batch.getRowCount()];
+    for (int row = 0; row < rows.length; row++) {
+      rows[row] = row;
+    }
     rowScratch = new int[rows.length];
     words = new long[rows.length];
   }
@@ -97,6 +98,9 @@ public final class BatchSorter {
       while (tieEnd < end && (words[tieEnd] ^ words[tieStart]) >>> positionBits == 0) {
         tieEnd++;
       }
+      if (tieEnd - tieStart == 1) {
+        continue;
+      }
       if (isTruncated) {
         sortRange(tieStart, tieEnd, keyIndex, byteOffset, depth + 1);
       } else if (column instanceof BytesVector strings
@@ -132,10 +136,7 @@ public final class BatchSorter {
       int end,
       int byteOffset,
       int positionBits) {
-    long[] values =
-        column instanceof LongVector longs
-            ? longs.getValues()
-            : column instanceof DecimalVector decimals ? decimals.getUnscaledValues() : null;
+    long[] values = column.getComparableLongs();
     long minimum = Long.MAX_VALUE;
     long maximum = Long.MIN_VALUE;
     for (int index = start; index < end; index++) {

@@ -17,7 +17,6 @@ import io.lepanto.sql.plan.WindowCall;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 
 /**
  * Evaluates an aggregate over any frames with a segment tree of its states. A frame merges a
@@ -100,11 +99,11 @@ final class FrameAggregator {
             context, reservation, createAccumulator(node, call), block.getRows().getRowCount());
     WindowBlock.Frames frames = block.computeFrames(call.frame());
     aggregator.appendLeaves(block, call);
-    aggregator.buildTree(
-        IntStream.range(0, frames.starts().length)
-            .map(target -> frames.ends()[target] - frames.starts()[target])
-            .max()
-            .orElse(0));
+    int maxFrameSize = 0;
+    for (int target = 0; target < frames.starts().length; target++) {
+      maxFrameSize = Math.max(maxFrameSize, frames.ends()[target] - frames.starts()[target]);
+    }
+    aggregator.buildTree(maxFrameSize);
     if (aggregator.isRunningTotal(frames)) {
       aggregator.appendPrefixes(block.getRows().getRowCount());
     }
@@ -150,7 +149,7 @@ final class FrameAggregator {
     int[] ends = frames.ends();
     return levelCount > 2
         && !nodes.getRepresentations().contains(Representation.BYTES)
-        && Arrays.stream(frames.starts()).allMatch(start -> start == 0)
+        && Arrays.equals(frames.starts(), new int[ends.length])
         && ends[ends.length - 1] - ends[0] > ends.length / 2;
   }
 
@@ -199,7 +198,9 @@ final class FrameAggregator {
           appendResults(groupCount, distinctResults);
           groupCount = 0;
         }
-        accumulator.growTo(++groupCount);
+        if (groupCount++ == 0) {
+          accumulator.growTo(Math.min(BATCH_SIZE, starts.length - row));
+        }
         if (prefixStart >= 0) {
           mergePrefix(groupCount - 1, 0, ends[row]);
         } else {

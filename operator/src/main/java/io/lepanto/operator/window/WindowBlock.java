@@ -93,15 +93,14 @@ final class WindowBlock {
     peerGroups = new int[rowCount];
     partitionStarts = new int[rowCount + 1];
     peerGroupStarts = new int[rowCount + 1];
-    RowComparator partitionComparator =
-        new RowComparator(summaries == null ? WindowOrder.resolvePartitionKeys(node) : List.of());
-    RowComparator peerComparator = new RowComparator(ordering);
+    if (summaries == null) {
+      WindowOrder.resolvePartitionKeys(node)
+          .forEach(key -> markChanges(rows.getColumn(key.columnIndex()), partitions));
+    }
+    ordering.forEach(key -> markChanges(rows.getColumn(key.columnIndex()), peerGroups));
     for (int row = 1; row < rowCount; row++) {
-      boolean startsPartition = partitionComparator.compareRows(rows, row - 1, rows, row) != 0;
-      boolean startsGroup =
-          startsPartition || peerComparator.compareRows(rows, row - 1, rows, row) != 0;
-      partitions[row] = partitions[row - 1] + (startsPartition ? 1 : 0);
-      peerGroups[row] = peerGroups[row - 1] + (startsGroup ? 1 : 0);
+      peerGroups[row] = peerGroups[row - 1] + (peerGroups[row] | partitions[row]);
+      partitions[row] += partitions[row - 1];
     }
     for (int row = 0; row < rowCount; row++) {
       partitionStarts[partitions[row] + 1] = row + 1;
@@ -117,6 +116,20 @@ final class WindowBlock {
       groupNumbers =
           Numbering.createWeighted(
               peerGroups[rowCount - 1] + 1, summaryGroups, summaries.groupCounts());
+    }
+  }
+
+  /** Sets {@code flags[row]} to 1 where a value differs from the one before it. */
+  private static void markChanges(ColumnVector column, int[] flags) {
+    long[] values = column.getComparableLongs();
+    if (values == null || column.mayHaveNulls()) {
+      for (int row = 1; row < flags.length; row++) {
+        flags[row] |= column.isNotDistinct(row - 1, column, row) ? 0 : 1;
+      }
+    } else {
+      for (int row = 1; row < flags.length; row++) {
+        flags[row] |= Long.signum(values[row] ^ values[row - 1]) & 1;
+      }
     }
   }
 
@@ -184,7 +197,9 @@ final class WindowBlock {
   Frames computeFrames(WindowCall.Frame frame) {
     int[] starts = computeBounds(frame.unit(), frame.start(), 0);
     int[] ends = computeBounds(frame.unit(), frame.end(), 1);
-    Arrays.setAll(ends, target -> Math.max(starts[target], ends[target]));
+    for (int target = 0; target < ends.length; target++) {
+      ends[target] = Math.max(starts[target], ends[target]);
+    }
     return new Frames(starts, ends);
   }
 

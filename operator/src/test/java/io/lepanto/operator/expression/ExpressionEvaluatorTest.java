@@ -100,6 +100,8 @@ class ExpressionEvaluatorTest {
         "bit_count(a & 6) + (b << 2)",
         "upper(s) || substr(s, b)",
         "greatest(a, b)",
+        "least(n, b) + round(n, 1) + ceil(n) + trunc(-n)",
+        "CASE WHEN n < b THEN 'low' WHEN f THEN 'high' WHEN b = 3 THEN s END",
         "least(n / 7, b, 0.5)",
         "round(n / 7, b) - floor(n / 3) * -abs(n)",
         "(n / 7) ^ 3 * CASE WHEN f THEN 0 ELSE n END",
