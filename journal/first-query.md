@@ -52,3 +52,8 @@ Afterwards no node had more than 0.2% of its samples in fallback code.
 
 The first report still uses about twice the CPU time of a warm one. Of that, the compiler has a third. A warm-up
 cannot take every branch, since some are rare by design, such as a hash collision at the edge of a build task's range.
+
+## A warm-up that knows no workload
+
+The queries above had grown to resemble six of the report's ten. They are now the cross product of 13 operator templates and 11 columns.
+[Compilation](compilation.md) has what that cost, and the later compiler options.

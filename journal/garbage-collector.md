@@ -74,3 +74,15 @@ that were the aim. In the one pause examined, 14.6 ms on a busy machine, copying
 
 To try Shenandoah on nodes with cores to spare, set `LEPANTO_NODE_JAVA_OPTIONS` to
 `-XX:-UseG1GC -XX:+UseShenandoahGC -XX:ShenandoahGCMode=generational`. ZGC was not measured again.
+
+## One core
+
+These are single runs on the machines of [the compilation entry](compilation.md).
+
+- **Touching 2 GiB took 5 to 9 s of the start**, although a night uses 350 MB of it. `HeapPopulator` now does it after the node has joined: first an
+  eighth at each end, where G1 allocates, and then the remainder with under 1% of the core. At one pace for the whole heap, the slowest machine still
+  spent 6 to 9% of its core on it at the close.
+- **The first two young pauses under traffic took 36 to 66 ms**, and later ones 5 to 16. They copied the state that recovery had just built. Two collections
+  between recovery and joining took the first pauses to 9 to 22 ms.
+- **The serial collector** with a young generation of 128 MiB paused for 4 to 13 ms, against 6 to 17 for G1. It was not kept: a statement that lacks memory
+  requests a collection of the whole heap, which would stop sales.

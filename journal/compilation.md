@@ -1,0 +1,106 @@
+# Compilation and start-up on one core
+
+## Problem
+
+On one-core machines the optimizing compiler (C2) took as much CPU time in a cold report as the queries, and 11 to 12% of the core during
+sales before it. A node also needed 54 to 56 s to serve, of which 5 to 9 s went to touching its heap and 32 s to the warm-up.
+
+Unless a section says otherwise, figures are from draw nights on six one-core virtual machines with 78 million tickets each, TLS and an
+empty page cache. **Each line is one machine in one run, and the machines differ by up to 2x**, so only large differences count. The
+lines are from the machines of middling speed. "Sales" is the 15 s before the close, about 30 s after the cluster was in sync.
+
+## Floor
+
+Without any warm-up a node serves after 10 to 20 s, of which about 4 s read its logs. The hot code of commits and queries costs C2 about
+20 s with the default options, and the quick compiler (C1) 5 s. That time is spent before the node joins or while it serves, so the choices are
+to make it smaller and to decide when.
+
+## The ahead-of-time cache: not kept
+
+JDK 25's cache holds loaded and linked classes and method profiles, but no compiled code. In a profile of a short warm-up, loading classes and
+linking lambdas were 1.5 s of 17, and the two compilers 7.7 s.
+
+With an incubator module the JVM does not archive its module graph, and the cache then links no lambdas and its profiles have no effect. The
+experiment got around that by copying the Vector API's classes to the boot class path. These are CPU seconds of one warm-up on one core of a busy machine:
+
+| Cache | With the incubator module | With the Vector API on the boot class path |
+| --- | --- | --- |
+| None | 17.7 | 22.0 |
+| Without profiles | 16.5 | 17.3 |
+| With profiles | 21.1 | 20.3 |
+
+The warm-up was partly limited by time, which hides some of any gain. Profiles make C2 start sooner, not work less: it took 5.6 s with them and 3.7 s without.
+The best case saves an eighth of a start. It needs a copy of JDK classes with six internal packages exported, a file of 65 MB, and a training run
+of 23 to 33 s in each build. Try again when the Vector API is final, or when the cache holds compiled code.
+
+## Compiler options
+
+With the earlier warm-up, whose queries resembled the report:
+
+| Options | C2 in the warm-up, s | C2 in sales | Event loop in sales | C2 in the night, s |
+| --- | --- | --- | --- | --- |
+| As before; two runs | 13.2, 13.0 | 11%, 12% | 7%, 9% | 2.2, 2.3 |
+| Whole methods instead of on-stack replacement; in all lines below | 10.0 | 4.2% | 6% | 1.7 |
+| C2 only for operators, storage and exchanges | 7.4 | 0.9% | **15%** | 1.2 |
+| C2 only after 100,000 calls; a slower machine | 3.5 | 1.7% | **26%** | 1.2 |
+| Inlining up to 35 bytes, and no pruning of untaken branches | 8.5 | 2.9% | 10% | 0.8 |
+| Inlining up to 70 bytes, no pruning, and C2 after 2,000 calls | 11.7 | 2.9% | 9% | 0.9 |
+
+The wrong guess was that 59 purchases a second do not deserve C2. They run with cold caches, where the size of code counts, and C1's code costs
+about 6% of the core for good. Switching pruning off had failed on [large machines](failover-latency.md), where the event loop is
+saturated. So only the first change applies to them.
+
+With the present warm-up, which knows no workload, and the last line's options:
+
+| Change | C2 in the warm-up, s | C2 in sales | C2 in the night, s |
+| --- | --- | --- | --- |
+| None | 11.4 | 2.6% | 1.5, on the fastest machine |
+| A long queue neither raises thresholds nor drops tasks | 12.3 | 0.7% | 1.8 |
+| And no C2 for the planner, streams and class loading; loops after 300,000 iterations | 13.0 | 2.1% | 1.9 |
+| The queue's change, and loops after 2 million iterations | 12.6 | 3.4% | 1.9 |
+| The queue's change, C2 after 2,000 calls for the commit path and after 20,000 elsewhere (**kept**) | 8.2 | 0.6% | 1.6 |
+
+A threshold of 2,000 for everything compiled over 4,000 methods, many of which are hot only during the start. Excluding packages by name
+missed most of them. Less unrolling gained nothing that these runs could show, and was not kept.
+
+**The earlier warm-up flattered the benchmark by about 0.7 s of compilation:** 0.9 s with queries like the report's, and 1.6 s with neutral ones.
+
+## How much warm-up
+
+| Warm-up | Serves after, s | C2 in sales | Event loop in sales | Both compilers in the night, s |
+| --- | --- | --- | --- | --- |
+| None | 13 | 8 to 10% | 16% | 5.0 in its first 40 s |
+| 2,400 transactions | 34 | 2.6% | 14% | 4.1 |
+| And 48 queries | 32 to 35 | 2.4 to 2.9% | 12% | 2.4 to 2.7 |
+| 4,300 transactions and 143 queries | 42 | 0.6% | 11% | 1.9 |
+
+The second line ran under a profiler, and waited 5 s for its peers. A start in 20 s is therefore possible only without a warm-up, and then the
+night pays. The default favors the night, and `warm_up` offers the other choices.
+
+A short time limit was tried and is harmful. The slowest machine then ran 440 transactions, spent 15% of its core on C2 and 25% on its event loop
+during sales, and had 11% left. That machine decides the result time, so the warm-up ends by its count, and its limit is generous.
+
+Not built:
+
+- **Warming up after joining.** A scratch cluster would take memory that the budget has given to real statements, and fill the core while commits depend on it.
+- **Pausing C2.** The JVM has no such control, a quota needs a delegated cgroup, and a signal could stop the thread while it holds the JVM's locks.
+- **C2 below the queries' priority during a query.** A thread cannot raise its priority again without a privilege.
+
+## Smaller changes
+
+| Change | Gain |
+| --- | --- |
+| On one core the heap is [touched in the background](garbage-collector.md#one-core). | 5 to 9 s of the start |
+| The warm-up's client derives each login key once, and the in-memory key store derives none. | These were the two longest compilations of a start, at 1.1 and 0.45 s. |
+| The launcher's JVM builds only the `node` command, and has no C2. | 1.4 to 1.0 s from the second part; the first was not measured. |
+| Queries warm up on two nodes with a long suspicion timeout, instead of three. | Not measured alone. |
+
+## Two cores
+
+Two nodes with two processors each shared three cores of a busy machine, with 30 million tickets and no sales. Three alternating runs:
+
+| | Before | After |
+| --- | --- | --- |
+| Start, s | 25, 25, 25 | 20, 20, 22 |
+| CPU time of the first report, s | 3.8, 5.0, 5.0 | 4.5, 4.8, 4.7 |
+| Median of reports 7 to 12, s | 1.18, 1.31, 1.43 | 1.33, 1.19, 1.36 |
