@@ -1,5 +1,6 @@
 package io.lepanto.catalog;
 
+import io.lepanto.storage.KeyRange;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
 import java.util.List;
@@ -31,7 +32,16 @@ public sealed interface CatalogRequest {
       List<TableSchema> alteredTables)
       implements CatalogRequest {}
 
-  record DropTables(List<Long> tableIds) implements CatalogRequest {}
+  /** Returns as {@link RangeEnd} where the next batch of {@code range} ends. */
+record FindBatchEnd(TableSchema table, KeyRange range) implements CatalogRequest {}
+
+/** Share-locks {@code range}, and returns as {@link Entries} the {@code columns} of its rows. */
+record ReadEntries(long tableId, KeyRange range, List<Integer> columns) implements CatalogRequest {}
+
+/** Inserts the entries that an index lacks, and returns as {@link Entries} those whose key another has. */
+record InsertEntries(String tableName, TableSchema index, Entries entries) implements CatalogRequest {}
+
+record DropTables(List<Long> tableIds) implements CatalogRequest {}
 
   record LockFence(SessionFence fence) implements CatalogRequest {}
 
@@ -49,4 +59,9 @@ public sealed interface CatalogRequest {
   record Version(@Nullable Long value) {}
 
   record FirstId(long id) {}
+
+/** {@code key} is null if the range has no row. */
+record RangeEnd(@Nullable ByteString key) {}
+
+record Entries(List<List<@Nullable Object>> rows) {}
 }

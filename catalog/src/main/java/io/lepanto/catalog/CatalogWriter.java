@@ -1,5 +1,7 @@
 package io.lepanto.catalog;
 
+import java.util.HashSet;
+import java.util.Collections;
 import io.lepanto.catalog.CatalogRequest.FirstId;
 import io.lepanto.catalog.CatalogRequest.Row;
 import io.lepanto.catalog.CatalogRequest.RowChange;
@@ -93,9 +95,10 @@ public final class CatalogWriter {
     Set<String> changedNames = collectChangedNames(definition);
     CatalogRequest request =
         new CatalogRequest.Define(
-            Stream.concat(
-                    definition.changes().stream().map(CatalogWriter::convertChange),
-                    definition.securityChanges().stream().map(CatalogWriter::convertSecurityChange))
+            Stream.of(definition.changes().stream().map(CatalogWriter::convertChange),
+ // An index has no row of its own. Locking its name lets checkDefinition see a rival.
+ definition.changes().stream().flatMap(CatalogWriter::listNewIndexNames).map(name -> new RowChange(name, null, null)),
+ definition.securityChanges().stream().map(CatalogWriter::convertSecurityChange)).flatMap(Function.identity())
                 .toList(),
             RelationVersion.listVersions(definition.dependencies()).stream()
                 .filter(dependency -> !changedNames.contains(dependency.name()))
@@ -106,13 +109,15 @@ public final class CatalogWriter {
   }
 
   /**
-   * Checks what row locks cannot: that no view has come to depend on a changed relation since the
-   * analysis. {@code current} must have been read after {@link #beginDefinition}.
+   * Checks what row locks cannot: that no view has come to depend on a changed relation since the analysis, and that no index has taken a new name. {@code current} must have been read after {@link #beginDefinition}.
    */
   public static void checkDefinition(
       AnalyzedDefinition definition, CatalogSnapshot analyzed, CatalogSnapshot current) {
     Set<String> changedNames = collectChangedNames(definition);
-    for (Relation relation : current.listUserRelations()) {
+    Set<String> usedNames = new HashSet<>(changedNames);
+definition.changes().stream().flatMap(CatalogWriter::listNewIndexNames).forEach(usedNames::add);
+for (Relation relation : current.listUserRelations()) {
+if (!Collections.disjoint(usedNames, relation.listIndexNames())) { throw RelationVersion.createStaleError(relation.name()); }
       if (relation instanceof ViewDescriptor view
           && analyzed.findVersion(view.name(), view.version()) == null
           && view.dependencies().stream()
@@ -150,7 +155,13 @@ public final class CatalogWriter {
         .toList();
   }
 
-  private static Set<String> collectChangedNames(AnalyzedDefinition definition) {
+  private static Stream<String> listNewIndexNames(CatalogChange change) {
+Relation before = change.before();
+Relation after = change.after();
+return before == null || after == null ? Stream.empty() : after.listIndexNames().stream().filter(name -> !before.listIndexNames().contains(name));
+}
+
+private static Set<String> collectChangedNames(AnalyzedDefinition definition) {
     return definition.changes().stream().map(CatalogChange::name).collect(Collectors.toSet());
   }
 

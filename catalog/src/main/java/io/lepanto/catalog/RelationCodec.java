@@ -1,5 +1,9 @@
 package io.lepanto.catalog;
 
+import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.common.table.TableSchema;
+import java.util.List;
+import io.lepanto.sql.catalog.IndexDescriptor;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.codec.Codec;
@@ -15,31 +19,53 @@ import io.lepanto.sql.security.SecurityEntry;
  * pins those bytes, so a change to a descriptor's components cannot go without a new version.
  */
 final class RelationCodec {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FIRST_VERSION = 1;
+
+/** Only tables have this version, in which their indexes are {@link IndexDescriptor}s. */
+private static final int INDEX_VERSION = 2;
+
+private static final int TABLE_TAG = 0;
   private static final Codec<Relation> CODEC = RecordCodec.of(Relation.class);
   private static final Codec<SecurityEntry> SECURITY_CODEC = RecordCodec.of(SecurityEntry.class);
 
-  private RelationCodec() {}
+  /** A table in {@link #FIRST_VERSION}. */
+record FirstVersionTable(String name, long version, TableSchema schema, List<TableDescriptor.ColumnDescriptor> columns,
+  String primaryKeyName, List<TableDescriptor.CheckConstraint> checks, List<FirstVersionIndex> indexes, boolean isIndex) {
+  TableDescriptor convertTable() {
+    return new TableDescriptor(name, version, schema, columns, primaryKeyName, checks, indexes.stream().map(FirstVersionIndex::convertIndex).toList(), isIndex);
+  }
+}
+
+/** A UNIQUE constraint whose hidden table has no other columns than the constrained ones. */
+record FirstVersionIndex(List<Integer> columns, FirstVersionTable table) {
+  IndexDescriptor convertIndex() {
+    return new IndexDescriptor(IndexDescriptor.Kind.CONSTRAINT, columns, List.of(), columns, true, table.convertTable());
+  }
+}
+
+private RelationCodec() {}
 
   static ByteString encodeRelation(Relation relation) {
-    return encodeDefinition(CODEC, relation);
+    return encodeDefinition(relation instanceof TableDescriptor ? INDEX_VERSION : FIRST_VERSION, CODEC, relation);
   }
 
   static Relation decodeRelation(ByteString definition) {
-    return decodeDefinition(CODEC, definition);
+    BinaryReader reader = new BinaryReader(definition.getBytes());
+return reader.readByte() == FIRST_VERSION && reader.readVarInt() == TABLE_TAG
+ ? RecordCodec.of(FirstVersionTable.class).read(reader).convertTable() : decodeDefinition(CODEC, definition);
   }
 
   static ByteString encodeEntry(SecurityEntry entry) {
-    return encodeDefinition(SECURITY_CODEC, entry);
+    return encodeDefinition(FIRST_VERSION, SECURITY_CODEC, entry);
   }
 
   static SecurityEntry decodeEntry(ByteString definition) {
     return decodeDefinition(SECURITY_CODEC, definition);
   }
 
-  private static <T> ByteString encodeDefinition(Codec<T> codec, T value) {
+  private static <T> ByteString encodeDefinition(int formatVersion, Codec<T> codec, T value) {
     BinaryWriter writer = new BinaryWriter();
-    writer.writeByte(FORMAT_VERSION);
+    writer.writeByte(formatVersion);
     codec.write(writer, value);
     return ByteString.wrap(writer.toByteArray());
   }
@@ -47,11 +73,10 @@ final class RelationCodec {
   private static <T> T decodeDefinition(Codec<T> codec, ByteString definition) {
     BinaryReader reader = new BinaryReader(definition.getBytes());
     int formatVersion = reader.readByte();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < FIRST_VERSION || formatVersion > INDEX_VERSION) {
       throw new DatabaseException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "catalog format is not supported: formatVersion=%d, expectedVersion=%d"
-              .formatted(formatVersion, FORMAT_VERSION));
+          "catalog format is not supported: formatVersion=%d, maxVersion=%d".formatted(formatVersion, INDEX_VERSION));
     }
     return codec.read(reader);
   }

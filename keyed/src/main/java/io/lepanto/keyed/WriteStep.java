@@ -49,7 +49,8 @@ final class WriteStep implements CompiledStep {
         continue;
       }
       Insertion insertion = prepareInsertion(row, run.getContext());
-      if (insertion != null && insertion.key().equals(oldKey)) {
+      // An index that is being built may lack the old entry.
+if (insertion != null && insertion.key().equals(oldKey) && !table.isIndex()) {
         run.getFragment().updateRow(schema.tableId(), insertion.key(), insertion.row());
       } else {
         if (oldKey != null) {

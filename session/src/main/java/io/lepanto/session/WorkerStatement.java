@@ -1,5 +1,7 @@
 package io.lepanto.session;
 
+import io.lepanto.sql.plan.Plan;
+import java.util.concurrent.atomic.AtomicLong;
 import static java.util.Objects.requireNonNull;
 
 import io.lepanto.catalog.CatalogSnapshot;
@@ -212,15 +214,30 @@ final class WorkerStatement {
     return applyDefinition(change, catalog);
   }
 
-  String runDefinition(DefinitionStatement statement) {
+  /** {@code isOnlyStatement} is false if the transaction is known to have another statement. */
+String runDefinition(DefinitionStatement statement, boolean isOnlyStatement) {
+if (!isOnlyStatement && statement instanceof DefinitionStatement.IndexBuild build && build.isConcurrent()) {
+ throw new DatabaseException(SqlState.ACTIVE_SQL_TRANSACTION, "an index cannot be built CONCURRENTLY inside a transaction block");
+}
     CatalogWriter writer = services.catalogWriter();
     CatalogSnapshot catalog = readCatalog();
     AnalyzedDefinition definition =
         compiler.getAnalyzer().analyzeDefinition(statement, catalog, writer::allocateId);
     RestoreGuard.checkDefinition(definition, catalog.getPolicy().resolvePrincipal(getRoleId()));
-    return applyDefinition(
-        createAccessAnalyzer(catalog).authorizeDefinition(statement, definition), catalog);
-  }
+    AnalyzedDefinition authorized = createAccessAnalyzer(catalog).authorizeDefinition(statement, definition);
+return isOnlyStatement && statement instanceof DefinitionStatement.IndexBuild && authorized.load() != null
+ ? new OnlineIndexBuild(services, authorized).buildIndexes(catalog, this::countRows, transaction, this::applyDefinition)
+ : applyDefinition(authorized, catalog);
+}
+
+private long countRows(Transaction reader, Plan plan) {
+ QueryRequest request = new QueryRequest(plan, inputs.context(), List.of(), inputs.settings().createQueryOptions(false), true, null, null);
+ AtomicLong rowCount = new AtomicLong();
+ services.coordinator().executeQuery(request, describeOrigin(), reader, Map.of(), batch -> rowCount.set((Long) requireNonNull(batch.getRow(0).getFirst())));
+ return rowCount.get();
+}
+
+private QueryOrigin describeOrigin() { return new QueryOrigin(inputs.processId(), inputs.portal().prepared().statement().getText()); }
 
   private AccessAnalyzer createAccessAnalyzer(CatalogSnapshot catalog) {
     return new AccessAnalyzer(
@@ -305,9 +322,7 @@ final class WorkerStatement {
               returnsRows,
               targetFragment,
               null);
-      QueryOrigin origin =
-          new QueryOrigin(inputs.processId(), inputs.portal().prepared().statement().getText());
-      return services.coordinator().executeQuery(request, origin, transaction, allSources, results);
+      return services.coordinator().executeQuery(request, describeOrigin(), transaction, allSources, results);
     }
   }
 

@@ -1,5 +1,8 @@
 package io.lepanto.catalog.system;
 
+import java.util.HashSet;
+import io.lepanto.sql.catalog.IndexDescriptor;
+import java.util.Set;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeKind;
 import io.lepanto.sql.catalog.Catalog;
@@ -21,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog as PostgreSQL's objects. OIDs derive from the catalog's own ids: a table has its
- * table id, a view its version, and a unique constraint the id of its hidden table.
+ * table id, a view its version, and an index the id of its hidden table.
  */
 record DatabaseState(SystemContext context) {
   static final String OWNER_NAME = "lepanto";
@@ -47,7 +50,7 @@ record DatabaseState(SystemContext context) {
     }
 
     boolean hasIndex() {
-      return relation instanceof TableDescriptor table && !listKeys(table).isEmpty();
+      return relation instanceof TableDescriptor table && !listTableIndexes(table).isEmpty();
     }
   }
 
@@ -74,11 +77,7 @@ record DatabaseState(SystemContext context) {
       return columnIndexes.stream().map(table.columns()::get).toList();
     }
 
-    String formatColumns() {
-      return getColumns().stream()
-          .map(column -> Identifiers.quoteIdentifier(column.name()))
-          .collect(Collectors.joining(", ", "(", ")"));
-    }
+    
 
     String getTypeName() {
       return switch (type) {
@@ -89,17 +88,26 @@ record DatabaseState(SystemContext context) {
     }
 
     String formatDefinition() {
-      return getTypeName() + " " + (isKey() ? formatColumns() : "(" + condition + ")");
+      return getTypeName() + " " + (isKey() ? formatColumns(table, columnIndexes) : "(" + condition + ")");
     }
 
-    String formatIndexDefinition() {
-      return "CREATE UNIQUE INDEX %s ON %s USING btree %s"
-          .formatted(
-              Identifiers.quoteIdentifier(name),
-              Identifiers.quoteIdentifier(table.name()),
-              formatColumns());
     }
-  }
+
+/** A row of pg_index. The {@code key} of an index that is no constraint has the type i. */
+record IndexEntry(Constraint key, boolean isUnique, boolean isValid, List<Integer> includedColumns) {
+ List<Integer> listColumnIndexes() { return Stream.concat(key.columnIndexes().stream(), includedColumns.stream()).toList(); }
+
+ List<ColumnDescriptor> getColumns() { return listColumnIndexes().stream().map(key.table().columns()::get).toList(); }
+
+ String formatDefinition() {
+  return "CREATE %sINDEX %s ON %s USING btree %s%s".formatted(isUnique ? "UNIQUE " : "", Identifiers.quoteIdentifier(key.name()), Identifiers.quoteIdentifier(key.table().name()),
+    formatColumns(key.table(), key.columnIndexes()), includedColumns.isEmpty() ? "" : " INCLUDE " + formatColumns(key.table(), includedColumns));
+ }
+}
+
+private static String formatColumns(TableDescriptor table, List<Integer> columnIndexes) {
+ return columnIndexes.stream().map(index -> Identifiers.quoteIdentifier(table.columns().get(index).name())).collect(Collectors.joining(", ", "(", ")"));
+}
 
   Catalog catalog() {
     return context.getCatalog();
@@ -143,7 +151,7 @@ record DatabaseState(SystemContext context) {
         classes.add(createUserClass(view.version(), "v", view));
       }
     }
-    return Stream.concat(classes.stream(), listKeys().map(this::createIndexClass));
+    return Stream.concat(classes.stream(), listIndexes().map(this::createIndexClass));
   }
 
   Stream<Attribute> listAttributes() {
@@ -160,7 +168,7 @@ record DatabaseState(SystemContext context) {
   }
 
   Stream<Constraint> listKeys() {
-    return listTables().flatMap(table -> listKeys(table).stream());
+    return listIndexes().map(IndexEntry::key).filter(key -> !key.type().equals("i"));
   }
 
   Stream<ViewDescriptor> listViews() {
@@ -183,26 +191,25 @@ record DatabaseState(SystemContext context) {
     return catalog().listUserRelations().stream().filter(type::isInstance).map(type::cast);
   }
 
-  private static List<Constraint> listKeys(TableDescriptor table) {
-    List<Constraint> keys = new ArrayList<>();
-    if (table.hasPrimaryKey()) {
-      List<Integer> columns = table.schema().keyColumns();
-      keys.add(
-          new Constraint(
-              PRIMARY_KEY_OID_OFFSET + table.version(),
-              table,
-              table.primaryKeyName(),
-              "p",
-              columns,
-              ""));
-    }
-    for (TableDescriptor.UniqueIndex index : table.uniqueIndexes()) {
-      long oid = index.table().schema().tableId();
-      keys.add(
-          new Constraint(oid, table, index.table().primaryKeyName(), "u", index.columns(), ""));
-    }
-    return keys;
+  Stream<IndexEntry> listIndexes() { return listTables().flatMap(table -> listTableIndexes(table).stream()); }
+
+private static List<IndexEntry> listTableIndexes(TableDescriptor table) {
+ List<IndexEntry> entries = new ArrayList<>();
+ if (table.hasPrimaryKey()) {
+  Constraint key = new Constraint(PRIMARY_KEY_OID_OFFSET + table.version(), table, table.primaryKeyName(), "p", table.schema().keyColumns(), "");
+  entries.add(new IndexEntry(key, true, true, List.of()));
+ }
+ Set<String> names = new HashSet<>();
+ for (IndexDescriptor index : table.indexes()) {
+  // The replacement that REINDEX is building follows its original, and is not shown.
+  if (names.add(index.getName())) {
+   String type = index.kind() == IndexDescriptor.Kind.CONSTRAINT ? "u" : "i";
+   Constraint key = new Constraint(index.getId(), table, index.getName(), type, index.columns(), "");
+   entries.add(new IndexEntry(key, index.isUnique(), index.isValid(), index.includedColumns()));
   }
+ }
+ return entries;
+}
 
   private static Stream<Constraint> listChecks(TableDescriptor table) {
     return IntStream.range(0, table.checks().size())
@@ -225,13 +232,12 @@ record DatabaseState(SystemContext context) {
         getOwnerId(relation));
   }
 
-  private ClassEntry createIndexClass(Constraint key) {
+  private ClassEntry createIndexClass(IndexEntry index) { Constraint key = index.key();
     return new ClassEntry(
         key.oid(),
         Catalog.USER_SCHEMA,
         key.name(),
-        "i",
-        key.getColumns(),
+        "i", index.getColumns(),
         null,
         getOwnerId(key.table()));
   }

@@ -291,7 +291,7 @@ final class MonitorTables {
             });
   }
 
-  /** The bytes of a table include those of its unique indexes. */
+  /** The bytes of a table include those of its indexes. */
   private static Stream<PartRow> listParts(SystemContext context) {
     Map<Integer, List<TableSize>> sizesByFragmentId =
         context.getPrivilegedMonitor().collectTableSizes();

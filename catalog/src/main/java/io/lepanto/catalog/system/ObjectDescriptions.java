@@ -43,21 +43,17 @@ public final class ObjectDescriptions {
         .policy()
         .listRoles()
         .forEach(role -> descriptions.addText("role", role.id(), role.name()));
-    state.listConstraints().forEach(descriptions::addConstraint);
+    state.listConstraints().forEach(constraint -> descriptions.addText("constraintdef", constraint.oid(), constraint.formatDefinition()));
+state.listIndexes().forEach(descriptions::addIndex);
     return descriptions.textsByKey;
   }
 
-  private void addConstraint(DatabaseState.Constraint constraint) {
-    addText("constraintdef", constraint.oid(), constraint.formatDefinition());
-    if (constraint.isKey()) {
-      addText("indexdef", constraint.oid() + ".0", constraint.formatIndexDefinition());
-      int position = 1;
-      for (var column : constraint.getColumns()) {
-        String name = Identifiers.quoteIdentifier(column.name());
-        addText("indexdef", constraint.oid() + "." + position++, name);
-      }
-    }
-  }
+  private void addIndex(DatabaseState.IndexEntry index) {
+long oid = index.key().oid();
+addText("indexdef", oid + ".0", index.formatDefinition());
+int position = 1;
+for (var column : index.getColumns()) { addText("indexdef", oid + "." + position++, Identifiers.quoteIdentifier(column.name())); }
+}
 
   private void addName(String kind, long oid, String schema, String name) {
     boolean isVisible = schema.equals(Catalog.USER_SCHEMA) || schema.equals(Catalog.SYSTEM_SCHEMA);

@@ -149,17 +149,19 @@ final class PgCatalogTables {
         .addBoolean("typnotnull", _ -> false);
   }
 
-  private static VirtualTable.Builder<Constraint> defineIndexes() {
-    return defineTable("pg_index", DatabaseState::listKeys)
-        .addOid("indexrelid", Constraint::oid)
-        .addOid("indrelid", key -> key.table().schema().tableId())
-        .addSmallint("indnatts indnkeyatts", key -> key.columnIndexes().size())
-        .addBoolean("indisprimary", key -> key.type().equals("p"))
-        .addBoolean("indisunique indisvalid indimmediate", _ -> true)
-        .addBoolean("indisclustered indisreplident indnullsnotdistinct", _ -> false)
-        .addColumns(SMALLINT_ARRAY, "indkey", Constraint::getColumnNumbers)
-        .addColumns(
-            SMALLINT_ARRAY, "indoption", key -> Collections.nCopies(key.columnIndexes().size(), 0))
+  private static VirtualTable.Builder<DatabaseState.IndexEntry> defineIndexes() {
+return defineTable("pg_index", DatabaseState::listIndexes)
+.addOid("indexrelid", index -> index.key().oid())
+.addOid("indrelid", index -> index.key().table().schema().tableId())
+.addSmallint("indnatts", index -> index.listColumnIndexes().size())
+.addSmallint("indnkeyatts", index -> index.key().columnIndexes().size())
+.addBoolean("indisprimary", index -> index.key().type().equals("p"))
+.addBoolean("indisunique", DatabaseState.IndexEntry::isUnique)
+.addBoolean("indisvalid", DatabaseState.IndexEntry::isValid)
+.addBoolean("indimmediate indisready", _ -> true)
+.addBoolean("indisclustered indisreplident indnullsnotdistinct", _ -> false)
+.addColumns(SMALLINT_ARRAY, "indkey", index -> index.listColumnIndexes().stream().map(column -> column + 1).toList())
+.addColumns(SMALLINT_ARRAY, "indoption", index -> Collections.nCopies(index.key().columnIndexes().size(), 0))
         .addText("indexprs indpred", _ -> null);
   }
 
@@ -226,11 +228,11 @@ final class PgCatalogTables {
             .addText("viewname", ViewDescriptor::name)
             .addStateColumns(DataType.TEXT, "viewowner", DatabaseState::getOwnerName)
             .addText("definition", ViewDescriptor::querySql),
-        defineTable("pg_indexes", DatabaseState::listKeys)
-            .addText("schemaname", _ -> Catalog.USER_SCHEMA)
-            .addText("tablename", key -> key.table().name())
-            .addText("indexname", Constraint::name)
-            .addText("indexdef", Constraint::formatIndexDefinition),
+        defineTable("pg_indexes", DatabaseState::listIndexes)
+.addText("schemaname", _ -> Catalog.USER_SCHEMA)
+.addText("tablename", index -> index.key().table().name())
+.addText("indexname", index -> index.key().name())
+.addText("indexdef", DatabaseState.IndexEntry::formatDefinition),
         defineTable("lepanto_tables", DatabaseState::listTables)
             .addText("tablename", TableDescriptor::name)
             .addBoolean("is_replicated", table -> table.schema().isReplicated())

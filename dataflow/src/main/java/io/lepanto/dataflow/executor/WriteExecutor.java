@@ -69,7 +69,7 @@ final class WriteExecutor {
   DistributedRows writeRows(Write write, DistributedRows input) {
     boolean isOutputRead =
         task.getRequest().returnsRows()
-            || !write.table().uniqueIndexes().isEmpty()
+            || !write.table().indexes().isEmpty()
             || write.table().isIndex();
     SourceLines lines =
         write.sourceLine() == null
@@ -102,7 +102,8 @@ final class WriteExecutor {
     if (!write.newRow().isEmpty()) {
       List<Column> distributionKey =
           schema.distributionColumns().stream().map(write.newRow()::get).toList();
-      DistributedRows newRows = write.table().isIndex() ? dropNullKeys(rows, write.newRow()) : rows;
+      List<Column> newKey = schema.keyColumns().stream().map(write.newRow()::get).toList();
+DistributedRows newRows = write.table().isIndex() ? dropNullKeys(rows, newKey) : rows;
       sendRows(
           target, newRows, write.listInsertedColumns(), distributionKey, BulkWriter::insertRows);
     }

@@ -10,7 +10,7 @@ import io.lepanto.sql.catalog.SystemTable;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor.CheckConstraint;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
-import io.lepanto.sql.catalog.TableDescriptor.UniqueIndex;
+import io.lepanto.sql.catalog.IndexDescriptor;
 import io.lepanto.sql.catalog.ViewDescriptor;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -161,7 +161,7 @@ final class DefinitionPrinter {
             _,
             _,
             List<CheckConstraint> checks,
-            List<UniqueIndex> uniqueIndexes,
+            List<IndexDescriptor> indexes,
             _)) {
       if (table.hasPrimaryKey() && !keyedTableNames.contains(table.name())) {
         alterTable(table, "ADD " + formatPrimaryKey(table));
@@ -175,17 +175,21 @@ final class DefinitionPrinter {
                   .formatted(quoteIdentifier(column.name()), column.defaultSql()));
         }
       }
-      for (UniqueIndex index : uniqueIndexes) {
-        addConstraint(
-            table, index.table().primaryKeyName(), "UNIQUE " + formatKey(table, index.columns()));
-      }
+      indexes.stream().filter(IndexDescriptor::isValid).forEach(index -> addIndex(table, index));
       for (CheckConstraint check : checks) {
         addConstraint(table, check.name(), "CHECK (%s)".formatted(check.conditionSql()));
       }
     }
   }
 
-  private void addConstraint(TableDescriptor table, String name, String definition) {
+  private void addIndex(TableDescriptor table, IndexDescriptor index) {
+String key = formatKey(table, index.columns());
+if (index.kind() == IndexDescriptor.Kind.CONSTRAINT) { addConstraint(table, index.getName(), "UNIQUE " + key); return; }
+statements.add("CREATE %sINDEX %s ON public.%s %s%s".formatted(index.isUnique() ? "UNIQUE " : "", quoteIdentifier(index.getName()), quoteIdentifier(table.name()), key,
+  index.includedColumns().isEmpty() ? "" : " INCLUDE " + formatKey(table, index.includedColumns())));
+}
+
+private void addConstraint(TableDescriptor table, String name, String definition) {
     alterTable(table, "ADD CONSTRAINT %s %s".formatted(quoteIdentifier(name), definition));
   }
 

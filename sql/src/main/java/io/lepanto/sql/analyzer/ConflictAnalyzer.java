@@ -19,6 +19,7 @@ import io.lepanto.sql.analyzer.scope.RowSource;
 import io.lepanto.sql.analyzer.scope.Scope;
 import io.lepanto.sql.ast.DataStatement;
 import io.lepanto.sql.ast.Identifier;
+import io.lepanto.sql.catalog.IndexDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
@@ -119,8 +120,10 @@ final class ConflictAnalyzer {
     if (table.hasPrimaryKey()) {
       arbiters.add(new Arbiter(table.schema().keyColumns(), table));
     }
-    table
-        .uniqueIndexes()
+    table.listValidIndexes().stream()
+        .filter(IndexDescriptor::isUnique)
+        .filter(
+            index -> clause.constraint() == null || index.kind() == IndexDescriptor.Kind.CONSTRAINT)
         .forEach(index -> arbiters.add(new Arbiter(index.columns(), index.table())));
     Identifier constraint = clause.constraint();
     if (constraint != null) {

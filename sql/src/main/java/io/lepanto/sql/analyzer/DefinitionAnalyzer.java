@@ -70,6 +70,7 @@ final class DefinitionAnalyzer {
   }
 
   AnalyzedDefinition analyzeDefinition(DefinitionStatement statement) {
+    IndexAnalyzer indexes = new IndexAnalyzer(context, idGenerator, this);
     String commandTag =
         switch (statement) {
           case CreateTable create -> createTable(create);
@@ -78,6 +79,9 @@ final class DefinitionAnalyzer {
           case Drop drop -> dropRelations(drop);
           case Truncate truncate -> truncateTables(truncate);
           case AlterTable alter -> alterTable(alter);
+          case DefinitionStatement.CreateIndex create -> indexes.createIndex(create);
+          case DefinitionStatement.Reindex reindex -> indexes.rebuildIndexes(reindex);
+          case DefinitionStatement.DropIndex drop -> indexes.dropIndexes(drop);
         };
     return new AnalyzedDefinition(
         commandTag,
@@ -88,7 +92,11 @@ final class DefinitionAnalyzer {
         List.of());
   }
 
-  private void addChange(String name, @Nullable Relation before, @Nullable Relation after) {
+  void setLoad(AnalyzedStatement newLoad) {
+    load = newLoad;
+  }
+
+  void addChange(String name, @Nullable Relation before, @Nullable Relation after) {
     changes.put(name, new CatalogChange(name, before, after));
   }
 
@@ -113,7 +121,8 @@ final class DefinitionAnalyzer {
 
   /** Returns whether {@code name} is free. If it is not, only IF NOT EXISTS prevents an error. */
   private boolean checkNameIsFree(RelationName name, boolean ifNotExists) {
-    if (findExistingRelation(name) == null) {
+    if (findExistingRelation(name) == null
+        && !IndexAnalyzer.isIndexName(context.getCatalog(), name.name())) {
       return true;
     }
     skipOrFail(
@@ -121,14 +130,14 @@ final class DefinitionAnalyzer {
     return false;
   }
 
-  private void skipOrFail(boolean skips, SqlState sqlState, String message) {
+  void skipOrFail(boolean skips, SqlState sqlState, String message) {
     if (!skips) {
       throw createError(sqlState, message);
     }
     notices.add(message + ", skipping");
   }
 
-  private static void checkKind(Relation relation, boolean expectsView) {
+  static void checkKind(Relation relation, boolean expectsView) {
     if (relation instanceof SystemTable) {
       throw createError(
           SqlState.INSUFFICIENT_PRIVILEGE,

@@ -21,10 +21,10 @@ import io.lepanto.sql.ast.DefinitionStatement.KeyConstraint;
 import io.lepanto.sql.ast.DefinitionStatement.SourceExpression;
 import io.lepanto.sql.ast.Identifier;
 import io.lepanto.sql.ast.ValueExpression;
+import io.lepanto.sql.catalog.IndexDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor.CheckConstraint;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
-import io.lepanto.sql.catalog.TableDescriptor.UniqueIndex;
 import io.lepanto.sql.parser.Identifiers;
 import io.lepanto.sql.parser.Parser;
 import io.lepanto.sql.parser.SyntaxLimits;
@@ -40,8 +40,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +61,7 @@ final class TableBuilder {
   private final List<ColumnDescriptor> columns = new ArrayList<>();
   private final List<ColumnSchema> storedColumns = new ArrayList<>();
   private final List<CheckConstraint> checks = new ArrayList<>();
-  private final Map<String, List<Integer>> uniqueKeys = new LinkedHashMap<>();
+  private final Map<String, IndexDefinition> indexesByName = new LinkedHashMap<>();
   private final Map<Integer, Expression> initialValues = new HashMap<>();
   private String primaryKeyName = "";
   private List<Integer> primaryKey = List.of();
@@ -88,8 +88,9 @@ final class TableBuilder {
     storedColumns.addAll(table.schema().columns());
     checks.addAll(table.checks());
     table
-        .uniqueIndexes()
-        .forEach(index -> uniqueKeys.put(index.table().primaryKeyName(), index.columns()));
+        .listValidIndexes()
+        .forEach(
+            index -> indexesByName.put(index.getName(), IndexDefinition.fromDescriptor(index)));
     if (table.hasPrimaryKey()) {
       primaryKeyName = table.primaryKeyName();
       primaryKey = table.schema().keyColumns();
@@ -150,7 +151,7 @@ final class TableBuilder {
     storedColumns.add(new ColumnSchema(column.type().getRepresentation(), missingValue));
   }
 
-  /** Hides a column and removes the constraints that involve it. */
+  /** Hides a column and removes the constraints and indexes that involve it. */
   void dropColumn(int index) {
     if (primaryKey.contains(index) || distributionKey.contains(index)) {
       throw DatabaseException.createUnsupported(
@@ -158,7 +159,7 @@ final class TableBuilder {
     }
     checks.removeIf(
         check -> listCheckColumns(Parser.parseExpression(check.conditionSql())).contains(index));
-    uniqueKeys.values().removeIf(key -> key.contains(index));
+    indexesByName.values().removeIf(definition -> definition.usesColumn(index));
     hideColumn(index);
   }
 
@@ -203,7 +204,12 @@ final class TableBuilder {
     if (primaryKeyName.equals(constraintName)) {
       throw DatabaseException.createUnsupported("dropping a primary key");
     }
-    return uniqueKeys.remove(constraintName) != null
+    return indexesByName
+            .values()
+            .removeIf(
+                index ->
+                    index.kind() == IndexDescriptor.Kind.CONSTRAINT
+                        && index.name().equals(constraintName))
         || checks.removeIf(check -> check.name().equals(constraintName));
   }
 
@@ -225,7 +231,7 @@ final class TableBuilder {
   /** Validates a CHECK condition, and returns the indexes of the columns that it references. */
   private List<Integer> listCheckColumns(ValueExpression condition) {
     TableDescriptor draft =
-        createDescriptor(0, new TableSchema(0, storedColumns, List.of(), List.of()), List.of());
+        createDescriptor(0, new TableSchema(0, storedColumns, List.of(), List.of()));
     List<Column> row = context.createColumns(draft);
     return Trees.listReferences(
             List.of(new WritePlanner(context, draft).analyzeCheck(condition, row)))
@@ -254,8 +260,13 @@ final class TableBuilder {
     List<Integer> keyColumns = resolveKeyColumns(key.columns(), "key", key.position());
     if (key.name() != null
         || original != null
-        || !(keyColumns.equals(primaryKey) || uniqueKeys.containsValue(keyColumns))) {
-      uniqueKeys.put(chooseConstraintName(key.name(), keyColumns, "key"), keyColumns);
+        || !(keyColumns.equals(primaryKey)
+            || indexesByName.values().stream()
+                .anyMatch(index -> index.columns().equals(keyColumns)))) {
+      String keyName = chooseConstraintName(key.name(), keyColumns, "key");
+      indexesByName.put(
+          keyName,
+          new IndexDefinition(keyName, IndexDescriptor.Kind.CONSTRAINT, keyColumns, List.of()));
     }
   }
 
@@ -284,7 +295,7 @@ final class TableBuilder {
 
   private boolean hasConstraint(String constraintName) {
     return primaryKeyName.equals(constraintName)
-        || uniqueKeys.containsKey(constraintName)
+        || indexesByName.containsKey(constraintName)
         || checks.stream().anyMatch(check -> check.name().equals(constraintName));
   }
 
@@ -297,19 +308,35 @@ final class TableBuilder {
             SqlState.DUPLICATE_OBJECT,
             "constraint \"%s\" for relation \"%s\" already exists".formatted(declaredName, name));
       }
+      if (IndexAnalyzer.isIndexName(context.getCatalog(), declaredName)) {
+        throw createError(
+            SqlState.DUPLICATE_TABLE, "relation \"" + declaredName + "\" already exists");
+      }
       return declaredName;
     }
+    return generateName(
+        name,
+        WritePlanner.selectByIndex(columns, columnIndexes),
+        label,
+        candidate ->
+            hasConstraint(candidate) || IndexAnalyzer.isIndexName(context.getCatalog(), candidate));
+  }
+
+  /** Returns PostgreSQL's default name for a constraint or an index. */
+  static String generateName(
+      String tableName,
+      List<ColumnDescriptor> keyColumns,
+      String label,
+      Predicate<String> isTaken) {
     String stem =
-        name
-            + columnIndexes.stream()
-                .map(index -> "_" + columns.get(index).name())
-                .collect(Collectors.joining());
+        tableName
+            + keyColumns.stream().map(column -> "_" + column.name()).collect(Collectors.joining());
     for (int attempt = 0; ; attempt++) {
       String suffix = "_" + label + (attempt == 0 ? "" : attempt);
       String candidate =
           Identifiers.truncateIdentifier(stem, SyntaxLimits.MAX_IDENTIFIER_BYTES - suffix.length())
               + suffix;
-      if (!hasConstraint(candidate)) {
+      if (!isTaken.test(candidate)) {
         return candidate;
       }
     }
@@ -361,16 +388,21 @@ final class TableBuilder {
         isReplicated || !distributionKey.isEmpty() ? distributionKey : key.subList(0, 1);
     long version = idGenerator.getAsLong();
     long tableId = original == null || needsNewStorage ? version : original.schema().tableId();
-    List<UniqueIndex> indexes = new ArrayList<>();
-    uniqueKeys.forEach(
-        (indexName, indexColumns) ->
-            indexes.add(buildIndex(indexName, indexColumns, distribution, idGenerator)));
-    return createDescriptor(
-        version, new TableSchema(tableId, storedColumns, key, distribution), indexes);
+    TableDescriptor table =
+        createDescriptor(version, new TableSchema(tableId, storedColumns, key, distribution));
+    // An unfinished index is dropped, which makes its build start again.
+    List<IndexDescriptor> indexes =
+        original == null || needsNewStorage
+            ? indexesByName.values().stream()
+                .map(index -> index.createDescriptor(table, idGenerator.getAsLong()))
+                .toList()
+            : original.listValidIndexes().stream()
+                .filter(index -> indexesByName.containsKey(index.getName()))
+                .toList();
+    return table.withIndexes(indexes, version);
   }
 
-  private TableDescriptor createDescriptor(
-      long version, TableSchema schema, List<UniqueIndex> indexes) {
+  private TableDescriptor createDescriptor(long version, TableSchema schema) {
     return new TableDescriptor(
         name,
         version,
@@ -378,41 +410,7 @@ final class TableBuilder {
         List.copyOf(columns),
         primaryKey.isEmpty() ? ROW_ID.name() : primaryKeyName,
         List.copyOf(checks),
-        List.copyOf(indexes),
+        List.of(),
         false);
-  }
-
-  /** An index is co-located with its table if it can be, and else distributed by its whole key. */
-  private UniqueIndex buildIndex(
-      String indexName,
-      List<Integer> indexColumns,
-      List<Integer> tableDistribution,
-      LongSupplier idGenerator) {
-    if (original != null && !needsNewStorage) {
-      return original.uniqueIndexes().stream()
-          .filter(index -> index.table().primaryKeyName().equals(indexName))
-          .findFirst()
-          .orElseThrow();
-    }
-    List<Integer> key = IntStream.range(0, indexColumns.size()).boxed().toList();
-    List<Integer> distribution =
-        indexColumns.containsAll(tableDistribution)
-            ? tableDistribution.stream().map(indexColumns::indexOf).toList()
-            : key;
-    long tableId = idGenerator.getAsLong();
-    TableSchema schema =
-        new TableSchema(
-            tableId, WritePlanner.selectByIndex(storedColumns, indexColumns), key, distribution);
-    return new UniqueIndex(
-        indexColumns,
-        new TableDescriptor(
-            name,
-            tableId,
-            schema,
-            WritePlanner.selectByIndex(columns, indexColumns),
-            indexName,
-            List.of(),
-            List.of(),
-            true));
   }
 }

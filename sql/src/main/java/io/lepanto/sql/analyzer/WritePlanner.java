@@ -21,11 +21,11 @@ import io.lepanto.sql.ast.Identifier;
 import io.lepanto.sql.ast.SelectItem;
 import io.lepanto.sql.ast.ValueExpression;
 import io.lepanto.sql.ast.ValueExpression.DefaultValue;
+import io.lepanto.sql.catalog.IndexDescriptor;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor.CheckConstraint;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
-import io.lepanto.sql.catalog.TableDescriptor.UniqueIndex;
 import io.lepanto.sql.parser.Parser;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
@@ -271,15 +271,16 @@ final class WritePlanner {
     return conditions;
   }
 
-  /** Stacks on {@code write} a write to each unique index whose columns may change. */
+  /** Stacks on {@code write} a write to each index whose columns may change. */
   PlanNode addIndexWrites(PlanNode.Write write, List<Column> oldRow) {
     PlanNode plan = write;
-    for (UniqueIndex index : table.uniqueIndexes()) {
-      List<Column> oldKey = selectKey(oldRow, index.columns());
-      List<Column> newKey = selectKey(write.newRow(), index.columns());
-      if (!oldKey.equals(newKey)) {
+    for (IndexDescriptor index : table.indexes()) {
+      List<Column> newEntry = selectKey(write.newRow(), index.storedColumns());
+      if (!newEntry.equals(selectKey(oldRow, index.storedColumns()))) {
+        List<Column> oldKey = selectKey(oldRow, index.getKeyColumns());
         plan =
-            new PlanNode.Write(plan, index.table(), oldKey, newKey, List.of(), write.sourceLine());
+            new PlanNode.Write(
+                plan, index.table(), oldKey, newEntry, List.of(), write.sourceLine());
       }
     }
     return plan;

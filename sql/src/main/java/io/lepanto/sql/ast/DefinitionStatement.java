@@ -33,6 +33,28 @@ public sealed interface DefinitionStatement extends Statement {
   record Drop(boolean isView, List<RelationName> names, boolean ifExists, boolean isCascade)
       implements DefinitionStatement {}
 
+  /** A statement that builds indexes of an existing table. */
+  sealed interface IndexBuild extends DefinitionStatement {
+    boolean isConcurrent();
+  }
+
+  /** {@code CREATE INDEX}. */
+  record CreateIndex(
+      @Nullable String name,
+      boolean ifNotExists,
+      RelationName table,
+      boolean isUnique,
+      List<Identifier> columns,
+      List<Identifier> includedColumns,
+      boolean isConcurrent)
+      implements IndexBuild {}
+
+  /** {@code REINDEX TABLE} or {@code REINDEX INDEX}. */
+  record Reindex(boolean isTable, RelationName name, boolean isConcurrent) implements IndexBuild {}
+
+  /** {@code DROP INDEX}. */
+  record DropIndex(List<RelationName> names, boolean ifExists) implements DefinitionStatement {}
+
   /** {@code TRUNCATE}. */
   record Truncate(List<RelationName> names) implements DefinitionStatement {}
 

@@ -10,8 +10,13 @@ public sealed interface Relation permits TableDescriptor, ViewDescriptor, System
 
   List<ColumnDescriptor> columns();
 
-  /** Returns the physical tables that hold this relation's rows and unique indexes. */
+  /** Returns the physical tables that hold this relation's rows and indexes. */
   default List<TableSchema> getStoredSchemas() {
+    return List.of();
+  }
+
+  /** Returns the names that CREATE INDEX has defined on this relation. */
+  default List<String> listIndexNames() {
     return List.of();
   }
 }

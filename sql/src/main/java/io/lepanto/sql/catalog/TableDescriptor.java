@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version a new, never reused id at every change of the definition
  * @param columns one for each column of {@code schema}, at the same index
- * @param isIndex whether this is the hidden table of a {@link UniqueIndex}
+ * @param isIndex whether this is the hidden table of a {@link IndexDescriptor}
  */
 public record TableDescriptor(
     String name,
@@ -21,18 +21,34 @@ public record TableDescriptor(
     List<ColumnDescriptor> columns,
     String primaryKeyName,
     List<CheckConstraint> checks,
-    List<UniqueIndex> uniqueIndexes,
+    List<IndexDescriptor> indexes,
     boolean isIndex)
     implements Relation {
 
   public TableDescriptor withVersion(long newVersion) {
     return new TableDescriptor(
-        name, newVersion, schema, columns, primaryKeyName, checks, uniqueIndexes, isIndex);
+        name, newVersion, schema, columns, primaryKeyName, checks, indexes, isIndex);
+  }
+
+  public TableDescriptor withIndexes(List<IndexDescriptor> newIndexes, long newVersion) {
+    return new TableDescriptor(
+        name,
+        newVersion,
+        schema,
+        columns,
+        primaryKeyName,
+        checks,
+        List.copyOf(newIndexes),
+        isIndex);
+  }
+
+  public List<IndexDescriptor> listValidIndexes() {
+    return indexes.stream().filter(IndexDescriptor::isValid).toList();
   }
 
   public TableDescriptor withoutChecks() {
     return new TableDescriptor(
-        name, version, schema, columns, primaryKeyName, List.of(), uniqueIndexes, isIndex);
+        name, version, schema, columns, primaryKeyName, List.of(), indexes, isIndex);
   }
 
   /** Returns whether the key was declared, and is not completed by a hidden row id. */
@@ -41,9 +57,16 @@ public record TableDescriptor(
   }
 
   @Override
+  public List<String> listIndexNames() {
+    return indexes.stream()
+        .filter(index -> index.kind() != IndexDescriptor.Kind.CONSTRAINT)
+        .map(IndexDescriptor::getName)
+        .toList();
+  }
+
+  @Override
   public List<TableSchema> getStoredSchemas() {
-    return Stream.concat(
-            Stream.of(schema), uniqueIndexes.stream().map(index -> index.table().schema()))
+    return Stream.concat(Stream.of(schema), indexes.stream().map(index -> index.table().schema()))
         .toList();
   }
 
@@ -61,13 +84,4 @@ public record TableDescriptor(
 
   /** A CHECK constraint. */
   public record CheckConstraint(String name, String conditionSql) {}
-
-  /**
-   * A UNIQUE constraint.
-   *
-   * @param columns the indexes of the constrained columns
-   * @param table a hidden table that has one row for each row in which none of {@code columns} is
-   *     NULL. They form its primary key, whose name is the constraint's name.
-   */
-  public record UniqueIndex(List<Integer> columns, TableDescriptor table) {}
 }

@@ -99,7 +99,7 @@ final class DefinitionParser {
     if (!tokens.isAtAny(keywords)) {
       return tokens.createSyntaxError();
     }
-    String keyword = tokens.isAt("unique", "index") ? "unique index" : tokens.peekToken().value();
+    String keyword = tokens.peekToken().value();
     return tokens.createUnsupported(featurePattern.replace("%s", keyword).toUpperCase(Locale.ROOT));
   }
 

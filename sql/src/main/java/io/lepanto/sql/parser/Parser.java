@@ -22,7 +22,7 @@ public final class Parser {
       Identifiers.splitWords(
           """
           checkpoint close cluster comment declare do execute fetch import listen load
-          lock merge move notify prepare reassign refresh reindex release savepoint security
+          lock merge move notify prepare reassign refresh release savepoint security
           unlisten""");
 
   private final TokenStream tokens;
@@ -76,6 +76,9 @@ public final class Parser {
     }
     if (AccessParser.isAtAccessStatement(tokens)) {
       return new AccessParser(tokens).parseStatement();
+    }
+    if (IndexParser.isAtIndexStatement(tokens)) {
+      return new IndexParser(tokens).parseStatement();
     }
     if (SessionStatementParser.KEYWORDS.contains(keyword)) {
       return new SessionStatementParser(tokens).parseStatement();
