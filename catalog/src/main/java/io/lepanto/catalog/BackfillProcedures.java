@@ -1,40 +1,51 @@
 package io.lepanto.catalog;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Objects;
+
 import io.lepanto.common.table.RowKeys;
-import org.jspecify.annotations.Nullable;
 import io.lepanto.common.table.TableSchema;
-import java.util.ArrayList;
-import java.util.List;
 import io.lepanto.common.type.ByteString;
-import io.lepanto.transaction.ProcedureContext;
+import io.lepanto.common.type.Values;
 import io.lepanto.storage.KeyRange;
 import io.lepanto.transaction.LockMode;
-import io.lepanto.common.type.Values;
+import io.lepanto.transaction.ProcedureContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** The fragment's side of an {@link IndexBackfill}. */
 final class BackfillProcedures {
   /** These bound the time for which a batch occupies an event loop and holds its locks. */
   private static final int MAX_BATCH_ROW_COUNT = 1024;
+
   private static final long MAX_BATCH_BYTES = 1 << 20;
 
   private BackfillProcedures() {}
 
-  static CatalogRequest.RangeEnd findBatchEnd(ProcedureContext context, CatalogRequest.FindBatchEnd request) {
+  static CatalogRequest.RangeEnd findBatchEnd(
+      ProcedureContext context, CatalogRequest.FindBatchEnd request) {
     TableSchema table = request.table();
-    List<@Nullable Object> lastRow = null;
+    int rowCount = 0;
     long byteCount = 0;
-    for (List<@Nullable Object> row : context.getRows(table.tableId(), request.range(), LockMode.SHARED, MAX_BATCH_ROW_COUNT)) {
-      lastRow = row;
-      for (Object value : row) { byteCount += value instanceof ByteString bytes ? bytes.getLength() : Long.BYTES; }
-      if (byteCount >= MAX_BATCH_BYTES) { break; }
+    for (List<@Nullable Object> row :
+        context.getRows(table.tableId(), request.range(), LockMode.SHARED, MAX_BATCH_ROW_COUNT)) {
+      for (Object value : row) {
+        byteCount += value instanceof ByteString bytes ? bytes.getLength() : Long.BYTES;
+      }
+      if (++rowCount == MAX_BATCH_ROW_COUNT || byteCount >= MAX_BATCH_BYTES) {
+        return new CatalogRequest.RangeEnd(
+            KeyRange.computeSuccessor(RowKeys.encodeKey(table, selectKey(table, row))));
+      }
     }
-    return new CatalogRequest.RangeEnd(lastRow == null ? null : KeyRange.computeSuccessor(RowKeys.encodeKey(table, selectKey(table, lastRow))));
+    return new CatalogRequest.RangeEnd(rowCount == 0 ? null : request.range().high());
   }
 
-  static CatalogRequest.Entries readEntries(ProcedureContext context, CatalogRequest.ReadEntries request) {
+  static CatalogRequest.Entries readEntries(
+      ProcedureContext context, CatalogRequest.ReadEntries request) {
     List<List<@Nullable Object>> entries = new ArrayList<>();
-    for (List<@Nullable Object> row : context.getRows(request.tableId(), request.range(), LockMode.SHARED, Integer.MAX_VALUE)) {
+    for (List<@Nullable Object> row :
+        context.getRows(request.tableId(), request.range(), LockMode.SHARED, Integer.MAX_VALUE)) {
       List<@Nullable Object> entry = new ArrayList<>(request.columns().size());
       request.columns().forEach(column -> entry.add(row.get(column)));
       entries.add(entry);
@@ -42,15 +53,20 @@ final class BackfillProcedures {
     return new CatalogRequest.Entries(entries);
   }
 
-  static CatalogRequest.Entries insertEntries(ProcedureContext context, CatalogRequest.InsertEntries request) {
+  static CatalogRequest.Entries insertEntries(
+      ProcedureContext context, CatalogRequest.InsertEntries request) {
     // The lock waits until this fragment has applied the DDL that created the index.
-    context.getRow(CatalogTable.SCHEMA.tableId(), CatalogTable.encodeKey(request.tableName()), LockMode.SHARED);
+    context.getRow(
+        CatalogTable.SCHEMA.tableId(),
+        CatalogTable.encodeKey(request.tableName()),
+        LockMode.SHARED);
     TableSchema index = request.index();
     List<List<@Nullable Object>> duplicates = new ArrayList<>();
     for (List<@Nullable Object> entry : request.entries().rows()) {
       ByteString key = RowKeys.encodeKey(index, selectKey(index, entry));
       if (!context.insertRow(index.tableId(), key, entry)
-          && !isEqual(entry, requireNonNull(context.getRow(index.tableId(), key, LockMode.SHARED)))) {
+          && !isEqual(
+              entry, requireNonNull(context.getRow(index.tableId(), key, LockMode.SHARED)))) {
         duplicates.add(entry);
       }
     }
@@ -62,7 +78,9 @@ final class BackfillProcedures {
     List<Object> values = new ArrayList<>(schema.keyColumns().size());
     for (int columnIndex : schema.keyColumns()) {
       Object value = row.get(columnIndex);
-      if (value != null) { values.add(value); }
+      if (value != null) {
+        values.add(value);
+      }
     }
     return values;
   }
@@ -71,7 +89,11 @@ final class BackfillProcedures {
     for (int index = 0; index < entry.size(); index++) {
       Object left = entry.get(index);
       Object right = other.get(index);
-      if (left == null || right == null ? !Objects.equals(left, right) : Values.compare(left, right) != 0) { return false; }
+      if (left == null || right == null
+          ? !Objects.equals(left, right)
+          : Values.compare(left, right) != 0) {
+        return false;
+      }
     }
     return true;
   }

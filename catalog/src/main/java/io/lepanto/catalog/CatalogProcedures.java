@@ -82,10 +82,15 @@ public final class CatalogProcedures implements ProcedureHandler {
         fence.insertRow(context);
         yield SUCCESS;
       }
-      case CatalogRequest.FindBatchEnd find -> createResult(CatalogRequest.RangeEnd.class, BackfillProcedures.findBatchEnd(context, find));
-case CatalogRequest.ReadEntries read -> createResult(CatalogRequest.Entries.class, BackfillProcedures.readEntries(context, read));
-case CatalogRequest.InsertEntries insert -> createResult(CatalogRequest.Entries.class, BackfillProcedures.insertEntries(context, insert));
-case CatalogRequest.DropTables(List<Long> tableIds) -> {
+      case CatalogRequest.FindBatchEnd find ->
+          createResult(
+              CatalogRequest.RangeEnd.class, BackfillProcedures.findBatchEnd(context, find));
+      case CatalogRequest.ReadEntries read ->
+          createResult(CatalogRequest.Entries.class, BackfillProcedures.readEntries(context, read));
+      case CatalogRequest.InsertEntries insert ->
+          createResult(
+              CatalogRequest.Entries.class, BackfillProcedures.insertEntries(context, insert));
+      case CatalogRequest.DropTables(List<Long> tableIds) -> {
         tableIds.forEach(context::dropTable);
         yield SUCCESS;
       }

@@ -1,8 +1,8 @@
 package io.lepanto.catalog;
 
-import io.lepanto.storage.KeyRange;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
+import io.lepanto.storage.KeyRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,15 +33,20 @@ public sealed interface CatalogRequest {
       implements CatalogRequest {}
 
   /** Returns as {@link RangeEnd} where the next batch of {@code range} ends. */
-record FindBatchEnd(TableSchema table, KeyRange range) implements CatalogRequest {}
+  record FindBatchEnd(TableSchema table, KeyRange range) implements CatalogRequest {}
 
-/** Share-locks {@code range}, and returns as {@link Entries} the {@code columns} of its rows. */
-record ReadEntries(long tableId, KeyRange range, List<Integer> columns) implements CatalogRequest {}
+  /** Share-locks {@code range}, and returns as {@link Entries} the {@code columns} of its rows. */
+  record ReadEntries(long tableId, KeyRange range, List<Integer> columns)
+      implements CatalogRequest {}
 
-/** Inserts the entries that an index lacks, and returns as {@link Entries} those whose key another has. */
-record InsertEntries(String tableName, TableSchema index, Entries entries) implements CatalogRequest {}
+  /**
+   * Inserts the entries that an index lacks, and returns as {@link Entries} those whose key another
+   * has.
+   */
+  record InsertEntries(String tableName, TableSchema index, Entries entries)
+      implements CatalogRequest {}
 
-record DropTables(List<Long> tableIds) implements CatalogRequest {}
+  record DropTables(List<Long> tableIds) implements CatalogRequest {}
 
   record LockFence(SessionFence fence) implements CatalogRequest {}
 
@@ -60,8 +65,8 @@ record DropTables(List<Long> tableIds) implements CatalogRequest {}
 
   record FirstId(long id) {}
 
-/** {@code key} is null if the range has no row. */
-record RangeEnd(@Nullable ByteString key) {}
+  /** {@code key} is null if the range has no row. */
+  record RangeEnd(@Nullable ByteString key) {}
 
-record Entries(List<List<@Nullable Object>> rows) {}
+  record Entries(List<List<@Nullable Object>> rows) {}
 }

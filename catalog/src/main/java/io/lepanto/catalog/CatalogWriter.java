@@ -1,7 +1,5 @@
 package io.lepanto.catalog;
 
-import java.util.HashSet;
-import java.util.Collections;
 import io.lepanto.catalog.CatalogRequest.FirstId;
 import io.lepanto.catalog.CatalogRequest.Row;
 import io.lepanto.catalog.CatalogRequest.RowChange;
@@ -19,6 +17,8 @@ import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionManager;
 import io.lepanto.transaction.protocol.Futures;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -95,10 +95,15 @@ public final class CatalogWriter {
     Set<String> changedNames = collectChangedNames(definition);
     CatalogRequest request =
         new CatalogRequest.Define(
-            Stream.of(definition.changes().stream().map(CatalogWriter::convertChange),
- // An index has no row of its own. Locking its name lets checkDefinition see a rival.
- definition.changes().stream().flatMap(CatalogWriter::listNewIndexNames).map(name -> new RowChange(name, null, null)),
- definition.securityChanges().stream().map(CatalogWriter::convertSecurityChange)).flatMap(Function.identity())
+            Stream.of(
+                    definition.changes().stream().map(CatalogWriter::convertChange),
+                    // An index has no row of its own. Locking its name lets checkDefinition see a
+                    // rival.
+                    definition.changes().stream()
+                        .flatMap(CatalogWriter::listNewIndexNames)
+                        .map(name -> new RowChange(name, null, null)),
+                    definition.securityChanges().stream().map(CatalogWriter::convertSecurityChange))
+                .flatMap(Function.identity())
                 .toList(),
             RelationVersion.listVersions(definition.dependencies()).stream()
                 .filter(dependency -> !changedNames.contains(dependency.name()))
@@ -109,15 +114,19 @@ public final class CatalogWriter {
   }
 
   /**
-   * Checks what row locks cannot: that no view has come to depend on a changed relation since the analysis, and that no index has taken a new name. {@code current} must have been read after {@link #beginDefinition}.
+   * Checks what row locks cannot: that no view has come to depend on a changed relation since the
+   * analysis, and that no index has taken a new name. {@code current} must have been read after
+   * {@link #beginDefinition}.
    */
   public static void checkDefinition(
       AnalyzedDefinition definition, CatalogSnapshot analyzed, CatalogSnapshot current) {
     Set<String> changedNames = collectChangedNames(definition);
     Set<String> usedNames = new HashSet<>(changedNames);
-definition.changes().stream().flatMap(CatalogWriter::listNewIndexNames).forEach(usedNames::add);
-for (Relation relation : current.listUserRelations()) {
-if (!Collections.disjoint(usedNames, relation.listIndexNames())) { throw RelationVersion.createStaleError(relation.name()); }
+    definition.changes().stream().flatMap(CatalogWriter::listNewIndexNames).forEach(usedNames::add);
+    for (Relation relation : current.listUserRelations()) {
+      if (!Collections.disjoint(usedNames, relation.listIndexNames())) {
+        throw RelationVersion.createStaleError(relation.name());
+      }
       if (relation instanceof ViewDescriptor view
           && analyzed.findVersion(view.name(), view.version()) == null
           && view.dependencies().stream()
@@ -156,12 +165,14 @@ if (!Collections.disjoint(usedNames, relation.listIndexNames())) { throw Relatio
   }
 
   private static Stream<String> listNewIndexNames(CatalogChange change) {
-Relation before = change.before();
-Relation after = change.after();
-return before == null || after == null ? Stream.empty() : after.listIndexNames().stream().filter(name -> !before.listIndexNames().contains(name));
-}
+    Relation before = change.before();
+    Relation after = change.after();
+    return before == null || after == null
+        ? Stream.empty()
+        : after.listIndexNames().stream().filter(name -> !before.listIndexNames().contains(name));
+  }
 
-private static Set<String> collectChangedNames(AnalyzedDefinition definition) {
+  private static Set<String> collectChangedNames(AnalyzedDefinition definition) {
     return definition.changes().stream().map(CatalogChange::name).collect(Collectors.toSet());
   }
 

@@ -1,34 +1,36 @@
 package io.lepanto.catalog;
 
-import io.lepanto.transaction.ProcedureResult;
-import java.util.TreeMap;
-import io.lepanto.operator.write.RowValidator;
-import java.util.function.Consumer;
-import io.lepanto.operator.function.StatementContext;
-import io.lepanto.sql.catalog.IndexDescriptor;
-import io.lepanto.common.error.SqlState;
-import io.lepanto.transaction.TransactionManager;
-import io.lepanto.common.table.Partitioning;
-import io.lepanto.transaction.ProcedureCall;
-import io.lepanto.common.table.RowKeys;
 import io.lepanto.common.codec.RecordCodec;
-import io.lepanto.storage.KeyRange;
-import java.util.List;
-import io.lepanto.transaction.Transaction;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
-import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.error.DatabaseException;
-import java.util.ArrayList;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.table.Partitioning;
+import io.lepanto.common.table.RowKeys;
+import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
+import io.lepanto.operator.function.StatementContext;
+import io.lepanto.operator.write.RowValidator;
+import io.lepanto.sql.catalog.IndexDescriptor;
+import io.lepanto.storage.KeyRange;
+import io.lepanto.transaction.ProcedureCall;
+import io.lepanto.transaction.ProcedureResult;
+import io.lepanto.transaction.Transaction;
+import io.lepanto.transaction.TransactionManager;
 import io.lepanto.transaction.protocol.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Adds the entries of a table's existing rows to an index that writers already maintain. Each batch
  * is a short transaction that locks its rows, so it never adds the entry of a row that has changed.
  * Its methods block and are interruptible.
  */
-public record IndexBackfill(TransactionManager transactions, int fragmentCount, TableSchema table, IndexDescriptor index) {
+public record IndexBackfill(
+    TransactionManager transactions, int fragmentCount, TableSchema table, IndexDescriptor index) {
   private static final int FRAGMENTS_PER_BATCH = 4;
   private static final int MAX_ATTEMPT_COUNT = 32;
 
@@ -41,11 +43,15 @@ public record IndexBackfill(TransactionManager transactions, int fragmentCount, 
         Futures.awaitResult(transaction.commit());
         return;
       } catch (DatabaseException error) {
-        
+
         if (error.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
           // Whatever the outcome of this step, the statement has not taken effect.
-          throw new DatabaseException(SqlState.CANNOT_CONNECT_NOW, "an index build lost a fragment: " + error.getMessage()).withCause(error);
-        } else if (error.getSqlState() != SqlState.SERIALIZATION_FAILURE || attempt == MAX_ATTEMPT_COUNT) {
+          throw new DatabaseException(
+                  SqlState.CANNOT_CONNECT_NOW,
+                  "an index build lost a fragment: " + error.getMessage())
+              .withCause(error);
+        } else if (error.getSqlState() != SqlState.SERIALIZATION_FAILURE
+            || attempt == MAX_ATTEMPT_COUNT) {
           throw error;
         }
       } finally {
@@ -74,19 +80,39 @@ public record IndexBackfill(TransactionManager transactions, int fragmentCount, 
 
   /** Replaces each fragment's range by the following one, and returns whether any remains. */
   private boolean advanceRanges(Map<Integer, KeyRange> batch, ByteString sliceEnd) {
+    batch.values().removeIf(range -> range.high().equals(sliceEnd));
     Map<Integer, CompletableFuture<ProcedureResult>> results = new TreeMap<>();
-    batch.forEach((id, range) -> results.put(id, transactions.readLatest(createCall(id, new CatalogRequest.FindBatchEnd(table, new KeyRange(range.high(), sliceEnd))))));
-    results.forEach((id, result) -> {
-      ByteString end = RecordCodec.of(CatalogRequest.RangeEnd.class).decode(Futures.awaitResult(result).response()).key();
-      batch.computeIfPresent(id, (_, range) -> end == null ? null : new KeyRange(range.high(), end));
-    });
+    batch.forEach(
+        (id, range) ->
+            results.put(
+                id,
+                transactions.readLatest(
+                    createCall(
+                        id,
+                        new CatalogRequest.FindBatchEnd(
+                            table, new KeyRange(range.high(), sliceEnd))))));
+    results.forEach(
+        (id, result) -> {
+          ByteString end =
+              RecordCodec.of(CatalogRequest.RangeEnd.class)
+                  .decode(Futures.awaitResult(result).response())
+                  .key();
+          batch.computeIfPresent(
+              id, (_, range) -> end == null ? null : new KeyRange(range.high(), end));
+        });
     return !batch.isEmpty();
   }
 
   private void copyBatch(Transaction transaction, Map<Integer, KeyRange> batch) {
     TableSchema schema = index.table().schema();
     List<ProcedureCall> reads = new ArrayList<>();
-    batch.forEach((id, range) -> reads.add(createCall(id, new CatalogRequest.ReadEntries(table.tableId(), range, index.storedColumns()))));
+    batch.forEach(
+        (id, range) ->
+            reads.add(
+                createCall(
+                    id,
+                    new CatalogRequest.ReadEntries(
+                        table.tableId(), range, index.storedColumns()))));
     Map<Integer, List<List<@Nullable Object>>> entriesByFragment = new TreeMap<>();
     for (List<@Nullable Object> entry : runCalls(transaction, reads)) {
       List<Object> key = BackfillProcedures.selectKey(schema, entry);
@@ -96,14 +122,23 @@ public record IndexBackfill(TransactionManager transactions, int fragmentCount, 
       }
     }
     List<ProcedureCall> inserts = new ArrayList<>();
-    entriesByFragment.forEach((id, entries) -> inserts.add(createCall(id, new CatalogRequest.InsertEntries(index.table().name(), schema, new CatalogRequest.Entries(entries)))));
-    List<List<@Nullable Object>> duplicates = inserts.isEmpty() ? List.of() : runCalls(transaction, inserts);
+    entriesByFragment.forEach(
+        (id, entries) ->
+            inserts.add(
+                createCall(
+                    id,
+                    new CatalogRequest.InsertEntries(
+                        index.table().name(), schema, new CatalogRequest.Entries(entries)))));
+    List<List<@Nullable Object>> duplicates =
+        inserts.isEmpty() ? List.of() : runCalls(transaction, inserts);
     if (!duplicates.isEmpty()) {
-      throw RowValidator.createDuplicateKeyError(index.table(), duplicates.getFirst(), StatementContext.DEFAULT);
+      throw RowValidator.createDuplicateKeyError(
+          index.table(), duplicates.getFirst(), StatementContext.DEFAULT);
     }
   }
 
-  private static List<List<@Nullable Object>> runCalls(Transaction transaction, List<ProcedureCall> calls) {
+  private static List<List<@Nullable Object>> runCalls(
+      Transaction transaction, List<ProcedureCall> calls) {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     for (ProcedureResult result : Futures.awaitResult(transaction.execute(calls))) {
       rows.addAll(RecordCodec.of(CatalogRequest.Entries.class).decode(result.response()).rows());

@@ -48,7 +48,7 @@ final class CallBatch {
       for (RoutedStatement.Share share : statement.shares()) {
         int fragmentId = share.fragmentId();
         getCall(fragmentId == RoutedStatement.ANY_FRAGMENT ? defaultFragmentId : fragmentId)
-            .addStatement(index, statement, share.rows());
+            .addStatement(index, statement, share);
       }
     }
     if (calls.size() > 1) {
@@ -142,6 +142,14 @@ final class CallBatch {
     }
   }
 
+  /** Returns the error of a statement that is declined although it has written rows. */
+  static DatabaseException createBudgetConflict() {
+    return new DatabaseException(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access due to a statement that exceeded the work budget of a fragment after it had run on another")
+        .withField(ErrorField.HINT, "A retry runs the statement as a dataflow.");
+  }
+
   /** Returns whether some fragment has completed a statement at or after {@code statementIndex}. */
   private boolean hasResultFrom(int statementIndex) {
     return calls.stream().anyMatch(call -> call.getLastCompletedIndex() >= statementIndex);
@@ -155,27 +163,29 @@ final class CallBatch {
     }
     int completedCount = statements.size();
     DatabaseException firstError = null;
+    // Within a statement, the error of a row precedes that of an index entry.
+    boolean hasRowError = false;
     for (FragmentCall call : calls) {
       DatabaseException error = call.readResults(builders);
       if (call.getStatus() != Messages.Status.COMPLETE
-          && call.getStoppedIndex()
-              < completedCount + (error != null && firstError == null ? 1 : 0)) {
+          && call.getStoppedIndex() < completedCount + (error != null && !hasRowError ? 1 : 0)) {
         completedCount = call.getStoppedIndex();
         firstError = error;
+        hasRowError = error != null && !call.hasStoppedAtIndexWrite();
       }
     }
     boolean isDeclined = completedCount < statements.size() && firstError == null;
     if (isDeclined && mode == Messages.Mode.AUTOCOMMIT) {
       return KeyedOutcome.DECLINED;
     }
-    if (isDeclined && mode == Messages.Mode.LOCKED_IN_PARALLEL && hasResultFrom(completedCount)) {
+    boolean keepsWrites = mode == Messages.Mode.LOCKED || mode == Messages.Mode.LOCKED_IN_PARALLEL;
+    if (isDeclined
+        && keepsWrites
+        && hasResultFrom(completedCount)
+        && statements.get(completedCount).getStatement().hasWrite()) {
       statements.get(completedCount).getStatement().markDeclinable();
       isDeclined = false;
-      firstError =
-          new DatabaseException(
-                  SqlState.SERIALIZATION_FAILURE,
-                  "could not serialize access due to a statement that exceeded the work budget of a fragment after it had run on another")
-              .withField(ErrorField.HINT, "A retry runs the statement as a dataflow.");
+      firstError = createBudgetConflict();
     }
     List<KeyedResult> results = new ArrayList<>(completedCount);
     while (results.size() < completedCount) {

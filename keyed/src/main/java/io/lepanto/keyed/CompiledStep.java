@@ -1,5 +1,6 @@
 package io.lepanto.keyed;
 
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.operator.expression.LimitBounds;
 import io.lepanto.operator.expression.RowEvaluator;
 import io.lepanto.operator.function.StatementContext;
@@ -32,6 +33,17 @@ interface CompiledStep {
         RowEvaluator condition = RowEvaluator.compile(filter.condition(), layout);
         yield (List<List<@Nullable Object>> rows, FragmentRun run) -> {
           rows.removeIf((List<@Nullable Object> row) -> !condition.isTrue(row, run.getContext()));
+          return rows;
+        };
+      }
+      case Program.Verify verify -> {
+        RowEvaluator condition = RowEvaluator.compile(verify.condition(), layout);
+        yield (List<List<@Nullable Object>> rows, FragmentRun run) -> {
+          for (List<@Nullable Object> row : rows) {
+            if (!condition.isTrue(row, run.getContext())) {
+              throw new WorkMeter.BudgetExceededException();
+            }
+          }
           return rows;
         };
       }

@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The statements of a batch that run at one fragment, and the fragment's response to them. */
 final class FragmentCall {
-  private record Part(
-      int statementIndex, RoutedStatement statement, List<List<@Nullable Object>> rows) {}
+  private record Part(int statementIndex, RoutedStatement statement, RoutedStatement.Share share) {
+    boolean isIndexWrite() {
+      return !share.statement().equals(statement.getStatement());
+    }
+  }
 
   private static final BinaryReader NO_RESPONSE = new BinaryReader(new byte[0]);
 
@@ -47,10 +50,9 @@ final class FragmentCall {
     return status == Messages.Status.UNKNOWN_PROGRAM;
   }
 
-  void addStatement(
-      int statementIndex, RoutedStatement statement, List<List<@Nullable Object>> rows) {
-    parts.add(new Part(statementIndex, statement, rows));
-    changesRows |= statement.getStatement().getTraits().changesRows();
+  void addStatement(int statementIndex, RoutedStatement statement, RoutedStatement.Share share) {
+    parts.add(new Part(statementIndex, statement, share));
+    changesRows |= share.statement().getTraits().changesRows();
   }
 
   ProcedureCall encodeRequest(Messages.Mode mode, boolean attachesPrograms, BinaryWriter writer) {
@@ -59,13 +61,13 @@ final class FragmentCall {
     writer.writeVarInt(parts.size());
     Set<KeyedStatement> attached = attachesPrograms ? new HashSet<>() : null;
     for (Part part : parts) {
-      KeyedStatement statement = part.statement().getStatement();
+      KeyedStatement statement = part.share().statement();
       statement.writeProgram(writer, attached != null && attached.add(statement));
     }
     writeFence(writer);
     for (Part part : parts) {
       Invocation invocation = part.statement().invocation();
-      invocation.statement().writeArguments(writer, invocation.context(), part.rows());
+      part.share().statement().writeArguments(writer, invocation.context(), part.share().rows());
     }
     return new ProcedureCall(fragmentId, writer.toByteArray());
   }
@@ -81,6 +83,10 @@ final class FragmentCall {
     return parts.get(resultCount).statementIndex();
   }
 
+  boolean hasStoppedAtIndexWrite() {
+    return parts.get(resultCount).isIndexWrite();
+  }
+
   /** Returns the batch's index of the last statement that has a result, or -1. */
   int getLastCompletedIndex() {
     return resultCount == 0 ? -1 : parts.get(resultCount - 1).statementIndex();
@@ -89,7 +95,12 @@ final class FragmentCall {
   /** Adds the results to {@code results}, by statement index, and returns the error, if any. */
   @Nullable DatabaseException readResults(List<ResultBuilder> results) {
     for (int index = 0; index < resultCount; index++) {
-      results.get(parts.get(index).statementIndex()).readPart(response);
+      Part part = parts.get(index);
+      if (part.isIndexWrite()) {
+        response.readVarInt(); // The number of entries is no part of the result.
+      } else {
+        results.get(part.statementIndex()).readPart(response);
+      }
     }
     return status == Messages.Status.FAILED
         ? new DatabaseException(Messages.ERROR_CODEC.read(response))

@@ -44,6 +44,17 @@ final class GatewayInput {
     this.parameterCount = parameterCount;
   }
 
+  /** Returns an input that routes the rows of an earlier stage, and computes none. */
+  static GatewayInput createForRows(int parameterCount, List<Column> rowColumns) {
+    GatewayInput input = new GatewayInput(parameterCount);
+    input.columns.addAll(rowColumns);
+    return input;
+  }
+
+  boolean isSingleRow() {
+    return rowCount == 1 && candidates == null;
+  }
+
   List<Column> getColumns() {
     return columns;
   }
@@ -80,11 +91,15 @@ final class GatewayInput {
     columns.add(column);
   }
 
-  /** Requires that each row runs on the fragment of a key, for which {@link #canEvaluate} holds. */
-  void addDistributionKey(List<Expression> key) {
-    if (keyExpressions.add(key)) {
+  /**
+   * Requires that each row runs on the fragment of {@code key}, unless that cannot be evaluated.
+   */
+  boolean tryAddDistributionKey(List<Expression> key) {
+    boolean isKnown = key.stream().allMatch(this::canEvaluate);
+    if (isKnown && keyExpressions.add(key)) {
       distributionKeys.add(key.stream().map(this::compileShared).toArray(RowEvaluator[]::new));
     }
+    return isKnown;
   }
 
   boolean hasDistributionKey() {

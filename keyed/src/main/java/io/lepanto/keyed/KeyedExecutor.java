@@ -47,10 +47,21 @@ public final class KeyedExecutor {
    */
   public CompletableFuture<KeyedOutcome> executeAndCommit(
       List<Invocation> invocations, long priority, Cancellation cancellation) {
+    if (invocations.size() == 1
+        && invocations.getFirst().statement().isReadOnly()
+        && invocations.getFirst().statement().getStages().isUniqueLookup()) {
+      return new StagedRun(
+              invocations.getFirst(),
+              stage -> runAndCommit(List.of(stage), true, stage.cost(), priority, cancellation))
+          .runStages();
+    }
     List<RoutedStatement> statements = new ArrayList<>(invocations.size());
     boolean isReadOnly = true;
     long totalCost = 0;
     for (Invocation invocation : invocations) {
+      if (invocation.statement().getStages().isSequential()) {
+        return CompletableFuture.completedFuture(KeyedOutcome.DECLINED);
+      }
       RoutedStatement statement;
       try {
         statement = RoutedStatement.route(invocation);
@@ -66,6 +77,15 @@ public final class KeyedExecutor {
       totalCost += statement.cost();
       isReadOnly &= invocation.statement().isReadOnly();
     }
+    return runAndCommit(statements, isReadOnly, totalCost, priority, cancellation);
+  }
+
+  private CompletableFuture<KeyedOutcome> runAndCommit(
+      List<RoutedStatement> statements,
+      boolean isReadOnly,
+      long totalCost,
+      long priority,
+      Cancellation cancellation) {
     CallBatch batch = new CallBatch(statements, Messages.Mode.AUTOCOMMIT, defaultFragment, scratch);
     if (isReadOnly && batch.getFragmentCount() != 1) {
       // Only a snapshot reads several fragments consistently without locks.
@@ -97,17 +117,25 @@ public final class KeyedExecutor {
     if (invocations.isEmpty()) {
       return CompletableFuture.completedFuture(new KeyedOutcome(List.of(), null, false));
     }
+    Invocation first = invocations.getFirst();
+    boolean isSequential = first.statement().getStages().isSequential();
     List<RoutedStatement> statements;
     try {
       statements = routeLeadingStatements(invocations);
     } catch (DatabaseException failure) {
       return CompletableFuture.completedFuture(KeyedOutcome.createFailure(failure));
     }
-    if (statements.isEmpty()) {
+    if (statements.isEmpty() && !isSequential) {
       return CompletableFuture.completedFuture(KeyedOutcome.DECLINED);
     }
-    List<Invocation> remaining = invocations.subList(statements.size(), invocations.size());
-    return runInTransaction(transaction, statements, trace)
+    List<Invocation> remaining =
+        invocations.subList(isSequential ? 1 : statements.size(), invocations.size());
+    CompletableFuture<KeyedOutcome> leading =
+        isSequential
+            ? new StagedRun(first, stage -> runInTransaction(transaction, List.of(stage), trace))
+                .runStages()
+            : runInTransaction(transaction, statements, trace);
+    return leading
         .exceptionally(KeyedOutcome::createFailure)
         .thenCompose(
             outcome ->
@@ -153,14 +181,18 @@ public final class KeyedExecutor {
   }
 
   /**
-   * Routes the statements that can travel with the first: none if it is declined. They all read the
-   * snapshot or all take locks, and no write follows a statement that a fragment may decline.
+   * Routes the statements that can travel with the first: none if it is declined or has stages.
+   * They all read the snapshot or all take locks, and no write follows a statement that a fragment
+   * may decline.
    */
   private static List<RoutedStatement> routeLeadingStatements(List<Invocation> invocations) {
     List<RoutedStatement> statements = new ArrayList<>();
     boolean isReadOnly = invocations.getFirst().statement().isReadOnly();
     long totalCost = 0;
     for (Invocation invocation : invocations) {
+      if (invocation.statement().getStages().isSequential()) {
+        break;
+      }
       KeyedStatement.Traits traits = invocation.statement().getTraits();
       RoutedStatement statement = null;
       try {

@@ -1,5 +1,7 @@
 package io.lepanto.keyed;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lepanto.catalog.RelationVersion;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.operator.function.Casts;
@@ -33,17 +35,23 @@ import org.jspecify.annotations.Nullable;
  * which the gateway can compute the distribution key of every row that is read or written.
  *
  * <p>To prove that, it tracks each column's <em>origin</em>: an expression over the gateway's row
- * that equals the column wherever the column is not NULL.
+ * that equals the column wherever the column is not NULL. With indexes, an origin may also use
+ * columns that a fragment has read, and a {@link StageSplitter} returns the rows to the gateway
+ * before such a step.
  */
 final class KeyedPlanner {
   private static final PlanNode PLACEHOLDER = new PlanNode.Values(List.of(), List.of());
 
   private final Plan plan;
   private final boolean locksRows;
+  private final boolean usesIndexes;
   private final GatewayInput input;
   private final Set<Column> layout = new LinkedHashSet<>(List.of(Program.ORDINAL));
   private final Map<Column, Expression> origins = new HashMap<>();
   private final Set<Long> writtenTableIds = new HashSet<>();
+
+  /** The distribution keys of each lookup and write, none of them for a replicated table. */
+  private final Map<Program.Step, List<List<Expression>>> keysByStep = new HashMap<>();
 
   /** Every expression that the fragment evaluates, and every column that it reads. */
   private final List<Expression> fragmentExpressions = new ArrayList<>();
@@ -56,18 +64,35 @@ final class KeyedPlanner {
 
   private boolean readsDistributedTable;
 
-  KeyedPlanner(Plan plan, boolean locksRows) {
+  KeyedPlanner(Plan plan, boolean locksRows, boolean usesIndexes) {
+    this.usesIndexes = usesIndexes;
     this.plan = plan;
     this.locksRows = locksRows;
     input = new GatewayInput(plan.parameterTypes().size());
   }
 
-  GatewayInput getInput() {
-    return input;
+  /** Returns null if the plan is not keyed. */
+  @Nullable KeyedStatement createStatement(List<RelationVersion> relations) {
+    Program program = createProgram(relations);
+    if (program == null || !program.initPipelines().stream().allMatch(this::routeFromGateway)) {
+      return null;
+    }
+    if (usesIndexes) {
+      return new StageSplitter(program, input, keysByStep).createStatement();
+    }
+    return routeFromGateway(program.root())
+        ? new KeyedStatement(input, program, program, Stages.NONE)
+        : null;
   }
 
-  /** Returns null if the plan is not keyed. */
-  @Nullable Program createProgram(List<RelationVersion> relations) {
+  /** Returns whether the gateway can compute all distribution keys of {@code pipeline}. */
+  private boolean routeFromGateway(Program.Pipeline pipeline) {
+    return pipeline.steps().stream()
+        .flatMap(step -> keysByStep.getOrDefault(step, List.of()).stream())
+        .allMatch(input::tryAddDistributionKey);
+  }
+
+  private @Nullable Program createProgram(List<RelationVersion> relations) {
     List<Program.Pipeline> pipelines = new ArrayList<>();
     boolean hasVolatileInitPipeline = false;
     for (PlanNode node :
@@ -238,26 +263,22 @@ final class KeyedPlanner {
     };
   }
 
-  /** Routes rows by the key whose leading columns are {@code key}, if their origins are known. */
-  private boolean addDistributionKey(TableSchema schema, List<Column> key) {
-    List<Expression> values = new ArrayList<>();
-    for (int columnIndex : schema.distributionColumns()) {
-      Expression origin = origins.get(key.get(schema.keyColumns().indexOf(columnIndex)));
-      if (origin == null) {
-        return false;
-      }
-      values.add(origin);
+  /** Records the origins of the distribution key, given the columns of the whole {@code key}. */
+  private void addDistributionKey(Program.Step step, TableSchema schema, List<Column> key) {
+    List<List<Expression>> keys = keysByStep.computeIfAbsent(step, _ -> new ArrayList<>());
+    if (!schema.isReplicated()) {
+      keys.add(
+          schema.distributionColumns().stream()
+              .map(index -> key.get(schema.keyColumns().indexOf(index)))
+              .map(column -> origins.getOrDefault(column, new Expression.ColumnReference(column)))
+              .toList());
     }
-    if (!values.isEmpty()) {
-      input.addDistributionKey(values);
-    }
-    return true;
   }
 
   /** Adds a scan that starts a pipeline. */
   private boolean addScan(PlanNode.Scan scan) {
     List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(scan.filter()));
-    if (isRoot && KeyAccess.find(scan, conjuncts) == null) {
+    if (isRoot && !hasAccess(scan, conjuncts)) {
       expandCandidates(scan, conjuncts);
     }
     return addLookup(JoinType.INNER, scan, conjuncts, null);
@@ -265,7 +286,7 @@ final class KeyedPlanner {
 
   /** Replaces one IN or ANY on a key column by an equality with a column of the gateway's rows. */
   private void expandCandidates(PlanNode.Scan scan, List<Expression> conjuncts) {
-    for (Column keyColumn : selectKey(scan.table().schema(), scan.tableColumns())) {
+    for (Column keyColumn : listKeyColumns(scan)) {
       for (int index = 0; index < conjuncts.size(); index++) {
         Expression conjunct = conjuncts.get(index);
         boolean isArray =
@@ -279,17 +300,45 @@ final class KeyedPlanner {
                 .allMatch(value -> input.canEvaluate(value) && !Expressions.isVolatile(value))) {
           Column candidate = new Column(-2, "candidate", keyColumn.type());
           Expression reference = new Expression.ColumnReference(candidate);
-          input.addCandidates(candidate, operands.subList(1, operands.size()), isArray);
-          layout.add(candidate);
-          origins.put(candidate, reference);
           conjuncts.set(
               index,
               new Expression.Comparison(
                   Expression.ComparisonOperator.EQUAL, operands.getFirst(), reference));
-          return;
+          if (hasAccess(scan, conjuncts)) {
+            input.addCandidates(candidate, operands.subList(1, operands.size()), isArray);
+            layout.add(candidate);
+            origins.put(candidate, reference);
+            return;
+          }
+          conjuncts.set(index, conjunct);
         }
       }
     }
+  }
+
+  /** Returns the columns of the primary key, and then those of the indexes. */
+  private static List<Column> listKeyColumns(PlanNode.Scan scan) {
+    TableDescriptor table = scan.table();
+    return Stream.concat(
+            table.schema().keyColumns().stream(),
+            table.indexes().stream().flatMap(index -> index.columns().stream()))
+        .distinct()
+        .map(scan.tableColumns()::get)
+        .toList();
+  }
+
+  private boolean hasAccess(PlanNode.Scan scan, List<Expression> conjuncts) {
+    return KeyAccess.find(scan, conjuncts) != null || findIndex(scan, conjuncts) != null;
+  }
+
+  private @Nullable IndexAccess findIndex(PlanNode.Scan scan, List<Expression> conjuncts) {
+    return usesIndexes
+        ? IndexAccess.find(scan, conjuncts, isLockedExclusively(scan.table().schema()))
+        : null;
+  }
+
+  private boolean isLockedExclusively(TableSchema schema) {
+    return writtenTableIds.contains(schema.tableId()) || (locksRows && isRoot);
   }
 
   /** Adds a join in which one input can be looked up by key from the rows of the other. */
@@ -326,7 +375,7 @@ final class KeyedPlanner {
   /**
    * Returns whether {@code node} is a scan that can be read by key only with {@code conditions}.
    */
-  private static boolean needsJoinKeys(PlanNode node, List<Expression> conditions) {
+  private boolean needsJoinKeys(PlanNode node, List<Expression> conditions) {
     return isAccessible(node, conditions) && !isAccessible(node, List.of());
   }
 
@@ -336,9 +385,9 @@ final class KeyedPlanner {
     return schema.isReplicated() && !locksRows && !writtenTableIds.contains(schema.tableId());
   }
 
-  private static boolean isAccessible(PlanNode node, List<Expression> conditions) {
+  private boolean isAccessible(PlanNode node, List<Expression> conditions) {
     PlanNode.Scan scan = findScan(node);
-    return scan != null && KeyAccess.find(scan, addFilter(scan, conditions)) != null;
+    return scan != null && hasAccess(scan, addFilter(scan, conditions));
   }
 
   private static List<Expression> addFilter(PlanNode.Scan scan, List<Expression> conditions) {
@@ -359,17 +408,51 @@ final class KeyedPlanner {
 
   private boolean addLookup(
       JoinType type, PlanNode.Scan scan, List<Expression> conjuncts, @Nullable Column mark) {
+    IndexAccess index = findIndex(scan, conjuncts);
+    if (index != null) {
+      return !hasWriteStep(scan.table()) && addIndexLookup(type, scan, conjuncts, mark, index);
+    }
     KeyAccess access = KeyAccess.find(scan, conjuncts);
     if (access == null && canReadWholeTable(scan)) {
       access = new KeyAccess(List.of(), null, null, conjuncts);
     }
-    if (access == null || hasWriteStep(scan.table())) {
-      return false;
+    return access != null && !hasWriteStep(scan.table()) && addKeyLookup(type, scan, access, mark);
+  }
+
+  private boolean addIndexLookup(
+      JoinType type,
+      PlanNode.Scan scan,
+      List<Expression> conjuncts,
+      @Nullable Column mark,
+      IndexAccess index) {
+    if (index.isCovering()) {
+      return addKeyLookup(type, index.entries(), index.access(), mark);
     }
+    List<Expression> key =
+        requireNonNull(
+                KeyAccess.find(
+                    scan, index.createEqualities(scan, scan.table().schema().keyColumns())))
+            .prefix();
+    if (type != JoinType.INNER) {
+      // With several entries, each would count as a separate row of the join's left input.
+      return index.isPoint()
+          && addKeyLookup(JoinType.LEFT, index.entries(), index.access(), null)
+          && addKeyLookup(type, scan, new KeyAccess(key, null, null, conjuncts), mark);
+    }
+    List<Expression> equalities = index.createEqualities(scan, index.index().columns());
+    return addKeyLookup(JoinType.INNER, index.entries(), index.access(), null)
+        && addKeyLookup(JoinType.LEFT, scan, new KeyAccess(key, null, null, List.of()), null)
+        && addStep(new Program.Verify(Expressions.combineOperands(true, equalities)), equalities)
+        && addStep(new Program.Filter(Expressions.combineOperands(true, conjuncts)), conjuncts);
+  }
+
+  private boolean addKeyLookup(
+      JoinType type, PlanNode.Scan scan, KeyAccess access, @Nullable Column mark) {
     TableSchema schema = scan.table().schema();
     List<Column> key = selectKey(schema, scan.tableColumns());
     for (int index = 0; index < access.prefix().size(); index++) {
-      copyOrigin(access.prefix().get(index), key.get(index));
+      Expression value = Casts.removeIdentityCasts(access.prefix().get(index));
+      origins.put(key.get(index), Objects.requireNonNullElse(findOrigin(value), value));
     }
     layout.addAll(scan.tableColumns());
     if (mark != null) {
@@ -377,12 +460,12 @@ final class KeyedPlanner {
     }
     readsDistributedTable |= !schema.isReplicated();
 
-    boolean isExclusive = writtenTableIds.contains(schema.tableId()) || (locksRows && isRoot);
-    LockMode lockMode = isExclusive ? LockMode.EXCLUSIVE : LockMode.SHARED;
-    return addDistributionKey(schema, key)
-        && addStep(
-            new Program.Lookup(type, schema, scan.tableColumns(), access, mark, lockMode),
-            access.listExpressions());
+    LockMode lockMode = isLockedExclusively(schema) ? LockMode.EXCLUSIVE : LockMode.SHARED;
+    String indexName = scan.table().isIndex() ? scan.table().primaryKeyName() : null;
+    Program.Step step =
+        new Program.Lookup(type, schema, scan.tableColumns(), access, mark, lockMode, indexName);
+    addDistributionKey(step, schema, key);
+    return addStep(step, access.listExpressions());
   }
 
   /** A procedure reads its own writes, which a subquery in RETURNING must not see. */
@@ -404,12 +487,15 @@ final class KeyedPlanner {
     TableSchema schema = write.table().schema();
     useColumns(write.oldKey());
     useColumns(write.newRow());
-    return (write.oldKey().isEmpty() || addDistributionKey(schema, write.oldKey()))
-        && (write.newRow().isEmpty()
-            || addDistributionKey(schema, selectKey(schema, write.newRow())))
-        && addStep(
-            new Program.Write((PlanNode.Write) PlanTrees.replaceInput(write, PLACEHOLDER)),
-            PlanTrees.getExpressions(write));
+    Program.Step step =
+        new Program.Write((PlanNode.Write) PlanTrees.replaceInput(write, PLACEHOLDER));
+    if (!write.oldKey().isEmpty()) {
+      addDistributionKey(step, schema, write.oldKey());
+    }
+    if (!write.newRow().isEmpty()) {
+      addDistributionKey(step, schema, selectKey(schema, write.newRow()));
+    }
+    return addStep(step, PlanTrees.getExpressions(write));
   }
 
   static List<Column> selectKey(TableSchema schema, List<Column> row) {

@@ -4,8 +4,10 @@ import io.lepanto.catalog.RelationVersion;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.codec.RecordCodec;
 import io.lepanto.operator.function.StatementContext;
+import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Plan;
+import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.transaction.LockMode;
 import java.util.List;
 import java.util.Objects;
@@ -27,8 +29,11 @@ public final class KeyedStatement {
   private final int shapeHash;
   private final long onlyReadTableId;
   private final List<Long> writtenTableIds;
+  private final Stages stages;
+  private final List<String> indexNames;
+  private final boolean readsRanges;
   private volatile boolean hasBeenSent;
-  private volatile boolean isDeclinable;
+  private volatile boolean wasDeclined;
 
   /**
    * What routing needs to know about a statement.
@@ -40,7 +45,15 @@ public final class KeyedStatement {
   record Traits(
       boolean isReadOnly, boolean needsAllFragments, boolean isSplittable, boolean changesRows) {}
 
-  private KeyedStatement(GatewayInput input, Program program) {
+  /** {@code program} is {@code wholeProgram}, or one stage of it. */
+  KeyedStatement(GatewayInput input, Program program, Program wholeProgram, Stages stages) {
+    this.stages = stages;
+    indexNames =
+        wholeProgram.listSteps(Program.Lookup.class).stream()
+            .map(Program.Lookup::indexName)
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
     this.input = input;
     this.program = program;
     encodedProgram = RecordCodec.of(Program.class).encode(program);
@@ -48,9 +61,7 @@ public final class KeyedStatement {
     sentColumnIndexes = Rows.findIndexes(input.getColumns(), program.sentColumns());
     List<Program.Write> writes = program.listSteps(Program.Write.class);
     List<Program.Lookup> lookups = program.listSteps(Program.Lookup.class);
-    boolean takesExclusiveLocks =
-        lookups.stream().anyMatch(step -> step.lockMode() == LockMode.EXCLUSIVE);
-    isDeclinable = lookups.stream().anyMatch(step -> !step.access().isPoint(step.schema()));
+    readsRanges = lookups.stream().anyMatch(step -> !step.access().isPoint(step.schema()));
     shapeHash =
         Objects.hash(
             lookups.stream()
@@ -64,8 +75,10 @@ public final class KeyedStatement {
     writtenTableIds = writes.stream().map(step -> step.write().table().schema().tableId()).toList();
     traits =
         new Traits(
-            writes.isEmpty() && !takesExclusiveLocks,
-            program.writesReplicatedTable() || (!input.hasDistributionKey() && takesExclusiveLocks),
+            wholeProgram.listSteps(Program.Write.class).isEmpty()
+                && !takesExclusiveLocks(wholeProgram),
+            program.writesReplicatedTable()
+                || (!input.hasDistributionKey() && takesExclusiveLocks(program)),
             program.isSplittable(),
             writes.stream().anyMatch(step -> !step.write().oldKey().isEmpty()));
   }
@@ -78,9 +91,54 @@ public final class KeyedStatement {
    */
   public static @Nullable KeyedStatement compile(
       Plan plan, List<RelationVersion> relations, boolean locksRows) {
-    KeyedPlanner planner = new KeyedPlanner(plan, locksRows);
-    Program program = planner.createProgram(relations);
-    return program == null ? null : new KeyedStatement(planner.getInput(), program);
+    boolean hasIndex =
+        hasIndexedTable(plan.root())
+            || plan.initPlans().stream().anyMatch(KeyedStatement::hasIndexedTable);
+    KeyedStatement indexed =
+        hasIndex ? new KeyedPlanner(plan, locksRows, true).createStatement(relations) : null;
+    return indexed != null
+        ? indexed
+        : new KeyedPlanner(plan, locksRows, false).createStatement(relations);
+  }
+
+  private static boolean hasIndexedTable(PlanNode node) {
+    TableDescriptor table =
+        switch (node) {
+          case PlanNode.Scan scan -> scan.table();
+          case PlanNode.Write write -> write.table();
+          default -> null;
+        };
+    return (table != null && !table.indexes().isEmpty())
+        || node.getInputs().stream().anyMatch(KeyedStatement::hasIndexedTable);
+  }
+
+  private static boolean takesExclusiveLocks(Program program) {
+    return program.listSteps(Program.Lookup.class).stream()
+        .anyMatch(step -> step.lockMode() == LockMode.EXCLUSIVE);
+  }
+
+  /** Returns the names of the indexes that the statement reads. */
+  public List<String> getIndexNames() {
+    return indexNames;
+  }
+
+  Stages getStages() {
+    return stages;
+  }
+
+  /** Returns whether this stage itself writes. */
+  boolean hasWrite() {
+    return !program.listSteps(Program.Write.class).isEmpty();
+  }
+
+  boolean hasAggregate() {
+    return !program.listSteps(Program.Aggregate.class).isEmpty();
+  }
+
+  /** Returns whether it has been declined after some of its writes. */
+  boolean needsDataflow() {
+    return wasDeclined
+        || (!stages.successors().isEmpty() && stages.successors().getLast().wasDeclined);
   }
 
   /** Returns whether the statement neither writes nor locks rows. */
@@ -92,11 +150,11 @@ public final class KeyedStatement {
    * Returns whether a fragment is likely to decline it: it reads ranges, or was declined before.
    */
   boolean isDeclinable() {
-    return isDeclinable;
+    return readsRanges || wasDeclined;
   }
 
   void markDeclinable() {
-    isDeclinable = true;
+    wasDeclined = true;
   }
 
   /** Returns a hash that statements share if they differ only in their constants. */

@@ -63,6 +63,20 @@ record Program(
         .anyMatch(step -> step.write().table().schema().isReplicated());
   }
 
+  /** Returns this program with another root, whose rows arrive with {@code newSentColumns}. */
+  Program withRoot(List<Column> newSentColumns, List<Step> steps, List<Column> outputs) {
+    return new Program(
+        relations,
+        layout,
+        parameterCount,
+        sentParameters,
+        newSentColumns,
+        readsSettings,
+        hasVolatileInitPipeline,
+        initPipelines,
+        new Pipeline(steps, outputs));
+  }
+
   /** Steps, each of which transforms all rows before the next one starts. */
   record Pipeline(List<Step> steps, List<Column> outputs) {}
 
@@ -81,11 +95,15 @@ record Program(
   /** Keeps the rows for which {@code condition} is true. */
   record Filter(Expression condition) implements Step {}
 
+  /** Declines the statement unless {@code condition}, that a row has its index entry, is true. */
+  record Verify(Expression condition) implements Step {}
+
   /**
    * Joins each row with the rows of a table that it finds by key.
    *
    * @param type a join type that does not track the matches of the table's rows
    * @param columns one for each column of the table
+   * @param indexName not null if the table is that of an index
    */
   record Lookup(
       JoinType type,
@@ -93,7 +111,8 @@ record Program(
       List<Column> columns,
       KeyAccess access,
       @Nullable Column mark,
-      LockMode lockMode)
+      LockMode lockMode,
+      @Nullable String indexName)
       implements Step {}
 
   /** Applies a write, whose own input is a placeholder. */

@@ -8,6 +8,7 @@ import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Values;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.SortKey;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +22,19 @@ final class Rows {
     @Nullable Object[] values = new Object[columnCount];
     values[0] = ordinal;
     return Arrays.<@Nullable Object>asList(values);
+  }
+
+  /** Returns copies of {@code rows} that start with their positions as ordinals. */
+  static List<List<@Nullable Object>> addOrdinals(List<List<@Nullable Object>> rows) {
+    List<List<@Nullable Object>> numbered = new ArrayList<>(rows.size());
+    for (List<@Nullable Object> values : rows) {
+      List<@Nullable Object> row = createRow(1 + values.size(), numbered.size());
+      for (int index = 0; index < values.size(); index++) {
+        row.set(1 + index, values.get(index));
+      }
+      numbered.add(row);
+    }
+    return numbered;
   }
 
   static List<@Nullable Object> copyRow(List<@Nullable Object> row) {

@@ -50,7 +50,7 @@ final class WriteStep implements CompiledStep {
       }
       Insertion insertion = prepareInsertion(row, run.getContext());
       // An index that is being built may lack the old entry.
-if (insertion != null && insertion.key().equals(oldKey) && !table.isIndex()) {
+      if (insertion != null && insertion.key().equals(oldKey) && !table.isIndex()) {
         run.getFragment().updateRow(schema.tableId(), insertion.key(), insertion.row());
       } else {
         if (oldKey != null) {

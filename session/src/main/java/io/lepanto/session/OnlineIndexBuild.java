@@ -1,42 +1,44 @@
 package io.lepanto.session;
 
 import static java.util.Objects.requireNonNull;
-import io.lepanto.sql.catalog.TableDescriptor;
-import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
-import io.lepanto.sql.plan.Expressions;
-import java.util.stream.Stream;
-import io.lepanto.sql.function.FunctionSignature;
+
 import io.lepanto.catalog.CatalogSnapshot;
-import io.lepanto.sql.catalog.IndexDescriptor;
-import io.lepanto.common.error.SqlState;
-import io.lepanto.sql.plan.Plan;
-import io.lepanto.operator.aggregate.AggregateFunctions;
 import io.lepanto.catalog.CatalogWriter;
-import org.slf4j.Logger;
-import io.lepanto.sql.plan.PlanNode;
-import java.util.List;
-import io.lepanto.transaction.Transaction;
-import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.catalog.IndexBackfill;
-import io.lepanto.sql.plan.AggregateCall;
-import java.util.function.Predicate;
-import io.lepanto.sql.plan.Column;
-import org.slf4j.LoggerFactory;
-import io.lepanto.sql.plan.Expression;
-import org.jspecify.annotations.Nullable;
-import java.util.function.BiFunction;
-import java.util.Collections;
-import io.lepanto.common.type.DataType;
 import io.lepanto.common.error.DatabaseException;
-import java.util.ArrayList;
-import io.lepanto.transaction.protocol.Futures;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.common.type.DataType;
+import io.lepanto.operator.aggregate.AggregateFunctions;
+import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition.CatalogChange;
+import io.lepanto.sql.catalog.Catalog;
+import io.lepanto.sql.catalog.IndexDescriptor;
+import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.function.FunctionSignature;
+import io.lepanto.sql.plan.AggregateCall;
+import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expressions;
+import io.lepanto.sql.plan.Plan;
+import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.transaction.Transaction;
+import io.lepanto.transaction.protocol.Futures;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Builds the new indexes of a statement while others write their table. It runs on a worker.
  *
  * <ol>
- *   <li>It commits the indexes as invalid. Every later write maintains them, and no plan reads them.
+ *   <li>It commits the indexes as invalid. Every later write maintains them, and no plan reads
+ *       them.
  *   <li>An {@link IndexBackfill} adds the entries of the existing rows.
  *   <li>It compares the numbers of rows and entries in a snapshot.
  *   <li>The statement's own transaction makes the indexes valid.
@@ -62,8 +64,12 @@ final class OnlineIndexBuild {
     this.definition = definition;
     CatalogChange change = definition.changes().getFirst();
     original = (TableDescriptor) requireNonNull(change.before());
-    newIndexes = ((TableDescriptor) requireNonNull(change.after())).indexes().stream()
-        .filter(index -> !original.indexes().contains(index)).map(index -> index.withValidity(false)).toList();
+    newIndexes =
+        ((TableDescriptor) requireNonNull(change.after()))
+            .indexes().stream()
+                .filter(index -> !original.indexes().contains(index))
+                .map(index -> index.withValidity(false))
+                .toList();
   }
 
   /**
@@ -72,19 +78,32 @@ final class OnlineIndexBuild {
    * @param analyzed the catalog in which the definition was analyzed
    * @param applier applies DDL in the statement's transaction
    */
-  String buildIndexes(CatalogSnapshot analyzed, Counter counter, Transaction statementTransaction, BiFunction<AnalyzedDefinition, CatalogSnapshot, String> applier) {
+  String buildIndexes(
+      CatalogSnapshot analyzed,
+      Counter counter,
+      Transaction statementTransaction,
+      BiFunction<AnalyzedDefinition, CatalogSnapshot, String> applier) {
     try {
-      commitChange(replaceIndexes(original, index -> !index.isValid() && isReplaced(index), newIndexes), analyzed);
+      commitChange(
+          replaceIndexes(original, index -> !index.isValid() && isReplaced(index), newIndexes),
+          analyzed);
       for (IndexDescriptor index : newIndexes) {
-        new IndexBackfill(services.transactions(), services.environment().nodeCount(), original.schema(), index).addEntries();
-        IndexBackfill.runTransaction(services.transactions(), transaction -> verifyIndex(index, transaction, counter));
+        new IndexBackfill(
+                services.transactions(),
+                services.environment().nodeCount(),
+                original.schema(),
+                index)
+            .addEntries();
+        IndexBackfill.runTransaction(
+            services.transactions(), transaction -> verifyIndex(index, transaction, counter));
       }
       CatalogSnapshot catalog = readCatalog();
       TableDescriptor table = findTable(catalog);
       if (table == null || !table.indexes().containsAll(newIndexes)) {
         throw createConflict();
       }
-      List<IndexDescriptor> validIndexes = newIndexes.stream().map(index -> index.withValidity(true)).toList();
+      List<IndexDescriptor> validIndexes =
+          newIndexes.stream().map(index -> index.withValidity(true)).toList();
       return applier.apply(replaceIndexes(table, this::isReplaced, validIndexes), catalog);
     } catch (DatabaseException error) {
       statementTransaction.rollback();
@@ -99,10 +118,12 @@ final class OnlineIndexBuild {
 
   /**
    * Every entry belongs to a row, so equal counts prove the index complete. A unique index can lack
-   * an entry if two rows had its key during the build, and the deletion of one removed the other's entry.
+   * an entry if two rows had its key during the build, and the deletion of one removed the other's
+   * entry.
    */
   private void verifyIndex(IndexDescriptor index, Transaction transaction, Counter counter) {
-    if (counter.countRows(transaction, planCount(original, index.columns())) != counter.countRows(transaction, planCount(index.table(), List.of()))) {
+    if (counter.countRows(transaction, planCount(original, index.columns()))
+        != counter.countRows(transaction, planCount(index.table(), List.of()))) {
       throw createConflict();
     }
   }
@@ -110,11 +131,29 @@ final class OnlineIndexBuild {
   /** Returns a plan that counts the rows in which none of {@code requiredColumns} is NULL. */
   private static Plan planCount(TableDescriptor table, List<Integer> requiredColumns) {
     List<Column> columns = new ArrayList<>();
-    table.columns().forEach(column -> columns.add(new Column(columns.size(), column.name(), column.type())));
-    List<Expression> conditions = Expressions.selectReferences(columns, requiredColumns).stream().<Expression>map(value -> new Expression.Not(new Expression.IsNull(value))).toList();
-    FunctionSignature count = AggregateFunctions.getSignatures().stream().filter(function -> function.name().equals("count") && function.argumentTypes().isEmpty()).findFirst().orElseThrow();
-    AggregateCall call = new AggregateCall(new Column(columns.size(), "count", DataType.BIGINT), count, List.of(), false, null, List.of());
-    PlanNode scan = new PlanNode.Scan(table, columns, List.of(), Expressions.combineConjuncts(conditions));
+    table
+        .columns()
+        .forEach(column -> columns.add(new Column(columns.size(), column.name(), column.type())));
+    List<Expression> conditions =
+        Expressions.selectReferences(columns, requiredColumns).stream()
+            .<Expression>map(value -> new Expression.Not(new Expression.IsNull(value)))
+            .toList();
+    FunctionSignature count =
+        AggregateFunctions.getSignatures().stream()
+            .filter(
+                function -> function.name().equals("count") && function.argumentTypes().isEmpty())
+            .findFirst()
+            .orElseThrow();
+    AggregateCall call =
+        new AggregateCall(
+            new Column(columns.size(), "count", DataType.BIGINT),
+            count,
+            List.of(),
+            false,
+            null,
+            List.of());
+    PlanNode scan =
+        new PlanNode.Scan(table, columns, List.of(), Expressions.combineConjuncts(conditions));
     return new Plan(List.of(), List.of(), new PlanNode.Aggregate(scan, List.of(), List.of(call)));
   }
 
@@ -127,34 +166,52 @@ final class OnlineIndexBuild {
         commitChange(replaceIndexes(table, newIndexes::contains, List.of()), catalog);
       }
     } catch (DatabaseException error) {
-      LOGGER.warn("An invalid index may remain: table={}, reason={}", original.name(), error.getMessage());
+      LOGGER.warn(
+          "An invalid index may remain: table={}, reason={}", original.name(), error.getMessage());
     } finally {
-      if (wasInterrupted) { Thread.currentThread().interrupt(); }
+      if (wasInterrupted) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 
-  private AnalyzedDefinition replaceIndexes(TableDescriptor table, Predicate<IndexDescriptor> isRemoved, List<IndexDescriptor> added) {
-    List<IndexDescriptor> indexes = Stream.concat(table.indexes().stream().filter(isRemoved.negate()), added.stream()).toList();
-    CatalogChange change = new CatalogChange(table.name(), table, table.withIndexes(indexes, services.catalogWriter().allocateId()));
-    return new AnalyzedDefinition(definition.commandTag(), List.of(change), null, List.of(), List.of(), List.of());
+  private AnalyzedDefinition replaceIndexes(
+      TableDescriptor table, Predicate<IndexDescriptor> isRemoved, List<IndexDescriptor> added) {
+    List<IndexDescriptor> indexes =
+        Stream.concat(table.indexes().stream().filter(isRemoved.negate()), added.stream()).toList();
+    CatalogChange change =
+        new CatalogChange(
+            table.name(), table, table.withIndexes(indexes, services.catalogWriter().allocateId()));
+    return new AnalyzedDefinition(
+        definition.commandTag(), List.of(change), null, List.of(), List.of(), List.of());
   }
 
   private void commitChange(AnalyzedDefinition change, CatalogSnapshot analyzed) {
-    IndexBackfill.runTransaction(services.transactions(), transaction -> {
-      services.catalogWriter().beginDefinition(transaction, change);
-      CatalogWriter.checkDefinition(change, analyzed, readCatalog());
-      services.catalogWriter().finishDefinition(transaction, change);
-    });
+    IndexBackfill.runTransaction(
+        services.transactions(),
+        transaction -> {
+          services.catalogWriter().beginDefinition(transaction, change);
+          CatalogWriter.checkDefinition(change, analyzed, readCatalog());
+          services.catalogWriter().finishDefinition(transaction, change);
+        });
     Futures.awaitResult(services.catalogCache().invalidateCluster());
   }
 
-  private CatalogSnapshot readCatalog() { return Futures.awaitResult(services.catalogCache().refreshCatalog()); }
+  private CatalogSnapshot readCatalog() {
+    return Futures.awaitResult(services.catalogCache().refreshCatalog());
+  }
 
   private @Nullable TableDescriptor findTable(CatalogSnapshot catalog) {
-    return catalog.findRelation(Catalog.USER_SCHEMA, original.name()) instanceof TableDescriptor table ? table : null;
+    return catalog.findRelation(Catalog.USER_SCHEMA, original.name())
+            instanceof TableDescriptor table
+        ? table
+        : null;
   }
 
   private DatabaseException createConflict() {
-    return new DatabaseException(SqlState.SERIALIZATION_FAILURE, "could not build an index due to a concurrent change of relation \"%s\"".formatted(original.name()));
+    return new DatabaseException(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not build an index due to a concurrent change of relation \"%s\""
+            .formatted(original.name()));
   }
 }

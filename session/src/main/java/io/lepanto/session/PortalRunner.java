@@ -121,9 +121,13 @@ final class PortalRunner {
         yield startWorker(portal, isWrite, statement -> statement.copyToClient(copy));
       }
       case DefinitionStatement definition -> {
-boolean isOnlyStatement = state.getTransaction().getState() == SessionTransaction.State.IMPLICIT && !state.getTransaction().hasStatement() && !(state.steps.peek() instanceof Step.BindSimple);
+        boolean isOnlyStatement =
+            state.getTransaction().getState() == SessionTransaction.State.IMPLICIT
+                && !state.getTransaction().hasStatement()
+                && !(state.steps.peek() instanceof Step.BindSimple);
         state.getTransaction().beginStatement("DDL", true);
-        yield startWorker(portal, true, statement -> statement.runDefinition(definition, isOnlyStatement));
+        yield startWorker(
+            portal, true, statement -> statement.runDefinition(definition, isOnlyStatement));
       }
       case AccessStatement access -> {
         state.getTransaction().beginStatement("DDL", true);

@@ -1,7 +1,5 @@
 package io.lepanto.session;
 
-import io.lepanto.sql.plan.Plan;
-import java.util.concurrent.atomic.AtomicLong;
 import static java.util.Objects.requireNonNull;
 
 import io.lepanto.catalog.CatalogSnapshot;
@@ -44,6 +42,7 @@ import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.explain.PlanPrinter;
+import io.lepanto.sql.plan.Plan;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.security.Principal;
 import io.lepanto.transaction.Transaction;
@@ -54,6 +53,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -126,6 +126,7 @@ final class WorkerStatement {
     Function<PlanNode, List<String>> annotator = _ -> List.of();
     List<String> summary = new ArrayList<>();
     if (query.keyed() != null) {
+      query.keyed().getIndexNames().forEach(name -> summary.add("Finds rows by index " + name));
       summary.add("Runs as a procedure on known keys, without a dataflow");
     }
     if (explain.isAnalyze()) {
@@ -215,29 +216,54 @@ final class WorkerStatement {
   }
 
   /** {@code isOnlyStatement} is false if the transaction is known to have another statement. */
-String runDefinition(DefinitionStatement statement, boolean isOnlyStatement) {
-if (!isOnlyStatement && statement instanceof DefinitionStatement.IndexBuild build && build.isConcurrent()) {
- throw new DatabaseException(SqlState.ACTIVE_SQL_TRANSACTION, "an index cannot be built CONCURRENTLY inside a transaction block");
-}
+  String runDefinition(DefinitionStatement statement, boolean isOnlyStatement) {
+    if (!isOnlyStatement
+        && statement instanceof DefinitionStatement.IndexBuild build
+        && build.isConcurrent()) {
+      throw new DatabaseException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "an index cannot be built CONCURRENTLY inside a transaction block");
+    }
     CatalogWriter writer = services.catalogWriter();
     CatalogSnapshot catalog = readCatalog();
     AnalyzedDefinition definition =
         compiler.getAnalyzer().analyzeDefinition(statement, catalog, writer::allocateId);
     RestoreGuard.checkDefinition(definition, catalog.getPolicy().resolvePrincipal(getRoleId()));
-    AnalyzedDefinition authorized = createAccessAnalyzer(catalog).authorizeDefinition(statement, definition);
-return isOnlyStatement && statement instanceof DefinitionStatement.IndexBuild && authorized.load() != null
- ? new OnlineIndexBuild(services, authorized).buildIndexes(catalog, this::countRows, transaction, this::applyDefinition)
- : applyDefinition(authorized, catalog);
-}
+    AnalyzedDefinition authorized =
+        createAccessAnalyzer(catalog).authorizeDefinition(statement, definition);
+    return isOnlyStatement
+            && statement instanceof DefinitionStatement.IndexBuild
+            && authorized.load() != null
+        ? new OnlineIndexBuild(services, authorized)
+            .buildIndexes(catalog, this::countRows, transaction, this::applyDefinition)
+        : applyDefinition(authorized, catalog);
+  }
 
-private long countRows(Transaction reader, Plan plan) {
- QueryRequest request = new QueryRequest(plan, inputs.context(), List.of(), inputs.settings().createQueryOptions(false), true, null, null);
- AtomicLong rowCount = new AtomicLong();
- services.coordinator().executeQuery(request, describeOrigin(), reader, Map.of(), batch -> rowCount.set((Long) requireNonNull(batch.getRow(0).getFirst())));
- return rowCount.get();
-}
+  private long countRows(Transaction reader, Plan plan) {
+    QueryRequest request =
+        new QueryRequest(
+            plan,
+            inputs.context(),
+            List.of(),
+            inputs.settings().createQueryOptions(false),
+            true,
+            null,
+            null);
+    AtomicLong rowCount = new AtomicLong();
+    services
+        .coordinator()
+        .executeQuery(
+            request,
+            describeOrigin(),
+            reader,
+            Map.of(),
+            batch -> rowCount.set((Long) requireNonNull(batch.getRow(0).getFirst())));
+    return rowCount.get();
+  }
 
-private QueryOrigin describeOrigin() { return new QueryOrigin(inputs.processId(), inputs.portal().prepared().statement().getText()); }
+  private QueryOrigin describeOrigin() {
+    return new QueryOrigin(inputs.processId(), inputs.portal().prepared().statement().getText());
+  }
 
   private AccessAnalyzer createAccessAnalyzer(CatalogSnapshot catalog) {
     return new AccessAnalyzer(
@@ -322,7 +348,9 @@ private QueryOrigin describeOrigin() { return new QueryOrigin(inputs.processId()
               returnsRows,
               targetFragment,
               null);
-      return services.coordinator().executeQuery(request, describeOrigin(), transaction, allSources, results);
+      return services
+          .coordinator()
+          .executeQuery(request, describeOrigin(), transaction, allSources, results);
     }
   }
 

@@ -1,11 +1,9 @@
 package io.lepanto.catalog.system;
 
-import java.util.HashSet;
-import io.lepanto.sql.catalog.IndexDescriptor;
-import java.util.Set;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeKind;
 import io.lepanto.sql.catalog.Catalog;
+import io.lepanto.sql.catalog.IndexDescriptor;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.SystemTable;
 import io.lepanto.sql.catalog.TableDescriptor;
@@ -15,8 +13,10 @@ import io.lepanto.sql.parser.Identifiers;
 import io.lepanto.sql.security.AccessPolicy;
 import io.lepanto.sql.security.AccessPrinter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -77,8 +77,6 @@ record DatabaseState(SystemContext context) {
       return columnIndexes.stream().map(table.columns()::get).toList();
     }
 
-    
-
     String getTypeName() {
       return switch (type) {
         case "p" -> "PRIMARY KEY";
@@ -88,26 +86,41 @@ record DatabaseState(SystemContext context) {
     }
 
     String formatDefinition() {
-      return getTypeName() + " " + (isKey() ? formatColumns(table, columnIndexes) : "(" + condition + ")");
+      return getTypeName()
+          + " "
+          + (isKey() ? formatColumns(table, columnIndexes) : "(" + condition + ")");
+    }
+  }
+
+  /** A row of pg_index. The {@code key} of an index that is no constraint has the type i. */
+  record IndexEntry(
+      Constraint key, boolean isUnique, boolean isValid, List<Integer> includedColumns) {
+    List<Integer> listColumnIndexes() {
+      return Stream.concat(key.columnIndexes().stream(), includedColumns.stream()).toList();
     }
 
+    List<ColumnDescriptor> getColumns() {
+      return listColumnIndexes().stream().map(key.table().columns()::get).toList();
     }
 
-/** A row of pg_index. The {@code key} of an index that is no constraint has the type i. */
-record IndexEntry(Constraint key, boolean isUnique, boolean isValid, List<Integer> includedColumns) {
- List<Integer> listColumnIndexes() { return Stream.concat(key.columnIndexes().stream(), includedColumns.stream()).toList(); }
+    String formatDefinition() {
+      return "CREATE %sINDEX %s ON %s USING btree %s%s"
+          .formatted(
+              isUnique ? "UNIQUE " : "",
+              Identifiers.quoteIdentifier(key.name()),
+              Identifiers.quoteIdentifier(key.table().name()),
+              formatColumns(key.table(), key.columnIndexes()),
+              includedColumns.isEmpty()
+                  ? ""
+                  : " INCLUDE " + formatColumns(key.table(), includedColumns));
+    }
+  }
 
- List<ColumnDescriptor> getColumns() { return listColumnIndexes().stream().map(key.table().columns()::get).toList(); }
-
- String formatDefinition() {
-  return "CREATE %sINDEX %s ON %s USING btree %s%s".formatted(isUnique ? "UNIQUE " : "", Identifiers.quoteIdentifier(key.name()), Identifiers.quoteIdentifier(key.table().name()),
-    formatColumns(key.table(), key.columnIndexes()), includedColumns.isEmpty() ? "" : " INCLUDE " + formatColumns(key.table(), includedColumns));
- }
-}
-
-private static String formatColumns(TableDescriptor table, List<Integer> columnIndexes) {
- return columnIndexes.stream().map(index -> Identifiers.quoteIdentifier(table.columns().get(index).name())).collect(Collectors.joining(", ", "(", ")"));
-}
+  private static String formatColumns(TableDescriptor table, List<Integer> columnIndexes) {
+    return columnIndexes.stream()
+        .map(index -> Identifiers.quoteIdentifier(table.columns().get(index).name()))
+        .collect(Collectors.joining(", ", "(", ")"));
+  }
 
   Catalog catalog() {
     return context.getCatalog();
@@ -191,25 +204,36 @@ private static String formatColumns(TableDescriptor table, List<Integer> columnI
     return catalog().listUserRelations().stream().filter(type::isInstance).map(type::cast);
   }
 
-  Stream<IndexEntry> listIndexes() { return listTables().flatMap(table -> listTableIndexes(table).stream()); }
-
-private static List<IndexEntry> listTableIndexes(TableDescriptor table) {
- List<IndexEntry> entries = new ArrayList<>();
- if (table.hasPrimaryKey()) {
-  Constraint key = new Constraint(PRIMARY_KEY_OID_OFFSET + table.version(), table, table.primaryKeyName(), "p", table.schema().keyColumns(), "");
-  entries.add(new IndexEntry(key, true, true, List.of()));
- }
- Set<String> names = new HashSet<>();
- for (IndexDescriptor index : table.indexes()) {
-  // The replacement that REINDEX is building follows its original, and is not shown.
-  if (names.add(index.getName())) {
-   String type = index.kind() == IndexDescriptor.Kind.CONSTRAINT ? "u" : "i";
-   Constraint key = new Constraint(index.getId(), table, index.getName(), type, index.columns(), "");
-   entries.add(new IndexEntry(key, index.isUnique(), index.isValid(), index.includedColumns()));
+  Stream<IndexEntry> listIndexes() {
+    return listTables().flatMap(table -> listTableIndexes(table).stream());
   }
- }
- return entries;
-}
+
+  private static List<IndexEntry> listTableIndexes(TableDescriptor table) {
+    List<IndexEntry> entries = new ArrayList<>();
+    if (table.hasPrimaryKey()) {
+      Constraint key =
+          new Constraint(
+              PRIMARY_KEY_OID_OFFSET + table.version(),
+              table,
+              table.primaryKeyName(),
+              "p",
+              table.schema().keyColumns(),
+              "");
+      entries.add(new IndexEntry(key, true, true, List.of()));
+    }
+    Set<String> names = new HashSet<>();
+    for (IndexDescriptor index : table.indexes()) {
+      // The replacement that REINDEX is building follows its original, and is not shown.
+      if (names.add(index.getName())) {
+        String type = index.kind() == IndexDescriptor.Kind.CONSTRAINT ? "u" : "i";
+        Constraint key =
+            new Constraint(index.getId(), table, index.getName(), type, index.columns(), "");
+        entries.add(
+            new IndexEntry(key, index.isUnique(), index.isValid(), index.includedColumns()));
+      }
+    }
+    return entries;
+  }
 
   private static Stream<Constraint> listChecks(TableDescriptor table) {
     return IntStream.range(0, table.checks().size())
@@ -232,12 +256,14 @@ private static List<IndexEntry> listTableIndexes(TableDescriptor table) {
         getOwnerId(relation));
   }
 
-  private ClassEntry createIndexClass(IndexEntry index) { Constraint key = index.key();
+  private ClassEntry createIndexClass(IndexEntry index) {
+    Constraint key = index.key();
     return new ClassEntry(
         key.oid(),
         Catalog.USER_SCHEMA,
         key.name(),
-        "i", index.getColumns(),
+        "i",
+        index.getColumns(),
         null,
         getOwnerId(key.table()));
   }

@@ -43,17 +43,24 @@ public final class ObjectDescriptions {
         .policy()
         .listRoles()
         .forEach(role -> descriptions.addText("role", role.id(), role.name()));
-    state.listConstraints().forEach(constraint -> descriptions.addText("constraintdef", constraint.oid(), constraint.formatDefinition()));
-state.listIndexes().forEach(descriptions::addIndex);
+    state
+        .listConstraints()
+        .forEach(
+            constraint ->
+                descriptions.addText(
+                    "constraintdef", constraint.oid(), constraint.formatDefinition()));
+    state.listIndexes().forEach(descriptions::addIndex);
     return descriptions.textsByKey;
   }
 
   private void addIndex(DatabaseState.IndexEntry index) {
-long oid = index.key().oid();
-addText("indexdef", oid + ".0", index.formatDefinition());
-int position = 1;
-for (var column : index.getColumns()) { addText("indexdef", oid + "." + position++, Identifiers.quoteIdentifier(column.name())); }
-}
+    long oid = index.key().oid();
+    addText("indexdef", oid + ".0", index.formatDefinition());
+    int position = 1;
+    for (var column : index.getColumns()) {
+      addText("indexdef", oid + "." + position++, Identifiers.quoteIdentifier(column.name()));
+    }
+  }
 
   private void addName(String kind, long oid, String schema, String name) {
     boolean isVisible = schema.equals(Catalog.USER_SCHEMA) || schema.equals(Catalog.SYSTEM_SCHEMA);

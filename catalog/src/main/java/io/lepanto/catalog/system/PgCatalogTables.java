@@ -150,18 +150,24 @@ final class PgCatalogTables {
   }
 
   private static VirtualTable.Builder<DatabaseState.IndexEntry> defineIndexes() {
-return defineTable("pg_index", DatabaseState::listIndexes)
-.addOid("indexrelid", index -> index.key().oid())
-.addOid("indrelid", index -> index.key().table().schema().tableId())
-.addSmallint("indnatts", index -> index.listColumnIndexes().size())
-.addSmallint("indnkeyatts", index -> index.key().columnIndexes().size())
-.addBoolean("indisprimary", index -> index.key().type().equals("p"))
-.addBoolean("indisunique", DatabaseState.IndexEntry::isUnique)
-.addBoolean("indisvalid", DatabaseState.IndexEntry::isValid)
-.addBoolean("indimmediate indisready", _ -> true)
-.addBoolean("indisclustered indisreplident indnullsnotdistinct", _ -> false)
-.addColumns(SMALLINT_ARRAY, "indkey", index -> index.listColumnIndexes().stream().map(column -> column + 1).toList())
-.addColumns(SMALLINT_ARRAY, "indoption", index -> Collections.nCopies(index.key().columnIndexes().size(), 0))
+    return defineTable("pg_index", DatabaseState::listIndexes)
+        .addOid("indexrelid", index -> index.key().oid())
+        .addOid("indrelid", index -> index.key().table().schema().tableId())
+        .addSmallint("indnatts", index -> index.listColumnIndexes().size())
+        .addSmallint("indnkeyatts", index -> index.key().columnIndexes().size())
+        .addBoolean("indisprimary", index -> index.key().type().equals("p"))
+        .addBoolean("indisunique", DatabaseState.IndexEntry::isUnique)
+        .addBoolean("indisvalid", DatabaseState.IndexEntry::isValid)
+        .addBoolean("indimmediate indisready", _ -> true)
+        .addBoolean("indisclustered indisreplident indnullsnotdistinct", _ -> false)
+        .addColumns(
+            SMALLINT_ARRAY,
+            "indkey",
+            index -> index.listColumnIndexes().stream().map(column -> column + 1).toList())
+        .addColumns(
+            SMALLINT_ARRAY,
+            "indoption",
+            index -> Collections.nCopies(index.key().columnIndexes().size(), 0))
         .addText("indexprs indpred", _ -> null);
   }
 
@@ -229,10 +235,10 @@ return defineTable("pg_index", DatabaseState::listIndexes)
             .addStateColumns(DataType.TEXT, "viewowner", DatabaseState::getOwnerName)
             .addText("definition", ViewDescriptor::querySql),
         defineTable("pg_indexes", DatabaseState::listIndexes)
-.addText("schemaname", _ -> Catalog.USER_SCHEMA)
-.addText("tablename", index -> index.key().table().name())
-.addText("indexname", index -> index.key().name())
-.addText("indexdef", DatabaseState.IndexEntry::formatDefinition),
+            .addText("schemaname", _ -> Catalog.USER_SCHEMA)
+            .addText("tablename", index -> index.key().table().name())
+            .addText("indexname", index -> index.key().name())
+            .addText("indexdef", DatabaseState.IndexEntry::formatDefinition),
         defineTable("lepanto_tables", DatabaseState::listTables)
             .addText("tablename", TableDescriptor::name)
             .addBoolean("is_replicated", table -> table.schema().isReplicated())

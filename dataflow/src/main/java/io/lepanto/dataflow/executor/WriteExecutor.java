@@ -103,7 +103,7 @@ final class WriteExecutor {
       List<Column> distributionKey =
           schema.distributionColumns().stream().map(write.newRow()::get).toList();
       List<Column> newKey = schema.keyColumns().stream().map(write.newRow()::get).toList();
-DistributedRows newRows = write.table().isIndex() ? dropNullKeys(rows, newKey) : rows;
+      DistributedRows newRows = write.table().isIndex() ? dropNullKeys(rows, newKey) : rows;
       sendRows(
           target, newRows, write.listInsertedColumns(), distributionKey, BulkWriter::insertRows);
     }

@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.catalog.Catalog;
+import io.lepanto.sql.catalog.IndexDescriptor;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.SystemTable;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor.CheckConstraint;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
-import io.lepanto.sql.catalog.IndexDescriptor;
 import io.lepanto.sql.catalog.ViewDescriptor;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -183,13 +183,24 @@ final class DefinitionPrinter {
   }
 
   private void addIndex(TableDescriptor table, IndexDescriptor index) {
-String key = formatKey(table, index.columns());
-if (index.kind() == IndexDescriptor.Kind.CONSTRAINT) { addConstraint(table, index.getName(), "UNIQUE " + key); return; }
-statements.add("CREATE %sINDEX %s ON public.%s %s%s".formatted(index.isUnique() ? "UNIQUE " : "", quoteIdentifier(index.getName()), quoteIdentifier(table.name()), key,
-  index.includedColumns().isEmpty() ? "" : " INCLUDE " + formatKey(table, index.includedColumns())));
-}
+    String key = formatKey(table, index.columns());
+    if (index.kind() == IndexDescriptor.Kind.CONSTRAINT) {
+      addConstraint(table, index.getName(), "UNIQUE " + key);
+      return;
+    }
+    statements.add(
+        "CREATE %sINDEX %s ON public.%s %s%s"
+            .formatted(
+                index.isUnique() ? "UNIQUE " : "",
+                quoteIdentifier(index.getName()),
+                quoteIdentifier(table.name()),
+                key,
+                index.includedColumns().isEmpty()
+                    ? ""
+                    : " INCLUDE " + formatKey(table, index.includedColumns())));
+  }
 
-private void addConstraint(TableDescriptor table, String name, String definition) {
+  private void addConstraint(TableDescriptor table, String name, String definition) {
     alterTable(table, "ADD CONSTRAINT %s %s".formatted(quoteIdentifier(name), definition));
   }
 

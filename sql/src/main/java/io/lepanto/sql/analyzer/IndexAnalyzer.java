@@ -7,6 +7,7 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.sql.analyzer.result.AnalysisErrors;
 import io.lepanto.sql.analyzer.result.AnalyzedStatement;
 import io.lepanto.sql.analyzer.scope.AnalysisContext;
+import io.lepanto.sql.analyzer.scope.QueryResult;
 import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.ast.Identifier;
 import io.lepanto.sql.ast.RelationName;
