@@ -26,11 +26,19 @@ final class RelationCodecTest {
       """;
   private static final String STORED_BYTES =
       """
+      0200010274020102010401010000010102000102010001020100010401010261010106010100000000010102
+      6201010a0a04000101023100010c745f706b65790102010112745f615f636865636b010a61203e2030010201
+      0100010401000102010001040100010201010102740401040104010100000101020001040100010201020100
+      0104010102610101060101000000000101026201010a0a040001010231000112745f615f625f6b6579010001
+      000100010201027606010201010261010106010100010000011e53454c45435420612046524f4d2074010201
+      0102740401020100
+      """;
+private static final String FIRST_VERSION_TABLE =
+      """
       0100010274020102010401010000010102000102010001020100010401010261010106010100000000010102
       6201010a0a04000101023100010c745f706b65790102010112745f615f636865636b010a61203e2030010201
       0104010001020101027404010401040101000001010200010401000102010201000104010102610101060101
-      000000000101026201010a0a040001010231000112745f615f625f6b65790100010001000102010276060102
-      01010261010106010100010000011e53454c45435420612046524f4d20740102010102740401020100
+      000000000101026201010a0a040001010231000112745f615f625f6b6579010001000100
       """;
 
   @Test
@@ -44,7 +52,12 @@ final class RelationCodecTest {
     assertThat(actualBytes.toString()).isEqualToIgnoringWhitespace(STORED_BYTES);
   }
 
-  @Test
+  @Test void readsTableOfFirstVersion() {
+byte[] definition = HexFormat.of().parseHex(FIRST_VERSION_TABLE.replace("\n", ""));
+assertThat(RelationCodec.decodeRelation(ByteString.wrap(definition))).isEqualTo(defineRelations().getFirst());
+}
+
+@Test
   void keepsOrdinalsOfTypes() {
     assertThat(List.of(TypeKind.values()).toString())
         .startsWith(
@@ -54,8 +67,8 @@ final class RelationCodecTest {
 
   @Test
   void rejectsUnknownFormatVersion() {
-    assertThatThrownBy(() -> RelationCodec.decodeRelation(ByteString.wrap(new byte[] {2})))
-        .hasMessageContaining("formatVersion=2");
+    assertThatThrownBy(() -> RelationCodec.decodeRelation(ByteString.wrap(new byte[] {3})))
+        .hasMessageContaining("formatVersion=3");
   }
 
   private static List<Relation> defineRelations() {

@@ -49,6 +49,8 @@ class BackupRestoreTest {
       ALTER TABLE "Odd ""name""\" DROP COLUMN dropped;
       CREATE TABLE heap (a integer, b text);
       INSERT INTO heap SELECT n % 10, 'same' FROM generate_series(1, 1000) AS n;
+      CREATE INDEX "by a" ON heap (a) INCLUDE (b);
+      CREATE UNIQUE INDEX ON "Odd ""name""\" (token);
       CREATE VIEW old_heap AS SELECT * FROM heap;
       CREATE VIEW a_derived AS SELECT * FROM old_heap;
       ALTER TABLE heap ADD COLUMN c integer DEFAULT 7;
@@ -88,7 +90,7 @@ class BackupRestoreTest {
   private static final List<String> COMPARED_QUERIES =
       List.of(
           "TABLE \"Odd \"\"name\"\"\"",
-          "TABLE heap",
+          "TABLE heap", "SELECT * FROM heap WHERE a = 3", "TABLE pg_indexes",
           "TABLE old_heap",
           "TABLE new_heap",
           "TABLE a_derived",

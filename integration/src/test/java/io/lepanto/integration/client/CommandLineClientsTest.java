@@ -34,6 +34,8 @@ final class CommandLineClientsTest {
           code varchar(10) NOT NULL DEFAULT 'x' CHECK (code <> ''),
           price numeric(5, 2),
           UNIQUE (id, price));
+        CREATE INDEX ON described (code) INCLUDE (price);
+        CREATE UNIQUE INDEX ON described (price);
         CREATE VIEW described_ids AS SELECT id FROM described
         """);
     assertThat(runPsql("\\d"))
@@ -56,7 +58,7 @@ final class CommandLineClientsTest {
     assertThat(runCommand(cluster, "psql", "-Xc", "\\d described", "-c", "\\d+ described_ids"))
         .contains(
             "\"described_pkey\" PRIMARY KEY, btree (id)",
-            "\"described_id_price_key\" UNIQUE CONSTRAINT, btree (id, price)",
+            "\"described_id_price_key\" UNIQUE CONSTRAINT, btree (id, price)", "\"described_code_price_idx\" btree (code) INCLUDE (price)", "\"described_price_idx\" UNIQUE, btree (price)",
             "\"described_code_check\" CHECK (code <> '')",
             "SELECT id FROM described");
     assertThat(

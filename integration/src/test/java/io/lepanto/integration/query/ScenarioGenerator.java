@@ -52,15 +52,23 @@ final class ScenarioGenerator {
   private final Random random;
   private final List<Table> tables;
   private final List<String> statements = new ArrayList<>();
+private int moveCount;
 
   ScenarioGenerator(long seed) {
     random = new Random(new SplittableRandom(seed).nextLong());
     tables = Stream.of("target", "other").map(this::chooseLayout).toList();
     String rule = random.nextInt(3) == 0 ? "<migration>" : "<statement>";
-    while (statements.size() < STATEMENT_COUNT) {
-      statements.addAll(List.of(expandTemplate(rule).split("; ", -1)));
-    }
+    addStatements(rule, STATEMENT_COUNT);
     tables.forEach(table -> statements.add("TABLE " + table.name()));
+if (random.nextBoolean()) {
+addStatements("<indexes>", statements.size() + 1);
+addStatements("<indexed>", statements.size() + STATEMENT_COUNT);
+tables.forEach(table -> statements.add("TABLE " + table.name()));
+}
+}
+
+private void addStatements(String rule, int totalCount) {
+while (statements.size() < totalCount) { statements.addAll(List.of(expandTemplate(rule).split("; ", -1))); }
   }
 
   List<Table> getTables() {
@@ -91,7 +99,7 @@ final class ScenarioGenerator {
     return switch (name) {
       case "id" -> Integer.toString(random.nextInt(ROW_COUNT + 3));
       // PostgreSQL checks keys row by row, so a moved row must not meet one that has yet to move.
-      case "distance" -> Integer.toString(32 << statements.size());
+      case "distance" -> Integer.toString(32 << moveCount++);
       default ->
           expandTemplate(
               ExpressionGenerator.chooseElement(
