@@ -33,7 +33,7 @@ final class RelationCodecTest {
       000100010201027606010201010261010106010100010000011e53454c45435420612046524f4d2074010201
       0102740401020100
       """;
-private static final String FIRST_VERSION_TABLE =
+  private static final String FIRST_VERSION_TABLE =
       """
       0100010274020102010401010000010102000102010001020100010401010261010106010100000000010102
       6201010a0a04000101023100010c745f706b65790102010112745f615f636865636b010a61203e2030010201
@@ -52,12 +52,14 @@ private static final String FIRST_VERSION_TABLE =
     assertThat(actualBytes.toString()).isEqualToIgnoringWhitespace(STORED_BYTES);
   }
 
-  @Test void readsTableOfFirstVersion() {
-byte[] definition = HexFormat.of().parseHex(FIRST_VERSION_TABLE.replace("\n", ""));
-assertThat(RelationCodec.decodeRelation(ByteString.wrap(definition))).isEqualTo(defineRelations().getFirst());
-}
+  @Test
+  void readsTableOfFirstVersion() {
+    byte[] definition = HexFormat.of().parseHex(FIRST_VERSION_TABLE.replace("\n", ""));
+    assertThat(RelationCodec.decodeRelation(ByteString.wrap(definition)))
+        .isEqualTo(defineRelations().getFirst());
+  }
 
-@Test
+  @Test
   void keepsOrdinalsOfTypes() {
     assertThat(List.of(TypeKind.values()).toString())
         .startsWith(

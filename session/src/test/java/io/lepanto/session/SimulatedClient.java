@@ -73,11 +73,16 @@ final class SimulatedClient {
   private void runAttempt(Attempt attempt) {
     List<List<Request>> statements = new ArrayList<>();
     // Every fourth attempt finds its account by an index, and another fourth moves an index entry.
-boolean movesEntry = attempt.number % 4 == 1;
-SimulatedSql update = attempt.number % 4 == 3 ? SimulatedSql.UPDATE_BY_ALIAS : SimulatedSql.UPDATE_ACCOUNT;
-statements.add(SimulatedSql.INSERT_ENTRY.createRequests(attempt.key, movesEntry ? -attempt.number : attempt.number));
-if (movesEntry) { statements.add(SimulatedSql.MOVE_ENTRY.createRequests(attempt.key, attempt.number)); }
-statements.add(random.nextInt(2), update.createRequests(attempt.accountId, attempt.amount));
+    boolean movesEntry = attempt.number % 4 == 1;
+    SimulatedSql update =
+        attempt.number % 4 == 3 ? SimulatedSql.UPDATE_BY_ALIAS : SimulatedSql.UPDATE_ACCOUNT;
+    statements.add(
+        SimulatedSql.INSERT_ENTRY.createRequests(
+            attempt.key, movesEntry ? -attempt.number : attempt.number));
+    if (movesEntry) {
+      statements.add(SimulatedSql.MOVE_ENTRY.createRequests(attempt.key, attempt.number));
+    }
+    statements.add(random.nextInt(2), update.createRequests(attempt.accountId, attempt.amount));
     boolean isBlock = random.nextBoolean();
     boolean commits = !isBlock || random.nextInt(8) > 0;
     if (isBlock) {

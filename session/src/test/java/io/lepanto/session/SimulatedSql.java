@@ -12,10 +12,11 @@ enum SimulatedSql {
   INSERT_ENTRY("INSERT INTO entries VALUES ($1, $2)"),
   UPDATE_ACCOUNT(
       "UPDATE accounts SET balance = balance + $2, version = version + 1 WHERE id = $1 RETURNING version"),
-  UPDATE_BY_ALIAS("UPDATE accounts SET balance = balance + $2, version = version + 1 WHERE alias = $1::bigint + 100 RETURNING version"),
-INSERT_ACCOUNT("INSERT INTO accounts VALUES ($1, 0, 0, $1::bigint + 100)"),
-MOVE_ENTRY("UPDATE entries SET attempt = $2 WHERE id = $1"),
-READ_BY_ATTEMPT("SELECT id, payload FROM entries WHERE attempt = $1"),
+  UPDATE_BY_ALIAS(
+      "UPDATE accounts SET balance = balance + $2, version = version + 1 WHERE alias = $1::bigint + 100 RETURNING version"),
+  INSERT_ACCOUNT("INSERT INTO accounts VALUES ($1, 0, 0, $1::bigint + 100)"),
+  MOVE_ENTRY("UPDATE entries SET attempt = $2 WHERE id = $1"),
+  READ_BY_ATTEMPT("SELECT id, payload FROM entries WHERE attempt = $1"),
   READ_ATTEMPT("SELECT attempt FROM entries WHERE id = $1"),
   READ_BALANCE("SELECT balance FROM accounts WHERE id = $1"),
   READ_VERSION("SELECT version FROM accounts WHERE id = $1");

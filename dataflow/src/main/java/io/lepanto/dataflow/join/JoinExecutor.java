@@ -93,7 +93,7 @@ public final class JoinExecutor {
       recordDecision("broadcast the build side");
       build.broadcastRows();
     }
-    return new JoinFilters(task, join, build).offerFilters();
+    return new JoinFilters(task, join, build).offerFilters(joins);
   }
 
   /** Returns the join with {@code probeRows}, reduced to {@code outputs}. */

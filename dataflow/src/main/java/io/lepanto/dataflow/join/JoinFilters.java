@@ -1,5 +1,7 @@
 package io.lepanto.dataflow.join;
 
+import io.lepanto.operator.join.RangeIndex;
+import io.lepanto.operator.BatchSink;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.type.ByteString;
@@ -48,7 +50,10 @@ final class JoinFilters {
   /** Keys are repartitioned for a filter only if the scan has this many rows for each. */
   private static final int MIN_ROWS_PER_MOVED_KEY = 16;
 
-  /** A piece travels in parts of this size, so that flow control applies to it. */
+  /** A larger build side of a join without keys is not copied to derive ranges. */
+private static final int MAX_RANGE_INPUT_BYTES = 1 << 20;
+
+/** A piece travels in parts of this size, so that flow control applies to it. */
   private static final int PART_BYTES = 32 << 10;
 
   private static final List<Representation> PART_REPRESENTATIONS =
@@ -65,12 +70,9 @@ final class JoinFilters {
   }
 
   /** Returns the filters that the scans of the probe side may ask for. */
-  List<ScanFilter> offerFilters() {
-    if (!task.getOptions().usesRuntimeFilters()
-        || join.type().keepsUnmatchedLeftRows()
-        || join.keys().isEmpty()) {
-      return List.of();
-    }
+  List<ScanFilter> offerFilters(LocalJoins joins) {
+if (!task.getOptions().usesRuntimeFilters() || join.type().keepsUnmatchedLeftRows()) { return List.of(); }
+if (join.keys().isEmpty()) { return join.condition() == null ? List.of() : offerRanges(joins); }
     if (build.getDistribution() == Fixed.REPLICATED) {
       return join.keys().stream().map(key -> offerFilter(List.of(key))).toList();
     }
@@ -78,7 +80,23 @@ final class JoinFilters {
         offerFilter(Objects.requireNonNullElse(build.matchKeys(join.keys()), join.keys())));
   }
 
-  private ScanFilter offerFilter(List<JoinKey> keys) {
+  /** Offers the ranges that the condition allows, if this node has all of a small build side. */
+private List<ScanFilter> offerRanges(LocalJoins joins) {
+if (build.getDistribution() == Fixed.REPLICATED) { return deriveRanges(joins, build.getRows()); }
+if (!build.getSize().hasRows()) { return List.of(); }
+try (RowBuffer allRows = build.copyAllRows()) { return deriveRanges(joins, allRows); }
+}
+
+private List<ScanFilter> deriveRanges(LocalJoins joins, RowBuffer allRows) {
+if (allRows.getRowCount() > RowBatch.TARGET_ROW_COUNT || allRows.getSizeInBytes() > MAX_RANGE_INPUT_BYTES) { return List.of(); }
+RowBatch rows = RowBatch.create(allRows.getRepresentations());
+allRows.replayInOrder(new BatchSink(batch -> rows.appendRange(batch, 0, batch.getRowCount())));
+List<Column> probeColumns = join.left().getOutputs();
+RangeIndex ranges = RangeIndex.create(joins.specify(JoinCriteria.of(join), probeColumns, build.getColumns(), List.of()), rows);
+return ranges == null ? List.of() : List.of(ScanFilter.createForRanges(probeColumns.get(ranges.getProbeColumn()), ranges.listRanges()));
+}
+
+private ScanFilter offerFilter(List<JoinKey> keys) {
     return new ScanFilter(
         keys.stream().map(JoinKey::left).toList(),
         (isScanPartitionedOnKey, scannedRowCount) ->

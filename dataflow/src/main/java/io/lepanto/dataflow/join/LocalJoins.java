@@ -1,10 +1,12 @@
 package io.lepanto.dataflow.join;
 
+import io.lepanto.common.table.ScanConstraint;
 import io.lepanto.dataflow.task.TaskState;
 import io.lepanto.operator.Columns;
 import io.lepanto.operator.RowBuffer;
 import io.lepanto.operator.RowSource;
 import io.lepanto.operator.expression.RowFilter;
+import io.lepanto.operator.expression.ScanConstraints;
 import io.lepanto.operator.function.StatementContext;
 import io.lepanto.operator.join.HashJoin;
 import io.lepanto.operator.join.JoinSpecification;
@@ -12,9 +14,13 @@ import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expressions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the joins within one node of which a distributed join consists, and owns their buffers. */
 final class LocalJoins {
@@ -82,7 +88,7 @@ final class LocalJoins {
             .produce(consumers);
   }
 
-  private JoinSpecification specify(
+  JoinSpecification specify(
       JoinCriteria criteria, List<Column> left, List<Column> right, List<Column> outputs) {
     List<Column> combinedColumns = new ArrayList<>(left);
     combinedColumns.addAll(right);
@@ -103,12 +109,12 @@ final class LocalJoins {
         criteria.type(),
         Columns.getRepresentations(left),
         keys,
-        condition == null ? null : specifyCondition(condition, combinedColumns),
+        condition == null ? null : specifyCondition(condition, left, combinedColumns),
         Columns.findIndexes(combinedColumns, outputs));
   }
 
   private JoinSpecification.Condition specifyCondition(
-      Expression condition, List<Column> combinedColumns) {
+      Expression condition, List<Column> left, List<Column> combinedColumns) {
     List<Column> usedColumns = Expressions.listColumns(List.of(condition));
     StatementContext statement = task.getStatementContext();
     return new JoinSpecification.Condition(
@@ -116,6 +122,41 @@ final class LocalJoins {
         () -> {
           RowFilter filter = RowFilter.compile(condition, usedColumns);
           return (batch, selection) -> filter.selectRows(batch, statement, selection);
-        });
+        },
+        () -> compileConstraints(condition, usedColumns, left, statement));
+  }
+
+  /** Treats {@code condition} as a filter on the probe side, whose build columns are parameters. */
+  private static Function<List<@Nullable Object>, ScanConstraint> compileConstraints(
+      Expression condition,
+      List<Column> usedColumns,
+      List<Column> probeColumns,
+      StatementContext statement) {
+    Map<Column, Expression> parameters = new HashMap<>();
+    for (Column column : usedColumns) {
+      parameters.put(
+          column,
+          new Expression.Parameter(
+              statement.parameters().size() + parameters.size(), column.type()));
+    }
+    probeColumns.forEach(parameters::remove);
+    ScanConstraints constraints =
+        ScanConstraints.compile(
+            usedColumns,
+            Expressions.isVolatile(condition)
+                ? null
+                : Expressions.substituteColumns(condition, parameters));
+    return (List<@Nullable Object> buildValues) -> {
+      List<@Nullable Object> values = new ArrayList<>(statement.parameters());
+      values.addAll(buildValues);
+      return constraints.derive(
+          new StatementContext(
+              values,
+              statement.transactionTimestamp(),
+              statement.statementTimestamp(),
+              statement.timeZone(),
+              statement.fragmentCount(),
+              statement.settings()));
+    };
   }
 }

@@ -1,5 +1,8 @@
 package io.lepanto.dataflow.scan;
 
+import io.lepanto.common.table.ValueRange;
+import static java.util.Objects.requireNonNull;
+
 import io.lepanto.catalog.RelationVersion;
 import io.lepanto.common.table.ColumnConstraint;
 import io.lepanto.common.table.ScanConstraint;
@@ -37,6 +40,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Scans the slices that a task owns or steals, all through one view of each fragment. */
 public final class ScanExecutor {
@@ -78,6 +83,7 @@ public final class ScanExecutor {
   private final List<Integer> localFragmentIds;
 
   private final IdentityHashMap<Scan, ScanPlan> scanPlans = new IdentityHashMap<>();
+  private final IdentityHashMap<Scan, TopRowBound> topRowBounds = new IdentityHashMap<>();
 
   /** Whether every task reads a replicated table, or only the owner of the first fragment. */
   private final boolean replicatesScans;
@@ -88,6 +94,12 @@ public final class ScanExecutor {
     this.task = task;
     assignment = task.getAssignment();
     localFragmentIds = assignment.getFragmentIds(task.getNodeId());
+    for (PlanNode node : PlanNodes.listNodes(task.getRequest().plan())) {
+      TopRowBound bound = TopRowBound.match(node);
+      if (bound != null) {
+        topRowBounds.put(bound.scan(), bound);
+      }
+    }
     // With a volatile function, the nodes would compute different rows from their copies.
     boolean isVolatile = PlanNodes.isVolatile(task.getRequest().plan());
     replicatesScans =
@@ -160,7 +172,9 @@ public final class ScanExecutor {
     List<ColumnConstraint> constraints = new ArrayList<>(plan.constraint().columns());
     List<ScanDriver.KeyFilter> keyFilters = new ArrayList<>();
     for (KeyFilters offer : sliceMasks.isEmpty() ? List.<KeyFilters>of() : offers) {
-      RuntimeFilter filter = offer.filters().getFilter(slices, countRows(morsels));
+      List<ValueRange> ranges = offer.filters().findRanges();
+if (ranges != null) { constraints.add(new ColumnConstraint(offer.keyColumns()[0], ranges, false)); }
+RuntimeFilter filter = offer.filters().getFilter(slices, countRows(morsels));
       if (filter != null) {
         int[] keyColumns = offer.keyColumns();
         keyFilters.add(new ScanDriver.KeyFilter(keyColumns, filter));
@@ -173,8 +187,7 @@ public final class ScanExecutor {
         scan,
         keyFilters,
         statement,
-        keyFilters.isEmpty()
-            ? morsels
+        constraints.size() == plan.constraint().columns().size() ? morsels
             : listMorsels(scan, sliceMasks, new ScanConstraint(constraints)));
   }
 
@@ -258,11 +271,42 @@ public final class ScanExecutor {
     }
     List<FragmentMorsels> morsels =
         listMorsels(scan, selectSlices(scan, neededSlices, task.getOwnSlices()), constraint);
+    ColumnConstraint bound = findTopRowBound(scan, morsels);
+    if (bound != null) {
+      constraint =
+          new ScanConstraint(
+              Stream.concat(constraint.columns().stream(), Stream.of(bound)).toList());
+      morsels =
+          listMorsels(scan, selectSlices(scan, neededSlices, task.getOwnSlices()), constraint);
+    }
     if (isLarge(morsels)) {
       task.recordLargeScan();
     }
     task.getStatistics(scan).setPlannedRowCount(countRows(morsels));
     return new ScanPlan(constraint, neededSlices, morsels);
+  }
+
+  private @Nullable ColumnConstraint findTopRowBound(Scan scan, List<FragmentMorsels> morsels) {
+    TopRowBound bound = topRowBounds.get(scan);
+    if (bound == null) {
+      return null;
+    }
+    IdentityHashMap<Morsel, ReadView> views = new IdentityHashMap<>();
+    morsels.forEach(
+        fragment -> fragment.morsels().forEach(morsel -> views.put(morsel, fragment.view())));
+    StatementContext statement = task.getStatementContext();
+    TopRowBound.Sampler sampler =
+        (morsel, columnScan, consumer) -> {
+          ScanDriver.Specification specification =
+              new ScanDriver.Specification(
+                  columnScan, List.of(), statement, task.getStatistics(scan), false);
+          new ScanDriver(specification, task.getContext(), consumer)
+              .scanMorsel(requireNonNull(views.get(morsel)).createCursor(), morsel);
+        };
+    return bound.deriveConstraint(
+        morsels.stream().flatMap(fragment -> fragment.morsels().stream()).toList(),
+        sampler,
+        statement);
   }
 
   /** Returns the fragment whose copy of a replicated table is read. */

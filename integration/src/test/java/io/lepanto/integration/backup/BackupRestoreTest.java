@@ -90,7 +90,9 @@ class BackupRestoreTest {
   private static final List<String> COMPARED_QUERIES =
       List.of(
           "TABLE \"Odd \"\"name\"\"\"",
-          "TABLE heap", "SELECT * FROM heap WHERE a = 3", "TABLE pg_indexes",
+          "TABLE heap",
+          "SELECT * FROM heap WHERE a = 3",
+          "TABLE pg_indexes",
           "TABLE old_heap",
           "TABLE new_heap",
           "TABLE a_derived",

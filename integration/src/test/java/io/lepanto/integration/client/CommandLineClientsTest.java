@@ -58,7 +58,9 @@ final class CommandLineClientsTest {
     assertThat(runCommand(cluster, "psql", "-Xc", "\\d described", "-c", "\\d+ described_ids"))
         .contains(
             "\"described_pkey\" PRIMARY KEY, btree (id)",
-            "\"described_id_price_key\" UNIQUE CONSTRAINT, btree (id, price)", "\"described_code_price_idx\" btree (code) INCLUDE (price)", "\"described_price_idx\" UNIQUE, btree (price)",
+            "\"described_id_price_key\" UNIQUE CONSTRAINT, btree (id, price)",
+            "\"described_code_price_idx\" btree (code) INCLUDE (price)",
+            "\"described_price_idx\" UNIQUE, btree (price)",
             "\"described_code_check\" CHECK (code <> '')",
             "SELECT id FROM described");
     assertThat(

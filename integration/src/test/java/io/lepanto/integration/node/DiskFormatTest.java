@@ -1,10 +1,9 @@
 package io.lepanto.integration.node;
 
-import static io.lepanto.integration.Jdbc.readRows;
-import java.sql.Statement;
 import static io.lepanto.integration.Jdbc.assertFails;
 import static io.lepanto.integration.Jdbc.executeSql;
 import static io.lepanto.integration.Jdbc.queryValue;
+import static io.lepanto.integration.Jdbc.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.cli.cluster.ClusterSettings;
@@ -19,6 +18,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -80,12 +80,15 @@ class DiskFormatTest {
       assertFails("23505", () -> executeSql(owner, "INSERT INTO typed (id) VALUES (9)"));
       assertFails("23505", () -> executeSql(owner, "INSERT INTO wide VALUES ('key 1', 2, 1)"));
       assertFails("23514", () -> executeSql(owner, "INSERT INTO wide VALUES ('key 1', 2, -1)"));
-String lookup = "EXPLAIN SELECT id FROM wide WHERE name = 'key 1' AND label = 1";
-assertThat(queryValue(owner, "SELECT count(*) FROM wide WHERE name = 'key 1' AND label = 1")).isEqualTo("1");
-executeSql(owner, "REINDEX TABLE wide");
-try (Statement statement = owner.createStatement()) {
-assertThat(readRows(statement.executeQuery(lookup), "QUERY PLAN")).contains("Finds rows by index wide_name_label_key"); }
-assertFails("23505", () -> executeSql(owner, "INSERT INTO wide VALUES ('key 1', 2, 1)"));
+      String lookup = "EXPLAIN SELECT id FROM wide WHERE name = 'key 1' AND label = 1";
+      assertThat(queryValue(owner, "SELECT count(*) FROM wide WHERE name = 'key 1' AND label = 1"))
+          .isEqualTo("1");
+      executeSql(owner, "REINDEX TABLE wide");
+      try (Statement statement = owner.createStatement()) {
+        assertThat(readRows(statement.executeQuery(lookup), "QUERY PLAN"))
+            .contains("Finds rows by index wide_name_label_key");
+      }
+      assertFails("23505", () -> executeSql(owner, "INSERT INTO wide VALUES ('key 1', 2, 1)"));
     }
   }
 

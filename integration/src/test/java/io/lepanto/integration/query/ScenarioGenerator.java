@@ -52,7 +52,7 @@ final class ScenarioGenerator {
   private final Random random;
   private final List<Table> tables;
   private final List<String> statements = new ArrayList<>();
-private int moveCount;
+  private int moveCount;
 
   ScenarioGenerator(long seed) {
     random = new Random(new SplittableRandom(seed).nextLong());
@@ -60,15 +60,17 @@ private int moveCount;
     String rule = random.nextInt(3) == 0 ? "<migration>" : "<statement>";
     addStatements(rule, STATEMENT_COUNT);
     tables.forEach(table -> statements.add("TABLE " + table.name()));
-if (random.nextBoolean()) {
-addStatements("<indexes>", statements.size() + 1);
-addStatements("<indexed>", statements.size() + STATEMENT_COUNT);
-tables.forEach(table -> statements.add("TABLE " + table.name()));
-}
-}
+    if (random.nextBoolean()) {
+      addStatements("<indexes>", statements.size() + 1);
+      addStatements("<indexed>", statements.size() + STATEMENT_COUNT);
+      tables.forEach(table -> statements.add("TABLE " + table.name()));
+    }
+  }
 
-private void addStatements(String rule, int totalCount) {
-while (statements.size() < totalCount) { statements.addAll(List.of(expandTemplate(rule).split("; ", -1))); }
+  private void addStatements(String rule, int totalCount) {
+    while (statements.size() < totalCount) {
+      statements.addAll(List.of(expandTemplate(rule).split("; ", -1)));
+    }
   }
 
   List<Table> getTables() {

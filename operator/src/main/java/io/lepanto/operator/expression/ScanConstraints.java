@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives from a scan's filter the values that each column can have in a matching row.
@@ -40,14 +41,19 @@ public final class ScanConstraints {
   private final List<Column> columns;
   private final Derivation root;
 
-  private ScanConstraints(PlanNode.Scan scan) {
-    columns = scan.tableColumns();
-    root = scan.filter() == null ? UNCONSTRAINED : compileCondition(scan.filter(), true);
+  private ScanConstraints(List<Column> columns, @Nullable Expression filter) {
+    this.columns = columns;
+    root = filter == null ? UNCONSTRAINED : compileCondition(filter, true);
+  }
+
+  /** Analyzes a filter over {@code columns}, by whose indexes the constraints name them. */
+  public static ScanConstraints compile(List<Column> columns, @Nullable Expression filter) {
+    return new ScanConstraints(columns, filter);
   }
 
   /** Analyzes {@code scan} once, for any number of statements. */
   public static ScanConstraints compile(PlanNode.Scan scan) {
-    return new ScanConstraints(scan);
+    return compile(scan.tableColumns(), scan.filter());
   }
 
   /** Returns a constraint that every row which passes the filter of {@code scan} satisfies. */

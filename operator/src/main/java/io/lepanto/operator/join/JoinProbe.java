@@ -32,6 +32,7 @@ final class JoinProbe extends ForwardingConsumer {
   private final OperatorContext context;
   private final JoinTable table;
   private final JoinType type;
+  private final JoinSpecification specification;
   private final boolean emitsPairs;
   private final int[] keyColumns;
   private final JoinProjection output;
@@ -62,6 +63,7 @@ final class JoinProbe extends ForwardingConsumer {
     super(downstream);
     this.context = context;
     this.table = table;
+    this.specification = specification;
     type = specification.type();
     emitsPairs = type.emitsLeftColumns() && type.emitsRightColumns();
     keyColumns = specification.getProbeKeyColumns();
@@ -124,6 +126,14 @@ final class JoinProbe extends ForwardingConsumer {
 
   private void matchRows(RowBatch batch) {
     int rowCount = batch.getRowCount();
+    RangeIndex ranges =
+        keyColumns.length == 0 && rowCount >= RangeIndex.MIN_PROBE_ROW_COUNT
+            ? table.findRangeIndex(specification)
+            : null;
+    if (ranges != null) {
+      matchRanges(batch, ranges);
+      return;
+    }
     RowBatch keys = batch.selectColumns(keyColumns);
     isOneKey = table.findHeads(keys, heads, scratch);
     if (!table.hasExactWords() && !table.hasCollisions()) {
@@ -143,6 +153,26 @@ final class JoinProbe extends ForwardingConsumer {
     } else {
       matchPairs(batch, probeRows, buildRows, pairHeads(rowCount), false);
     }
+  }
+
+  private void matchRanges(RowBatch batch, RangeIndex ranges) {
+    int[] pairCount = {0};
+    ranges.findCandidates(
+        batch,
+        (buildRow, sortedRows, start, end) -> {
+          for (int index = start; index < end; index++) {
+            if (type.emitsRightColumns() || matches[sortedRows[index]] < 0) {
+              probeRows[pairCount[0]] = sortedRows[index];
+              buildRows[pairCount[0]++] = buildRow;
+            }
+            if (pairCount[0] == RowBatch.TARGET_ROW_COUNT) {
+              matchPairs(batch, probeRows, buildRows, isSatisfied() ? 0 : pairCount[0], false);
+              pairCount[0] = 0;
+              context.checkpoint();
+            }
+          }
+        });
+    matchPairs(batch, probeRows, buildRows, pairCount[0], false);
   }
 
   private int pairHeads(int rowCount) {

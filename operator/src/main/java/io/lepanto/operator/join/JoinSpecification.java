@@ -1,9 +1,11 @@
 package io.lepanto.operator.join;
 
+import io.lepanto.common.table.ScanConstraint;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.sql.plan.JoinType;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +40,18 @@ public record JoinSpecification(
    *
    * @param columns the combined indexes of the columns in the batches that a predicate receives
    * @param predicates creates one predicate for each driver
+   * @param constraints creates, for one thread, the function from the values of {@code columns} in
+   *     a build row to a constraint on its partners, with indexes into {@code columns}. It ignores
+   *     the values of probe columns.
    */
-  public record Condition(int[] columns, Supplier<RowPredicate> predicates) {}
+  public record Condition(
+      int[] columns,
+      Supplier<RowPredicate> predicates,
+      Supplier<Function<List<@Nullable Object>, ScanConstraint>> constraints) {
+    public Condition(int[] columns, Supplier<RowPredicate> predicates) {
+      this(columns, predicates, () -> (List<@Nullable Object> _) -> ScanConstraint.ALL_ROWS);
+    }
+  }
 
   /** Evaluates a condition over a batch. */
   @FunctionalInterface

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Chains are found by one 64-bit word: the key itself if it is a single long, and otherwise its
  * hash. Keys in a narrow range need no hash table. A join without keys has one chain. Only the
- * match flags change after construction.
+ * match flags and the range index change after construction.
  */
 final class JoinTable {
   /** The end of a chain. */
@@ -52,6 +52,9 @@ final class JoinTable {
 
   private final boolean hasDuplicates;
   private final boolean hasCollisions;
+
+  private @Nullable RangeIndex rangeIndex;
+  private boolean hasDerivedRanges;
 
   /** Builds the table of {@code rows}, which must not change afterwards. */
   JoinTable(OperatorContext context, JoinSpecification specification, RowBatch rows) {
@@ -101,6 +104,15 @@ final class JoinTable {
   /** Returns an upper bound of the memory of a table, given {@link RowBatch#getSizeInBytes}. */
   static long estimateBytes(long rowCount, long sizeInBytes) {
     return 3 * sizeInBytes / 2 + rowCount * (Integer.BYTES + 1) + WordIndex.estimateBytes(rowCount);
+  }
+
+  /** Returns the ranges of a join without keys, which the first call derives, or null. */
+  synchronized @Nullable RangeIndex findRangeIndex(JoinSpecification specification) {
+    if (!hasDerivedRanges && rows.getRowCount() >= RangeIndex.MIN_BUILD_ROW_COUNT) {
+      rangeIndex = RangeIndex.create(specification, rows);
+      hasDerivedRanges = true;
+    }
+    return rangeIndex;
   }
 
   RowBatch getRows() {

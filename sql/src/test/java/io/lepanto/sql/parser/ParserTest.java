@@ -111,8 +111,15 @@ class ParserTest {
   @ValueSource(
       strings = {
         "GRANT ALL ON t TO u WITH GRANT OPTION",
-        "CREATE UNIQUE INDEX i ON t (a) WHERE a > 0", "CREATE UNIQUE INDEX ON t (a) NULLS NOT DISTINCT", "CREATE INDEX ON t (lower(a))", "CREATE INDEX ON t ((a + 1))",
-"CREATE INDEX ON t (a text_pattern_ops)", "CREATE INDEX ON t USING gin (a)", "CREATE INDEX ON t (a) WITH (fillfactor = 70)", "ALTER INDEX i RENAME TO j", "REINDEX DATABASE d",
+        "CREATE UNIQUE INDEX i ON t (a) WHERE a > 0",
+        "CREATE UNIQUE INDEX ON t (a) NULLS NOT DISTINCT",
+        "CREATE INDEX ON t (lower(a))",
+        "CREATE INDEX ON t ((a + 1))",
+        "CREATE INDEX ON t (a text_pattern_ops)",
+        "CREATE INDEX ON t USING gin (a)",
+        "CREATE INDEX ON t (a) WITH (fillfactor = 70)",
+        "ALTER INDEX i RENAME TO j",
+        "REINDEX DATABASE d",
         "CREATE TABLE t (a int GENERATED ALWAYS AS IDENTITY)",
         "CREATE TABLE t (a int, FOREIGN KEY (a) REFERENCES u)",
         "CREATE TABLE t (a int UNIQUE DEFERRABLE)",

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What all morsels of one scan share. It plans them, pruning by slice and zone map. */
 record TableScan(TableSchema schema, List<ColumnPredicate> predicates, VersionFilter filter) {
@@ -35,6 +36,11 @@ record TableScan(TableSchema schema, List<ColumnPredicate> predicates, VersionFi
     @Override
     public int getRowCount() {
       return endRow - startRow;
+    }
+
+    @Override
+    public @Nullable Object findBound(int columnIndex, boolean isUpper) {
+      return run.findBound(group, columnIndex, isUpper);
     }
   }
 

@@ -16,6 +16,7 @@ import io.lepanto.storage.segment.ZoneMap;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A set of row versions of one table, in row groups that never span slices. A version is visible
@@ -83,6 +84,15 @@ public abstract sealed class Run permits Memtable, SegmentRun {
 
   /** Returns the index of the first group of {@code slice} or a later slice, or the group count. */
   public abstract int getFirstGroup(int slice);
+
+  /** Returns a bound from the zone map of {@code group}, or null if it has none. */
+  public final @Nullable Object findBound(int group, int column, boolean isUpper) {
+    if (column >= getSchema().columns().size()) {
+      return null;
+    }
+    ZoneMap zoneMap = getZoneMap(group, column);
+    return isUpper ? zoneMap.maximum() : zoneMap.minimum();
+  }
 
   /** Returns the files that hold the wide values which the rows refer to. */
   public abstract Collection<DataFile> getValueFiles();
