@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,12 +64,14 @@ public record IndexBackfill(
 
   /** Fails with 23505 if the index is unique and two rows have the same key. */
   public void addEntries() {
-    for (int firstId = 0; firstId < fragmentCount; firstId += FRAGMENTS_PER_BATCH) {
+    // A writer of a replicated table locks all copies, so a lock on one excludes it.
+    int sourceCount = table.isReplicated() ? 1 : fragmentCount;
+    for (int firstId = 0; firstId < sourceCount; firstId += FRAGMENTS_PER_BATCH) {
       for (int slice = 0; slice < Partitioning.SLICE_COUNT; slice++) {
         ByteString prefix = RowKeys.encodeKey(slice, List.of());
         ByteString sliceEnd = KeyRange.computeSuccessor(prefix);
         Map<Integer, KeyRange> batch = new TreeMap<>();
-        for (int id = firstId; id < Math.min(fragmentCount, firstId + FRAGMENTS_PER_BATCH); id++) {
+        for (int id = firstId; id < Math.min(sourceCount, firstId + FRAGMENTS_PER_BATCH); id++) {
           batch.put(id, new KeyRange(prefix, prefix));
         }
         while (advanceRanges(batch, sliceEnd)) {
@@ -117,8 +120,14 @@ public record IndexBackfill(
     for (List<@Nullable Object> entry : runCalls(transaction, reads)) {
       List<Object> key = BackfillProcedures.selectKey(schema, entry);
       if (key.size() == schema.keyColumns().size()) {
-        int id = Partitioning.getFragment(RowKeys.hashDistributionKey(schema, key), fragmentCount);
-        entriesByFragment.computeIfAbsent(id, _ -> new ArrayList<>()).add(entry);
+        IntStream fragmentIds =
+            schema.isReplicated()
+                ? IntStream.range(0, fragmentCount)
+                : IntStream.of(
+                    Partitioning.getFragment(
+                        RowKeys.hashDistributionKey(schema, key), fragmentCount));
+        fragmentIds.forEach(
+            id -> entriesByFragment.computeIfAbsent(id, _ -> new ArrayList<>()).add(entry));
       }
     }
     List<ProcedureCall> inserts = new ArrayList<>();

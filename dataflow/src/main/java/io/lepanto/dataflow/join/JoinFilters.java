@@ -1,7 +1,5 @@
 package io.lepanto.dataflow.join;
 
-import io.lepanto.operator.join.RangeIndex;
-import io.lepanto.operator.BatchSink;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.type.ByteString;
@@ -12,11 +10,13 @@ import io.lepanto.dataflow.distribution.Distribution.Layout;
 import io.lepanto.dataflow.exchange.Exchange;
 import io.lepanto.dataflow.scan.ScanFilter;
 import io.lepanto.dataflow.task.TaskState;
+import io.lepanto.operator.BatchSink;
 import io.lepanto.operator.Columns;
 import io.lepanto.operator.RowBuffer;
 import io.lepanto.operator.aggregate.AggregationSpecification;
 import io.lepanto.operator.aggregate.HashAggregation;
 import io.lepanto.operator.filter.RuntimeFilter;
+import io.lepanto.operator.join.RangeIndex;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.JoinKey;
@@ -51,9 +51,9 @@ final class JoinFilters {
   private static final int MIN_ROWS_PER_MOVED_KEY = 16;
 
   /** A larger build side of a join without keys is not copied to derive ranges. */
-private static final int MAX_RANGE_INPUT_BYTES = 1 << 20;
+  private static final int MAX_RANGE_INPUT_BYTES = 1 << 20;
 
-/** A piece travels in parts of this size, so that flow control applies to it. */
+  /** A piece travels in parts of this size, so that flow control applies to it. */
   private static final int PART_BYTES = 32 << 10;
 
   private static final List<Representation> PART_REPRESENTATIONS =
@@ -71,8 +71,12 @@ private static final int MAX_RANGE_INPUT_BYTES = 1 << 20;
 
   /** Returns the filters that the scans of the probe side may ask for. */
   List<ScanFilter> offerFilters(LocalJoins joins) {
-if (!task.getOptions().usesRuntimeFilters() || join.type().keepsUnmatchedLeftRows()) { return List.of(); }
-if (join.keys().isEmpty()) { return join.condition() == null ? List.of() : offerRanges(joins); }
+    if (!task.getOptions().usesRuntimeFilters() || join.type().keepsUnmatchedLeftRows()) {
+      return List.of();
+    }
+    if (join.keys().isEmpty()) {
+      return join.condition() == null ? List.of() : offerRanges(joins);
+    }
     if (build.getDistribution() == Fixed.REPLICATED) {
       return join.keys().stream().map(key -> offerFilter(List.of(key))).toList();
     }
@@ -81,22 +85,38 @@ if (join.keys().isEmpty()) { return join.condition() == null ? List.of() : offer
   }
 
   /** Offers the ranges that the condition allows, if this node has all of a small build side. */
-private List<ScanFilter> offerRanges(LocalJoins joins) {
-if (build.getDistribution() == Fixed.REPLICATED) { return deriveRanges(joins, build.getRows()); }
-if (!build.getSize().hasRows()) { return List.of(); }
-try (RowBuffer allRows = build.copyAllRows()) { return deriveRanges(joins, allRows); }
-}
+  private List<ScanFilter> offerRanges(LocalJoins joins) {
+    if (build.getDistribution() == Fixed.REPLICATED) {
+      return deriveRanges(joins, build.getRows());
+    }
+    if (!build.getSize().hasRows()) {
+      return List.of();
+    }
+    try (RowBuffer allRows = build.copyAllRows()) {
+      return deriveRanges(joins, allRows);
+    }
+  }
 
-private List<ScanFilter> deriveRanges(LocalJoins joins, RowBuffer allRows) {
-if (allRows.getRowCount() > RowBatch.TARGET_ROW_COUNT || allRows.getSizeInBytes() > MAX_RANGE_INPUT_BYTES) { return List.of(); }
-RowBatch rows = RowBatch.create(allRows.getRepresentations());
-allRows.replayInOrder(new BatchSink(batch -> rows.appendRange(batch, 0, batch.getRowCount())));
-List<Column> probeColumns = join.left().getOutputs();
-RangeIndex ranges = RangeIndex.create(joins.specify(JoinCriteria.of(join), probeColumns, build.getColumns(), List.of()), rows);
-return ranges == null ? List.of() : List.of(ScanFilter.createForRanges(probeColumns.get(ranges.getProbeColumn()), ranges.listRanges()));
-}
+  private List<ScanFilter> deriveRanges(LocalJoins joins, RowBuffer allRows) {
+    if (allRows.getRowCount() > RowBatch.TARGET_ROW_COUNT
+        || allRows.getSizeInBytes() > MAX_RANGE_INPUT_BYTES) {
+      return List.of();
+    }
+    RowBatch rows = RowBatch.create(allRows.getRepresentations());
+    allRows.replayInOrder(new BatchSink(batch -> rows.appendRange(batch, 0, batch.getRowCount())));
+    List<Column> probeColumns = join.left().getOutputs();
+    RangeIndex ranges =
+        RangeIndex.create(
+            joins.specify(JoinCriteria.of(join), probeColumns, build.getColumns(), List.of()),
+            rows);
+    return ranges == null
+        ? List.of()
+        : List.of(
+            ScanFilter.createForRanges(
+                probeColumns.get(ranges.getProbeColumn()), ranges.listRanges()));
+  }
 
-private ScanFilter offerFilter(List<JoinKey> keys) {
+  private ScanFilter offerFilter(List<JoinKey> keys) {
     return new ScanFilter(
         keys.stream().map(JoinKey::left).toList(),
         (isScanPartitionedOnKey, scannedRowCount) ->

@@ -1,12 +1,12 @@
 package io.lepanto.dataflow.scan;
 
-import io.lepanto.common.table.ValueRange;
 import static java.util.Objects.requireNonNull;
 
 import io.lepanto.catalog.RelationVersion;
 import io.lepanto.common.table.ColumnConstraint;
 import io.lepanto.common.table.ScanConstraint;
 import io.lepanto.common.table.TableSchema;
+import io.lepanto.common.table.ValueRange;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.dataflow.PlanNodes;
 import io.lepanto.dataflow.QueryOptions;
@@ -173,8 +173,10 @@ public final class ScanExecutor {
     List<ScanDriver.KeyFilter> keyFilters = new ArrayList<>();
     for (KeyFilters offer : sliceMasks.isEmpty() ? List.<KeyFilters>of() : offers) {
       List<ValueRange> ranges = offer.filters().findRanges();
-if (ranges != null) { constraints.add(new ColumnConstraint(offer.keyColumns()[0], ranges, false)); }
-RuntimeFilter filter = offer.filters().getFilter(slices, countRows(morsels));
+      if (ranges != null) {
+        constraints.add(new ColumnConstraint(offer.keyColumns()[0], ranges, false));
+      }
+      RuntimeFilter filter = offer.filters().getFilter(slices, countRows(morsels));
       if (filter != null) {
         int[] keyColumns = offer.keyColumns();
         keyFilters.add(new ScanDriver.KeyFilter(keyColumns, filter));
@@ -187,7 +189,8 @@ RuntimeFilter filter = offer.filters().getFilter(slices, countRows(morsels));
         scan,
         keyFilters,
         statement,
-        constraints.size() == plan.constraint().columns().size() ? morsels
+        constraints.size() == plan.constraint().columns().size()
+            ? morsels
             : listMorsels(scan, sliceMasks, new ScanConstraint(constraints)));
   }
 

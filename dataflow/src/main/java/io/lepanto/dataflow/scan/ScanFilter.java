@@ -40,19 +40,30 @@ public record ScanFilter(List<Column> columns, Factory factory) {
     /** Returns null if no filter is known for {@code slices}, or none is worth its cost. */
     @Nullable RuntimeFilter getFilter(SliceSet slices, long scannedRowCount);
 
-/** Returns the values that the only column must have in all slices, or null for any. */
-default @Nullable List<ValueRange> findRanges() { return null; }
-}
+    /** Returns the values that the only column must have in all slices, or null for any. */
+    default @Nullable List<ValueRange> findRanges() {
+      return null;
+    }
+  }
 
-/** Only prunes row groups and pages, by their zone maps. */
-private record RangeFilters(List<ValueRange> ranges) implements SliceFilters {
-@Override public @Nullable RuntimeFilter getFilter(SliceSet slices, long scannedRowCount) { return null; }
-@Override public List<ValueRange> findRanges() { return ranges; }
-}
+  /** Only prunes row groups and pages, by their zone maps. */
+  private record RangeFilters(List<ValueRange> ranges) implements SliceFilters {
+    @Override
+    public @Nullable RuntimeFilter getFilter(SliceSet slices, long scannedRowCount) {
+      return null;
+    }
 
-public static ScanFilter createForRanges(Column column, List<ValueRange> ranges) { return new ScanFilter(List.of(column), (_, _) -> new RangeFilters(ranges)); }
+    @Override
+    public List<ValueRange> findRanges() {
+      return ranges;
+    }
+  }
 
-/** Returns those of {@code filters} on the outputs of {@code node} that hold for an input. */
+  public static ScanFilter createForRanges(Column column, List<ValueRange> ranges) {
+    return new ScanFilter(List.of(column), (_, _) -> new RangeFilters(ranges));
+  }
+
+  /** Returns those of {@code filters} on the outputs of {@code node} that hold for an input. */
   public static List<ScanFilter> pushDown(List<ScanFilter> filters, PlanNode node, int inputIndex) {
     PlanNode input = node.getInputs().get(inputIndex);
     Function<Column, @Nullable Column> mapping =

@@ -30,7 +30,7 @@ import org.postgresql.PGConnection;
 @ExtendWith(SharedServers.class)
 final class IndexTest {
   private static final int ROW_COUNT = 20_000;
-  private static final int WRITER_COUNT = 3;
+  private static final int NODE_COUNT = 3;
 
   private final LocalCluster cluster;
 
@@ -75,7 +75,7 @@ final class IndexTest {
         ExecutorService executor = Executors.newCachedThreadPool()) {
       createTable(connection, "live", ROW_COUNT);
       List<Future<Integer>> writers =
-          IntStream.range(0, WRITER_COUNT)
+          IntStream.range(0, NODE_COUNT)
               .mapToObj(nodeId -> executor.submit(() -> writeRows(nodeId, isBuilt)))
               .toList();
       try {
@@ -99,6 +99,21 @@ final class IndexTest {
             .isEqualTo(queryValue(connection, query.formatted("code", "code + 0", keys)));
         assertThat(queryValue(connection, query.formatted("price", "owner", keys)))
             .isEqualTo(queryValue(connection, query.formatted("price", "owner + 0", keys)));
+      }
+    }
+  }
+
+  @Test
+  void fillsEveryCopyOfReplicatedIndex() throws Exception {
+    try (Connection connection = cluster.openConnection(0)) {
+      executeSql(
+          connection,
+          "CREATE TABLE copied AS SELECT n AS id, -n AS code FROM generate_series(1, 3000) n DISTRIBUTED REPLICATED");
+      executeSql(connection, "CREATE UNIQUE INDEX ON copied (code)");
+    }
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      try (Connection connection = cluster.openConnection(nodeId)) {
+        assertThat(queryValue(connection, "SELECT id FROM copied WHERE code = -7")).isEqualTo("7");
       }
     }
   }

@@ -1,6 +1,5 @@
 package io.lepanto.operator.join;
 
-import java.util.stream.IntStream;
 import io.lepanto.common.table.ColumnConstraint;
 import io.lepanto.common.table.ScanConstraint;
 import io.lepanto.common.table.ValueRange;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +22,11 @@ import org.jspecify.annotations.Nullable;
  * Immutable.
  */
 public final class RangeIndex {
-  /**
-   * Below this size of a batch, testing all pairs is cheaper than deriving the ranges. */
-static final int MIN_PROBE_ROW_COUNT = 64;
+  /** Below this size of a batch, testing all pairs is cheaper than deriving the ranges. */
+  static final int MIN_PROBE_ROW_COUNT = 64;
 
-/** With fewer build rows, testing all pairs is cheaper than sorting a batch. */
-static final int MIN_BUILD_ROW_COUNT = 16;
+  /** With fewer build rows, testing all pairs is cheaper than sorting a batch. */
+  static final int MIN_BUILD_ROW_COUNT = 16;
 
   /** Bounds the index, which has no memory reservation, to 1.3 MiB. */
   private static final int MAX_RANGE_COUNT = 1 << 16;
@@ -57,9 +56,7 @@ static final int MIN_BUILD_ROW_COUNT = 16;
   /** Returns null unless every build row confines the same probe column to a few ranges. */
   public static @Nullable RangeIndex create(JoinSpecification specification, RowBatch rows) {
     JoinSpecification.Condition condition = specification.condition();
-    if (condition == null
-        || rows.getRowCount() == 0
-        || rows.getRowCount() > MAX_RANGE_COUNT) {
+    if (condition == null || rows.getRowCount() == 0 || rows.getRowCount() > MAX_RANGE_COUNT) {
       return null;
     }
     List<Representation> probeTypes = specification.probeRepresentations();
@@ -96,13 +93,19 @@ static final int MIN_BUILD_ROW_COUNT = 16;
     return new RangeIndex(columns[chosenIndex], ranges);
   }
 
-  public int getProbeColumn() { return probeColumn; }
+  public int getProbeColumn() {
+    return probeColumn;
+  }
 
-/** Returns ranges, which may overlap, outside which no probe row has a partner. */
-public List<ValueRange> listRanges() {
-return IntStream.range(0, lows.length).filter(range -> lows[range] <= highs[range]).mapToObj(range -> new ValueRange(lows[range], true, highs[range], true)).toList(); }
+  /** Returns ranges, which may overlap, outside which no probe row has a partner. */
+  public List<ValueRange> listRanges() {
+    return IntStream.range(0, lows.length)
+        .filter(range -> lows[range] <= highs[range])
+        .mapToObj(range -> new ValueRange(lows[range], true, highs[range], true))
+        .toList();
+  }
 
-private static boolean isBounded(ColumnConstraint column) {
+  private static boolean isBounded(ColumnConstraint column) {
     return column.ranges().stream().allMatch(range -> range.low() != null && range.high() != null);
   }
 
