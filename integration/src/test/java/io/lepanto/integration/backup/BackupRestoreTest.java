@@ -49,6 +49,7 @@ class BackupRestoreTest {
       ALTER TABLE "Odd ""name""\" DROP COLUMN dropped;
       CREATE TABLE heap (a integer, b text);
       INSERT INTO heap SELECT n % 10, 'same' FROM generate_series(1, 1000) AS n;
+      ALTER TABLE heap ADD CONSTRAINT "by a" CHECK (a >= 0);
       CREATE INDEX "by a" ON heap (a) INCLUDE (b);
       CREATE UNIQUE INDEX ON "Odd ""name""\" (token);
       CREATE VIEW old_heap AS SELECT * FROM heap;

@@ -97,7 +97,7 @@ final class CorpusRunner implements AutoCloseable {
 
   /**
    * A statement counts only if its success or failure differs from the reference's. Secondary
-   * indexes do not exist and change no result.
+   * indexes change no result.
    */
   private static void runStatement(
       String scriptName,

@@ -204,17 +204,14 @@ final class TableBuilder {
     if (primaryKeyName.equals(constraintName)) {
       throw DatabaseException.createUnsupported("dropping a primary key");
     }
-    return indexesByName
-            .values()
-            .removeIf(
-                index ->
-                    index.kind() == IndexDescriptor.Kind.CONSTRAINT
-                        && index.name().equals(constraintName))
+    return (hasUniqueConstraint(constraintName) && indexesByName.remove(constraintName) != null)
         || checks.removeIf(check -> check.name().equals(constraintName));
   }
 
   void addConstraint(Constraint constraint) {
-    needsNewStorage = true; // Copying the rows validates them.
+    if (constraint instanceof KeyConstraint key && key.name() instanceof String keyName && IndexAnalyzer.isIndexName(context.getCatalog(), keyName)) {
+throw createError(SqlState.DUPLICATE_TABLE, "relation \"" + keyName + "\" already exists"); }
+needsNewStorage = true; // Copying the rows validates them.
     switch (constraint) {
       case KeyConstraint key when key.isPrimary() -> addPrimaryKey(key);
       case KeyConstraint key -> addUniqueKey(key);
@@ -293,9 +290,13 @@ final class TableBuilder {
     return List.copyOf(indexes);
   }
 
-  private boolean hasConstraint(String constraintName) {
+  private boolean hasUniqueConstraint(String constraintName) {
+IndexDefinition index = indexesByName.get(constraintName);
+return index != null && index.kind() == IndexDescriptor.Kind.CONSTRAINT; }
+
+private boolean hasConstraint(String constraintName) {
     return primaryKeyName.equals(constraintName)
-        || indexesByName.containsKey(constraintName)
+        || hasUniqueConstraint(constraintName)
         || checks.stream().anyMatch(check -> check.name().equals(constraintName));
   }
 
@@ -308,10 +309,7 @@ final class TableBuilder {
             SqlState.DUPLICATE_OBJECT,
             "constraint \"%s\" for relation \"%s\" already exists".formatted(declaredName, name));
       }
-      if (IndexAnalyzer.isIndexName(context.getCatalog(), declaredName)) {
-        throw createError(
-            SqlState.DUPLICATE_TABLE, "relation \"" + declaredName + "\" already exists");
-      }
+      
       return declaredName;
     }
     return generateName(
