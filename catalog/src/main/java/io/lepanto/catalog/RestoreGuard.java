@@ -33,7 +33,11 @@ public final class RestoreGuard {
   /** Fails with 42501 if {@code definition} would let an ordinary role block every relation. */
   public static void checkDefinition(AnalyzedDefinition definition, Principal principal) {
     if (definition.changes().stream()
-        .anyMatch(change -> change.name().equals(PROGRESS_TABLE_NAME) || (change.after() instanceof TableDescriptor table && table.listIndexNames().contains(PROGRESS_TABLE_NAME)))) {
+        .anyMatch(
+            change ->
+                change.name().equals(PROGRESS_TABLE_NAME)
+                    || (change.after() instanceof TableDescriptor table
+                        && table.listIndexNames().contains(PROGRESS_TABLE_NAME)))) {
       principal.checkSuperuser("define the relation " + PROGRESS_TABLE_NAME);
     }
   }

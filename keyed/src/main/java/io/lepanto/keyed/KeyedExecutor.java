@@ -4,6 +4,8 @@ import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.io.Clock;
 import io.lepanto.transaction.Cancellation;
+import io.lepanto.transaction.ProcedureCall;
+import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionManager;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,10 +53,7 @@ public final class KeyedExecutor {
     if (invocations.size() == 1
         && invocations.getFirst().statement().isReadOnly()
         && invocations.getFirst().statement().getStages().isUniqueLookup()) {
-      return new StagedRun(
-              invocations.getFirst(),
-              stage -> runAndCommit(List.of(stage), true, stage.cost(), priority, cancellation))
-          .runStages();
+      return new StagedRun(invocations.getFirst(), this::readLookupStage).runStages();
     }
     List<RoutedStatement> statements = new ArrayList<>(invocations.size());
     boolean isReadOnly = true;
@@ -77,15 +77,7 @@ public final class KeyedExecutor {
       totalCost += statement.cost();
       isReadOnly &= invocation.statement().isReadOnly();
     }
-    return runAndCommit(statements, isReadOnly, totalCost, priority, cancellation);
-  }
 
-  private CompletableFuture<KeyedOutcome> runAndCommit(
-      List<RoutedStatement> statements,
-      boolean isReadOnly,
-      long totalCost,
-      long priority,
-      Cancellation cancellation) {
     CallBatch batch = new CallBatch(statements, Messages.Mode.AUTOCOMMIT, defaultFragment, scratch);
     if (isReadOnly && batch.getFragmentCount() != 1) {
       // Only a snapshot reads several fragments consistently without locks.
@@ -95,6 +87,32 @@ public final class KeyedExecutor {
         isReadOnly
             ? calls -> transactions.readLatest(calls.getFirst()).thenApply(List::of)
             : calls -> transactions.executeAndCommit(calls, priority, cancellation);
+    return runIfAdmitted(batch, totalCost, sender);
+  }
+
+  /** The second stage verifies an entry, so only the absence of one needs a linearizable read. */
+  private CompletableFuture<KeyedOutcome> readLookupStage(RoutedStatement stage) {
+    if (!stage.getStatement().getStages().isUniqueLookup()) {
+      return readFragment(stage, transactions::readLatest);
+    }
+    return readFragment(stage, transactions::readApplied)
+        .thenCompose(
+            outcome ->
+                outcome.isComplete() && outcome.results().getFirst().rowCount() == 0
+                    ? readFragment(stage, transactions::readLatest)
+                    : CompletableFuture.completedFuture(outcome));
+  }
+
+  private CompletableFuture<KeyedOutcome> readFragment(
+      RoutedStatement stage, Function<ProcedureCall, CompletableFuture<ProcedureResult>> reader) {
+    return runIfAdmitted(
+        new CallBatch(List.of(stage), Messages.Mode.AUTOCOMMIT, defaultFragment, scratch),
+        stage.cost(),
+        calls -> reader.apply(calls.getFirst()).thenApply(List::of));
+  }
+
+  private CompletableFuture<KeyedOutcome> runIfAdmitted(
+      CallBatch batch, long totalCost, CallBatch.Sender sender) {
     int fragmentId = batch.getFirstFragmentId();
     LoadShedder.Permit permit =
         shedder.tryAcquire(fragmentId, totalCost * RoutedStatement.BYTES_PER_COST);

@@ -209,9 +209,12 @@ final class TableBuilder {
   }
 
   void addConstraint(Constraint constraint) {
-    if (constraint instanceof KeyConstraint key && key.name() instanceof String keyName && IndexAnalyzer.isIndexName(context.getCatalog(), keyName)) {
-throw createError(SqlState.DUPLICATE_TABLE, "relation \"" + keyName + "\" already exists"); }
-needsNewStorage = true; // Copying the rows validates them.
+    if (constraint instanceof KeyConstraint key
+        && key.name() instanceof String keyName
+        && IndexAnalyzer.isIndexName(context.getCatalog(), keyName)) {
+      throw createError(SqlState.DUPLICATE_TABLE, "relation \"" + keyName + "\" already exists");
+    }
+    needsNewStorage = true; // Copying the rows validates them.
     switch (constraint) {
       case KeyConstraint key when key.isPrimary() -> addPrimaryKey(key);
       case KeyConstraint key -> addUniqueKey(key);
@@ -291,10 +294,11 @@ needsNewStorage = true; // Copying the rows validates them.
   }
 
   private boolean hasUniqueConstraint(String constraintName) {
-IndexDefinition index = indexesByName.get(constraintName);
-return index != null && index.kind() == IndexDescriptor.Kind.CONSTRAINT; }
+    IndexDefinition index = indexesByName.get(constraintName);
+    return index != null && index.kind() == IndexDescriptor.Kind.CONSTRAINT;
+  }
 
-private boolean hasConstraint(String constraintName) {
+  private boolean hasConstraint(String constraintName) {
     return primaryKeyName.equals(constraintName)
         || hasUniqueConstraint(constraintName)
         || checks.stream().anyMatch(check -> check.name().equals(constraintName));
@@ -309,7 +313,7 @@ private boolean hasConstraint(String constraintName) {
             SqlState.DUPLICATE_OBJECT,
             "constraint \"%s\" for relation \"%s\" already exists".formatted(declaredName, name));
       }
-      
+
       return declaredName;
     }
     return generateName(

@@ -163,7 +163,7 @@ public final class Messages {
     SERIALIZABLE,
     /** It sees all that were acknowledged, but a backdated commit may later precede it. */
     ACKNOWLEDGED,
-    /** It also passes over prepared writes. */
+    /** It also passes over prepared writes, and may come from a deposed primary. */
     APPLIED
   }
 

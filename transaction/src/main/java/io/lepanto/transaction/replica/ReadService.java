@@ -54,7 +54,11 @@ record ReadService(
           repeatRun(reads, _ -> runProcedure(request, reads, listener));
       // An error is confirmed too, since it may describe what the run read.
       return result
-          .handle((_, _) -> term.log().confirmEpoch())
+          .handle(
+              (_, _) ->
+                  request.mode() == ReadMode.APPLIED
+                      ? CompletableFuture.<Void>completedFuture(null)
+                      : term.log().confirmEpoch())
           .thenCompose(confirmation -> confirmation)
           .thenCompose(_ -> result)
           .thenApply(value -> new ReadAnswer(value, List.of()));
