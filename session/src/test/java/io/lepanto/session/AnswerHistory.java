@@ -94,7 +94,7 @@ final class AnswerHistory {
           .isNotEqualTo(isApplied ? Status.NOT_APPLIED : Status.COMMITTED);
       assertThat(reader.readValues(SimulatedSql.READ_BY_ATTEMPT, attempt.number))
           .as("partial transaction: index entry of %s", attempt)
-          .isEqualTo(isApplied ? List.of(attempt.key, 7L) : List.of());
+          .isEqualTo(isApplied ? List.of(attempt.key) : List.of());
       if (attempt.sqlState.equals("23505")) {
         assertThat(storedNumbers).as("duplicate of no row: %s", attempt).isNotEmpty();
       } else if (!NOT_APPLIED_STATES.contains(attempt.sqlState)) {

@@ -16,14 +16,14 @@ enum SimulatedSql {
       "UPDATE accounts SET balance = balance + $2, version = version + 1 WHERE alias = $1::bigint + 100 RETURNING version"),
   INSERT_ACCOUNT("INSERT INTO accounts VALUES ($1, 0, 0, $1::bigint + 100)"),
   MOVE_ENTRY("UPDATE entries SET attempt = $2 WHERE id = $1"),
-  READ_BY_ATTEMPT("SELECT id, payload FROM entries WHERE attempt = $1"),
+  READ_BY_ATTEMPT("SELECT id + payload FROM entries WHERE attempt = $1"),
   READ_ATTEMPT("SELECT attempt FROM entries WHERE id = $1"),
   READ_BALANCE("SELECT balance FROM accounts WHERE id = $1"),
   READ_VERSION("SELECT version FROM accounts WHERE id = $1");
 
   static final String SCHEMA =
       """
-      CREATE TABLE entries (id bigint PRIMARY KEY, attempt bigint UNIQUE, payload bigint DEFAULT 7);
+      CREATE TABLE entries (id bigint PRIMARY KEY, attempt bigint UNIQUE, payload bigint DEFAULT 0);
       CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint CHECK (balance >= 0), version bigint,
         alias bigint UNIQUE)
       """;
