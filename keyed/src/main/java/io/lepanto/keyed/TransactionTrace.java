@@ -45,11 +45,12 @@ public final class TransactionTrace {
         read.prediction.recordSingleRead();
       }
     }
-    discardTransaction();
-  }
+    clearStatements(); }
 
   /** Ends a transaction that an error has interrupted. */
-  public void discardTransaction() {
+  public void discardTransaction(boolean hasWritten) { isWritingSession |= hasWritten; clearStatements(); }
+
+private void clearStatements() {
     reads.clear();
     lastFragmentId = RoutedStatement.ANY_FRAGMENT;
   }

@@ -201,7 +201,7 @@ final class SessionState {
 
   void restartTransaction() {
     stopWork();
-    trace.discardTransaction();
+    trace.discardTransaction(transaction.hasWritten());
     transaction = transaction.createRetry();
   }
 
@@ -214,7 +214,7 @@ final class SessionState {
     cancellableTask = null;
     replayLog.reset();
     if (transaction.getState() == SessionTransaction.State.FAILED) {
-      trace.discardTransaction();
+      trace.discardTransaction(transaction.hasWritten());
     } else {
       trace.finishTransaction(transaction.hasWritten(), transaction.hasUsedWorker());
     }
