@@ -34,7 +34,7 @@ final class BackdatingGuard {
   /** Records a read without locks, or throws the {@link RunSuspension} of a fence. */
   void admitRead(KeySpan span, long timestamp, @Nullable TransactionId readerId) {
     CompletableFuture<?> fence =
-        findFence(timestamp, writes -> WriteSets.mayWriteKey(writes, span));
+        findFence(timestamp, span.tableId(), span);
     if (fence != null) {
       throw new RunSuspension(fence);
     }
@@ -47,18 +47,13 @@ final class BackdatingGuard {
     if (!term.log().isOpen()) { // The end of the term has removed the fences.
       return CompletableFuture.failedFuture(term.log().createNotPrimaryError());
     }
-    CompletableFuture<?> fence =
-        findFence(
-            timestamp,
-            writes -> targets.stream().anyMatch(target -> mayWriteTarget(writes, target)));
-    if (fence != null) {
-      return fence.thenCompose(_ -> admitView(targets, timestamp, readerId));
-    }
     for (ReadTarget target : targets) {
-      if (target.key() == null) {
+ CompletableFuture<?> fence = findFence(timestamp, target.tableId(), findSpan(target));
+ if (fence != null) { return fence.thenCompose(_ -> admitView(targets, timestamp, readerId)); } }
+ for (ReadTarget target : targets) { KeySpan span = findSpan(target); if (span == null) {
         cache.recordTableRead(target.tableId(), timestamp, readerId);
       } else {
-        cache.recordRead(KeySpan.createForKey(target.tableId(), target.key()), timestamp, readerId);
+        admitRead(span, timestamp, readerId);
       }
     }
     return CompletableFuture.allOf();
@@ -125,17 +120,18 @@ final class BackdatingGuard {
         : participant.snapshotTimestamp;
   }
 
-  private static boolean mayWriteTarget(WriteSet writes, ReadTarget target) {
-    return target.key() == null
-        ? writes.findTable(target.tableId()) != null
-        : WriteSets.mayWriteKey(writes, KeySpan.createForKey(target.tableId(), target.key()));
-  }
+private static @Nullable KeySpan findSpan(ReadTarget target) { return target.key() == null ? null : KeySpan.createForKey(target.tableId(), target.key()); }
+
+/** {@code span} is null for the whole table. Without a {@code footprint}, any key may be staged. */
+private static boolean affectsRead(WriteSet writes, @Nullable Footprint footprint, long tableId, @Nullable KeySpan span) {
+ if (span == null) { return writes.findTable(tableId) != null; }
+ return footprint == null ? WriteSets.mayWriteKey(writes, span) : WriteSets.writesBufferedKey(writes, span) || footprint.mayWriteKey(span);
+}
 
   /** Returns the end of a fence that a read at {@code timestamp} must wait for, or null. */
-  private @Nullable CompletableFuture<?> findFence(
-      long timestamp, Predicate<WriteSet> affectsRead) {
+  private @Nullable CompletableFuture<?> findFence(long timestamp, long tableId, @Nullable KeySpan span) {
     for (Participant owner : fenceOwners) {
-      if (owner.snapshotTimestamp <= timestamp && affectsRead.test(owner.writes)) {
+      if (owner.snapshotTimestamp <= timestamp && affectsRead(owner.writes, owner.footprint, tableId, span)) {
         return participants.awaitEnd(owner, null);
       }
     }
@@ -143,7 +139,7 @@ final class BackdatingGuard {
       PreparedTransaction transaction = prepared.transaction();
       if (transaction.isBackdated()
           && participants.findParticipant(transaction.getId()) == null
-          && affectsRead.test(transaction.writes())) {
+          && affectsRead(transaction.writes(), null, tableId, span)) {
         // Only the log proves its abort: a deposed primary gets one for a commit that is forgotten.
         return term.log().appendRecord(new LogRecord.AdvanceClock(term.state().getClock()));
       }
