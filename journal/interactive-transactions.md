@@ -53,7 +53,47 @@ A socket thread gave 7,724 and 7,932 against 9,178 and 8,769 with 128 clients, a
 
 | Option, not built | Why not |
 | --- | --- |
-| Read under shared locks instead of from a snapshot | A transaction that only reads would stall writers. |
+| Always read under shared locks instead of from a snapshot | A transaction that only reads would stall writers. |
 | Read the latest rows first, and take the snapshot at the second read | A read-only transaction could then fail with 40001. |
 | Take the snapshot at BEGIN | A client expects to see what commits between its BEGIN and its first query. |
 | Prepare and decide in parallel | It saves one log write of latency, but needs a new recovery protocol. |
+
+## Reads without a snapshot
+
+Three costs remained. The first read involved every node in two rounds. A hot row had changed before its reader could update it. And a small
+replicated table that was read without its key needed a dataflow and a scan predicate.
+
+The gateway cannot know at a `SELECT` whether the transaction will write, and the two rejected options above each harm one that does not.
+Applications repeat their transactions, though, so it now [predicts that](../docs/transactions.md#reads-before-a-write). The locks of a wrong prediction yield to any writer.
+
+Three nodes of 900 MB and pgbench shared four cores of a machine with a load average of 30 to 40. So did PostgreSQL 18, serializable, with a synchronous standby. Data was in memory.
+The scripts are in `benchmarks/pgbench/interactive`; the transfer is `interactive.sql` on 300,000 accounts. Each cell has commits a second in three alternating runs of 2 or 3 s.
+"After" also includes the unrelated changes since 569a207.
+
+| Workload | Before | After | PostgreSQL |
+| --- | --- | --- | --- |
+| Transfer, 64 clients | 1,598; 2,312; 2,567 | 1,849; 2,842; 2,621 | 4,385; 4,444; 4,601 |
+| The same after a longer warm-up | | 3,539; 3,691; 2,807 | 4,922; 4,132; 3,484 |
+| Purchase, 32 clients | 557; 770; 858 | 1,616; 2,070; 2,919 | 3,517; 3,932; 4,700 |
+| Hot row, 32 clients | 52; 96; 83 | 204; 235; 416 | 230; 256; 391 |
+| Its failed attempts | 97% | 31 in each run, 4 to 7% | 96% |
+| p99 in ms of 300 purchases a second beside `report.sql` | 117, one run | 36; 36; 30 | 24; 14; 13 |
+
+The 31 failures match the sessions' first transactions, which read the snapshot. Without the report the p99 was 11 ms, and four earlier runs with it gave 32 to 51.
+
+Each change's own gain, switched within one running cluster:
+
+| Version | Transfer | Purchase |
+| --- | --- | --- |
+| Replicated tables are read by procedures | 3,097; 3,693; 3,295 | 1,831; 2,485; 2,087 |
+| Also tentative locks | 3,239; 4,509; 3,335 | 2,223; 2,655; 2,748 |
+| Also only one epoch confirmation for each fragment | 4,417; 4,613; 3,935 | 3,136; 2,694; 3,112 |
+
+On three nodes, 64 clients share each snapshot round, so removing it gains little. Its cost grows with the cluster, which was not measured here.
+The rate stays below PostgreSQL's, and the p99 beside a report above 20 ms.
+
+Two wrong guesses:
+
+- A session first counted as a writer only after a commit. On the hot row most never got one, and their updates kept aborting the queued readers: 88% still failed.
+- An unconfirmed answer was at first compared with every version read before it. The simulator missed the removal of that check, because it was redundant:
+  reading the newer version had already confirmed the fragment. `models/opacity.pml` now shows that.

@@ -45,12 +45,16 @@ public final class TransactionTrace {
         read.prediction.recordSingleRead();
       }
     }
-    clearStatements(); }
+    clearStatements();
+  }
 
   /** Ends a transaction that an error has interrupted. */
-  public void discardTransaction(boolean hasWritten) { isWritingSession |= hasWritten; clearStatements(); }
+  public void discardTransaction(boolean hasWritten) {
+    isWritingSession |= hasWritten;
+    clearStatements();
+  }
 
-private void clearStatements() {
+  private void clearStatements() {
     reads.clear();
     lastFragmentId = RoutedStatement.ANY_FRAGMENT;
   }

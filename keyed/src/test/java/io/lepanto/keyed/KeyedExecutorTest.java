@@ -224,7 +224,10 @@ class KeyedExecutorTest {
     }
 
     assertThat(runBlock(trace, read + 1, write.formatted(1))).isEqualTo(expectedMode);
-    TransactionTrace failedWriter = new TransactionTrace(); failedWriter.discardTransaction(true); assertThat(runBlock(failedWriter, read + 1, write.formatted(1))).isEqualTo(expectedMode); assertThat(runBlock(new TransactionTrace(), read + 1, read + 2)).isEqualTo("snapshot");
+    TransactionTrace failedWriter = new TransactionTrace();
+    failedWriter.discardTransaction(true);
+    assertThat(runBlock(failedWriter, read + 1, write.formatted(1))).isEqualTo(expectedMode);
+    assertThat(runBlock(new TransactionTrace(), read + 1, read + 2)).isEqualTo("snapshot");
     assertThat(runBlock(trace, read + 1, write.formatted(1))).isEqualTo("snapshot");
   }
 

@@ -10,7 +10,6 @@ import io.lepanto.transaction.replica.FragmentState.Prepared;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +32,7 @@ final class BackdatingGuard {
 
   /** Records a read without locks, or throws the {@link RunSuspension} of a fence. */
   void admitRead(KeySpan span, long timestamp, @Nullable TransactionId readerId) {
-    CompletableFuture<?> fence =
-        findFence(timestamp, span.tableId(), span);
+    CompletableFuture<?> fence = findFence(timestamp, span.tableId(), span);
     if (fence != null) {
       throw new RunSuspension(fence);
     }
@@ -48,9 +46,14 @@ final class BackdatingGuard {
       return CompletableFuture.failedFuture(term.log().createNotPrimaryError());
     }
     for (ReadTarget target : targets) {
- CompletableFuture<?> fence = findFence(timestamp, target.tableId(), findSpan(target));
- if (fence != null) { return fence.thenCompose(_ -> admitView(targets, timestamp, readerId)); } }
- for (ReadTarget target : targets) { KeySpan span = findSpan(target); if (span == null) {
+      CompletableFuture<?> fence = findFence(timestamp, target.tableId(), findSpan(target));
+      if (fence != null) {
+        return fence.thenCompose(_ -> admitView(targets, timestamp, readerId));
+      }
+    }
+    for (ReadTarget target : targets) {
+      KeySpan span = findSpan(target);
+      if (span == null) {
         cache.recordTableRead(target.tableId(), timestamp, readerId);
       } else {
         admitRead(span, timestamp, readerId);
@@ -120,18 +123,29 @@ final class BackdatingGuard {
         : participant.snapshotTimestamp;
   }
 
-private static @Nullable KeySpan findSpan(ReadTarget target) { return target.key() == null ? null : KeySpan.createForKey(target.tableId(), target.key()); }
+  private static @Nullable KeySpan findSpan(ReadTarget target) {
+    return target.key() == null ? null : KeySpan.createForKey(target.tableId(), target.key());
+  }
 
-/** {@code span} is null for the whole table. Without a {@code footprint}, any key may be staged. */
-private static boolean affectsRead(WriteSet writes, @Nullable Footprint footprint, long tableId, @Nullable KeySpan span) {
- if (span == null) { return writes.findTable(tableId) != null; }
- return footprint == null ? WriteSets.mayWriteKey(writes, span) : WriteSets.writesBufferedKey(writes, span) || footprint.mayWriteKey(span);
-}
+  /**
+   * {@code span} is null for the whole table. Without a {@code footprint}, any key may be staged.
+   */
+  private static boolean affectsRead(
+      WriteSet writes, @Nullable Footprint footprint, long tableId, @Nullable KeySpan span) {
+    if (span == null) {
+      return writes.findTable(tableId) != null;
+    }
+    return footprint == null
+        ? WriteSets.mayWriteKey(writes, span)
+        : WriteSets.writesBufferedKey(writes, span) || footprint.mayWriteKey(span);
+  }
 
   /** Returns the end of a fence that a read at {@code timestamp} must wait for, or null. */
-  private @Nullable CompletableFuture<?> findFence(long timestamp, long tableId, @Nullable KeySpan span) {
+  private @Nullable CompletableFuture<?> findFence(
+      long timestamp, long tableId, @Nullable KeySpan span) {
     for (Participant owner : fenceOwners) {
-      if (owner.snapshotTimestamp <= timestamp && affectsRead(owner.writes, owner.footprint, tableId, span)) {
+      if (owner.snapshotTimestamp <= timestamp
+          && affectsRead(owner.writes, owner.footprint, tableId, span)) {
         return participants.awaitEnd(owner, null);
       }
     }
