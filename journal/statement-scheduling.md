@@ -26,3 +26,27 @@ write enlists every fragment. Units are also repeatable in the simulator. They r
 A declined statement must leave no write. One fragment undoes its run and repeats the earlier statements. If another fragment has already run the
 statement, the transaction is aborted and the plan is marked, so that its retry travels alone. Sending every statement with a string function alone
 would avoid that abort, at one round trip for each row of a batch.
+
+## Results
+
+Three clusters of four virtual machines, with TLS, 1,500 MB heaps and production settings. pgbench inserted 200 rows a second from another machine while
+each statement ran. The cells give the slowest insert in ms, from one run, or from two where there are two figures.
+
+| Statement | Outcome | 1 core | 2 cores | 8 cores |
+| --- | --- | --- | --- | --- |
+| `CASE` with 10,000 branches | Answer | 74 | 54 | 29 |
+| `OR` of 10,000 terms | Answer | 49 | 38 | 57 |
+| 400 `count(DISTINCT)` | Answer | 59 | 57 | 23 |
+| A join that emits nothing | Timeout, 0.1 s late | 77 | 39 | 33 |
+| A keyed regular expression | Answer | 162 | 187 | 111 |
+| An exchange message of over 64 MiB | 53200 | 149, 45 | 145, 57 | 123, 17 |
+| Splitting a 30 MB value | 53200 | 175, 58 | 146, 220 | 136, 32 |
+| 120 clients that stop reading | They wait | 97 | 48 | 158 |
+| Deleting 390 million rows | Answer | 150 | 172, 137 | 164, 159 |
+| The minute after that | | 134 | 97, 141 | 238, 151 |
+| 30 of the expensive statements at once | Answers and errors | 475 | 225 | 70 |
+
+`/health` answered within 0.1 s in the second runs. A login with a query of `pg_stat_activity` took under 0.9 s, except for 1.1 and 2.9 s beside the 30 MB value.
+
+A result of 6.4 GB first held inserts for 519 to 646 ms on all three clusters, with no long collection. With the kernel's send buffer limited to 512 KiB
+instead of 4 MiB, the slowest insert on one core took 170 ms, and the result flowed as fast as before, at 37 MB/s. Client sockets now have that limit.

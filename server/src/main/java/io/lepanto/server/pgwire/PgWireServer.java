@@ -38,6 +38,12 @@ public final class PgWireServer implements AutoCloseable {
   private static final WriteBufferWaterMark UNSENT_BYTES =
       new WriteBufferWaterMark(64 << 10, 256 << 10);
 
+  /**
+   * Bounds a result's bytes in flight, which would otherwise fill the queues of a link that commits
+   * share. Linux caps it at {@code net.core.wmem_max}, and doubles it.
+   */
+  private static final int SEND_BUFFER_BYTES = 256 << 10;
+
   private static final long MESSAGE_SECONDS = 60;
   private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 4096;
   private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(60);
@@ -79,6 +85,7 @@ public final class PgWireServer implements AutoCloseable {
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
             .handler(new LoginGate(MAX_UNAUTHENTICATED_CONNECTIONS, LOGIN_TIMEOUT))
             .childHandler(
