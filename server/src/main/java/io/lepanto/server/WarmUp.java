@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * journal/compilation.md.
  */
 final class WarmUp {
-  private static final Duration QUERIES_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration QUERIES_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration COMPILER_TIMEOUT = Duration.ofSeconds(1);
 
   private final Path dataDirectory;

@@ -22,11 +22,11 @@ final class WarmUpTransactions implements AutoCloseable {
   private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
 
   /** Enough for a method that each transaction calls once to reach the optimizing compiler. */
-  private static final int REQUEST_COUNT = PROCESSOR_COUNT == 1 ? 4_000 : 20_000;
+  private static final int REQUEST_COUNT = PROCESSOR_COUNT == 1 ? 5_000 : 20_000;
 
   /** The slowest machines decide a query's time, so one core gets enough to finish. */
   private static final Duration TIMEOUT =
-      Duration.ofSeconds(PROCESSOR_COUNT == 1 ? 22 : Math.max(4, 12 / PROCESSOR_COUNT));
+      Duration.ofSeconds(PROCESSOR_COUNT == 1 ? 25 : Math.max(4, 12 / PROCESSOR_COUNT));
 
   /** More than a gateway serves in one turn of its loop, as in the backlog after a failover. */
   private static final int MAIN_GATEWAY_CLIENT_COUNT = 36;

@@ -101,35 +101,13 @@ final class CompilerOptions {
           // Branches that have not been taken are compiled too, so a new one discards no code.
           "-XX:PerMethodTrapLimit=0",
           "-XX:PerBytecodeTrapLimit=0",
-          // A method is compiled only once it has cost about as much as its compilation will.
-          "-XX:Tier3InvocationThreshold=1000",
-          "-XX:Tier4InvocationThreshold=20000",
-          "-XX:Tier4CompileThreshold=300000",
+          // Less of the start-up code is compiled, and the commit path within the warm-up.
+          "-XX:Tier3InvocationThreshold=500",
+          "-XX:Tier4InvocationThreshold=2000",
           // A long queue postpones no compilation, which would move it out of the warm-up.
           "-XX:Tier3DelayOn=10000",
           "-XX:Tier4LoadFeedback=1000",
           "-XX:TieredCompileTaskTimeout=100000");
-
-  /**
-   * The code of each commit. On one core it runs with cold caches, where profiling code takes half
-   * as long again, so it is compiled after fewer calls than the warm-up makes.
-   */
-  private static final List<String> COMMIT_PACKAGES =
-      List.of(
-          "io.lepanto.common.codec",
-          "io.lepanto.common.format",
-          "io.lepanto.keyed",
-          "io.lepanto.replication",
-          "io.lepanto.rpc",
-          "io.lepanto.server.pgwire",
-          "io.lepanto.session",
-          "io.lepanto.storage.engine",
-          "io.lepanto.storage.wal",
-          "io.lepanto.transaction",
-          "io.netty",
-          "java.nio",
-          "java.util.concurrent",
-          "sun.nio");
 
   private CompilerOptions() {}
 
@@ -152,8 +130,6 @@ final class CompilerOptions {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
     if (processorCount == 1) {
       options.addAll(ONE_CORE_OPTIONS);
-      COMMIT_PACKAGES.forEach(
-          name -> commands.add("CompileThresholdScaling," + name + ".*::*,0.1"));
     }
     commands.forEach(command -> options.add("-XX:CompileCommand=" + command));
     return options;
