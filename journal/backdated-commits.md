@@ -28,7 +28,12 @@ completed, gave 9 of 10: the other attempt had lost a participant.
 - **An abort counts at its snapshot**, or a failed attempt would abort its own retry.
 - **Evicted keys merge by prefix**, not by table. Each terminal reads its own fence row in the catalog, which would have blocked every `CREATE TABLE AS`.
 - **Loads of the catalog cache do not count.** Each DDL statement loads it after taking its locks.
-- **Committed inserts are not recorded**, so a purchase adds only its shared locks and updates, which are mostly the same few entries.
+- **Applied inserts are not recorded**, so a purchase adds only its shared locks and updates, which are mostly the same few entries.
+
+## The bug that the exemption of inserts caused
+
+An insert was exempt as soon as its participant knew of the commit. But its row reveals it only once the commit record is applied, and a backdated load of the
+same key could pass both checks in between. The table then had two rows with one key. The default seeds and a promise check passed; seed 1,273 failed. The model has no bulk writes.
 
 ## Evidence
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * An upper bound on the timestamp at which each key of a fragment was last read. A backdated commit
  * must not write below it. Confined to the event loop. See journal/backdated-commits.md.
  *
- * <p>A write counts as a read of its key, except for a committed insert, whose row reveals it.
+ * <p>A write counts as a read of its key, except for an applied insert, whose row reveals it.
  */
 final class TimestampCache {
   private static final int MAX_SPAN_COUNT_PER_TABLE = 256;
@@ -93,13 +93,12 @@ final class TimestampCache {
 
   /** Records the locks and the footprint of {@code participant}. */
   void recordParticipant(Participant participant, long timestamp) {
+    boolean isApplied = participant.isCommitted() && participant.isEnded();
     for (Lock lock : participant.locks.values()) {
       KeySpan span = lock.span;
       boolean isExclusive = lock.mode == LockMode.EXCLUSIVE;
       if (!span.isSchema()) {
-        if (!participant.isCommitted()
-            || !isExclusive
-            || !WriteSets.insertsKey(participant.writes, span)) {
+        if (!isApplied || !isExclusive || !WriteSets.insertsKey(participant.writes, span)) {
           recordRead(span, timestamp, participant.id);
         }
       } else if (isExclusive) {

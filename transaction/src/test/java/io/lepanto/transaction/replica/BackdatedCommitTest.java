@@ -85,6 +85,15 @@ class BackdatedCommitTest {
   }
 
   @Test
+  void failsWhileCommittedInsertOfStagedKeyIsUnapplied() {
+    scanBeforeSale();
+    writeWinner(true);
+    cluster.awaitResult(cluster.startCommit(2, createAppend(WINNER, 3), createAppend(SALE, 3)));
+
+    cluster.awaitError("40001", settlement.commit());
+  }
+
+  @Test
   void failsAfterReadAtEarlierPrimary() {
     scanBeforeSale();
     assertThat(cluster.readWriters(4, WINNER)).isEmpty();
