@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -108,7 +109,14 @@ final class PromisesCommand implements Callable<Integer> {
     int nodeCount = cluster.getNodeCount();
     List<FaultKind> allowedKinds =
         Stream.of(FaultKind.values()).filter(kind -> kind.getMinNodeCount() <= nodeCount).toList();
-    List<FaultKind> kinds = Objects.requireNonNullElse(faultKinds, allowedKinds);
+    List<FaultKind> kinds = new ArrayList<>(Objects.requireNonNullElse(faultKinds, allowedKinds));
+    if (LocalFaultTarget.findClockLibrary().isEmpty() && kinds.remove(FaultKind.CLOCK_JUMPS)) {
+      String reason = "fault CLOCK_JUMPS needs libfaketime, which is not installed";
+      if (faultKinds != null) {
+        throw new IllegalArgumentException(reason);
+      }
+      System.out.println("Omitted: " + reason);
+    }
     for (FaultKind kind : kinds) {
       if (!allowedKinds.contains(kind)) {
         throw new IllegalArgumentException(

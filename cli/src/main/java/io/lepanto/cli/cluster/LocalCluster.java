@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -259,8 +260,12 @@ public final class LocalCluster implements AutoCloseable {
     directory.writeSettings(settings);
   }
 
+  void launchNode(int nodeId) throws IOException {
+    launchNode(nodeId, Map.of());
+  }
+
   /** Synchronized with {@link #close}, so that no node is launched after the cleanup. */
-  synchronized void launchNode(int nodeId) throws IOException {
+  synchronized void launchNode(int nodeId, Map<String, String> environment) throws IOException {
     if (isClosed) {
       throw new ClusterException("node %d cannot start: the cluster is closed".formatted(nodeId));
     }
@@ -278,7 +283,7 @@ public final class LocalCluster implements AutoCloseable {
       }
       getConfiguration(nodeId).writeFile(node.getConfigurationFile());
     }
-    node.launchProcess(settings.getProcessorsPerNode(), !isTemporary);
+    node.launchProcess(settings.getProcessorsPerNode(), !isTemporary, environment);
   }
 
   private void signalNode(int nodeId, String signalName) throws IOException, InterruptedException {

@@ -2,12 +2,18 @@ package io.lepanto.cli.cluster;
 
 import io.lepanto.workload.promise.FaultTarget;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -16,6 +22,15 @@ import java.util.stream.Stream;
 public record LocalFaultTarget(LocalCluster cluster) implements FaultTarget {
   private static final int MAX_DAMAGED_FILE_COUNT = 4;
   private static final int MAX_OVERWRITTEN_BYTES = 64;
+  private static final String CLOCK_LIBRARY = "faketime/libfaketimeMT.so.1";
+
+  /** Returns libfaketime, which offsets the wall clock of one process, if it is installed. */
+  public static Optional<Path> findClockLibrary() {
+    return Stream.of("lib/x86_64-linux-gnu", "lib/aarch64-linux-gnu", "lib64", "lib", "local/lib")
+        .map(directory -> Path.of("/usr", directory, CLOCK_LIBRARY))
+        .filter(Files::exists)
+        .findFirst();
+  }
 
   @Override
   public boolean isRunning(int nodeId) throws IOException {
@@ -35,6 +50,32 @@ public record LocalFaultTarget(LocalCluster cluster) implements FaultTarget {
   @Override
   public void launchNode(int nodeId) throws IOException {
     cluster.launchNode(nodeId);
+  }
+
+  @Override
+  public void launchNodeWithClockOffset(int nodeId) throws IOException {
+    Path library =
+        findClockLibrary()
+            .orElseThrow(
+                () ->
+                    new ClusterException(
+                        "a clock offset needs libfaketime, which is not installed"));
+    cluster.launchNode(
+        nodeId,
+        Map.of(
+            "LD_PRELOAD", library.toString(),
+            "FAKETIME_TIMESTAMP_FILE", getClockOffsetFile(nodeId).toString(),
+            "FAKETIME_CACHE_DURATION", "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC", "1",
+            "FAKETIME_FORCE_MONOTONIC_FIX", "0"));
+  }
+
+  @Override
+  public void setClockOffset(int nodeId, Duration offset) throws IOException {
+    Path file = getClockOffsetFile(nodeId);
+    Path temporaryFile = file.resolveSibling("clock-offset.tmp");
+    Files.writeString(temporaryFile, "%+d\n".formatted(offset.toSeconds()));
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   @Override
@@ -91,6 +132,23 @@ public record LocalFaultTarget(LocalCluster cluster) implements FaultTarget {
   }
 
   @Override
+  public boolean damageLogRecord(int nodeId, int fragmentId, String marker) throws IOException {
+    Path directory = cluster.getDataDirectory(nodeId).resolve("fragment-" + fragmentId, "log");
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.log")) {
+      for (Path file : files) {
+        byte[] bytes = Files.readAllBytes(file);
+        int offset = new String(bytes, StandardCharsets.ISO_8859_1).indexOf(marker);
+        if (offset >= 0) {
+          bytes[offset] ^= 1;
+          Files.write(file, bytes);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  @Override
   public boolean isInSync() throws IOException {
     for (int nodeId = 0; nodeId < cluster.getNodeCount(); nodeId++) {
       if (cluster.fetchStatus(nodeId).filter(LocalCluster::isInSync).isEmpty()) {
@@ -98,6 +156,10 @@ public record LocalFaultTarget(LocalCluster cluster) implements FaultTarget {
       }
     }
     return true;
+  }
+
+  private Path getClockOffsetFile(int nodeId) {
+    return cluster.getDataDirectory(nodeId).resolveSibling("clock-offset").toAbsolutePath();
   }
 
   private Path getSavedDirectory(int nodeId) {

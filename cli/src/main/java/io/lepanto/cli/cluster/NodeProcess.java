@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -44,7 +45,8 @@ final class NodeProcess {
   }
 
   /** Starts the process. A detached one outlives the terminal; any other ends with this JVM. */
-  void launchProcess(int processorCount, boolean isDetached) throws IOException {
+  void launchProcess(int processorCount, boolean isDetached, Map<String, String> environment)
+      throws IOException {
     NodeConfiguration configuration = NodeConfiguration.readFile(getConfigurationFile());
     StartupChecks.findPortConflict(configuration)
         .ifPresent(
@@ -63,8 +65,10 @@ final class NodeProcess {
             processorCount));
     FileModes.openChannel(getLogFile(), StandardOpenOption.CREATE, StandardOpenOption.APPEND)
         .close();
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().putAll(environment);
     Process process =
-        new ProcessBuilder(command)
+        builder
             .directory(directory.toFile())
             .redirectInput(isDetached ? Redirect.from(new File("/dev/null")) : Redirect.PIPE)
             .redirectOutput(Redirect.appendTo(getLogFile().toFile()))

@@ -178,7 +178,11 @@ final class ClientSession implements AutoCloseable {
           finishAttempt(kind, startMicros, Status.COMMITTED, null), request, response);
     } catch (SQLException error) {
       ErrorClass errorClass = ErrorClass.classifyError(error);
-      boolean isUnknown = mayHaveCommitted && errorClass == ErrorClass.OUTCOME_UNKNOWN;
+      // Unlike PostgreSQL, Lepanto sends 57P01 only if nothing was applied.
+      boolean isUnknown =
+          mayHaveCommitted
+              && errorClass == ErrorClass.OUTCOME_UNKNOWN
+              && !"57P01".equals(error.getSQLState());
       Attempt attempt =
           finishAttempt(kind, startMicros, isUnknown ? Status.UNKNOWN : Status.NOT_APPLIED, error);
       resetConnection();

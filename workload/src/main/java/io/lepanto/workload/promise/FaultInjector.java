@@ -1,5 +1,6 @@
 package io.lepanto.workload.promise;
 
+import io.lepanto.workload.promise.FragmentWorkload.Probe;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,6 +10,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -25,6 +31,10 @@ final class FaultInjector {
 
   private static final int MIN_NODES_FOR_FAILOVER = 3;
   private static final int SHORT_PAUSE_COUNT = 12;
+  private static final int CLOCK_JUMP_COUNT = 3;
+  private static final int MAX_CLOCK_OFFSET_SECONDS = 1800;
+  private static final int COMMIT_POINT_PROBE_COUNT = 30;
+  private static final int MAX_WIDE_WRITE_ATTEMPTS = 20;
 
   private final FaultTarget target;
   private final int nodeCount;
@@ -33,6 +43,7 @@ final class FaultInjector {
   private final ClientSession session;
   private final Findings findings;
   private final Consumer<String> log;
+  private final AtomicBoolean isLoadSuspended;
 
   /** Nodes whose damage may be latent. Losing a neighbour's disk too would lose both copies. */
   private final Set<Integer> damagedNodeIds = new HashSet<>();
@@ -44,7 +55,8 @@ final class FaultInjector {
       FragmentWorkload probes,
       ClientSession session,
       Findings findings,
-      Consumer<String> log) {
+      Consumer<String> log,
+      AtomicBoolean isLoadSuspended) {
     this.target = target;
     this.nodeCount = nodeCount;
     this.random = new Random(seed);
@@ -52,6 +64,7 @@ final class FaultInjector {
     this.session = session;
     this.findings = findings;
     this.log = log;
+    this.isLoadSuspended = isLoadSuspended;
   }
 
   /** Runs the schedule, and stops early if the cluster does not recover. */
@@ -168,8 +181,152 @@ final class FaultInjector {
         awaitExits(nodeId);
         launchNodes(IntStream.of(nodeId, killedId).distinct().toArray());
       }
+      case BOTH_LOGS_DAMAGED -> damageBothCopies(false);
+      case DAMAGED_LOG_DISK_LOSS -> damageBothCopies(true);
+      case CLOCK_JUMPS -> {
+        return jumpClock(nodeId);
+      }
+      case TWO_ADJACENT_IN_UPDATE -> pauseDeciderInCommit(WideWrite.REPLICATED_UPDATE);
+      case TWO_ADJACENT_IN_LOAD -> pauseDeciderInCommit(WideWrite.BULK_LOAD);
+      case TWO_ADJACENT_IN_DDL -> pauseDeciderInCommit(WideWrite.DDL);
     }
     return true;
+  }
+
+  private void damageBothCopies(boolean losesDisk) throws IOException, InterruptedException {
+    // Latent damage on these nodes could leave some data with no intact copy.
+    int intactCount = losesDisk ? 3 : 2;
+    int[] candidates =
+        IntStream.range(0, nodeCount)
+            .filter(
+                id ->
+                    IntStream.range(0, intactCount)
+                        .noneMatch(offset -> damagedNodeIds.contains(addInRing(id, offset))))
+            .toArray();
+    if (candidates.length == 0) {
+      log.accept(
+          "omitted: no %d consecutive nodes are free of earlier damage".formatted(intactCount));
+      return;
+    }
+    int fragment = candidates[random.nextInt(candidates.length)];
+    int backupId = addInRing(fragment, 1);
+    Probe first = probes.commitProbe(session, fragment, fragment, findings);
+    Probe second = probes.commitProbe(session, fragment, fragment, findings);
+    if (first == null || second == null) {
+      return;
+    }
+    killNodes(fragment, backupId);
+    damageLogRecord(fragment, first);
+    if (losesDisk) {
+      target.saveDisk(backupId);
+      eraseDisk(backupId);
+      launchNodes(fragment, backupId);
+      checkStoredOrRefused(second);
+      restartOnSavedDisk(backupId);
+    } else {
+      damageLogRecord(backupId, second);
+      launchNodes(fragment, backupId);
+    }
+  }
+
+  private void damageLogRecord(int nodeId, Probe probe) throws IOException {
+    boolean isFound = target.damageLogRecord(nodeId, probe.fragment(), probe.getMarker());
+    log.accept(
+        "damage the log record of %s on node %d: isFound=%b".formatted(probe, nodeId, isFound));
+  }
+
+  /** Waits until the fragment answers with the probe's row, or names its possible loss. */
+  private void checkStoredOrRefused(Probe probe) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+    Operation<Probe, Boolean> read = probes.readProbe(session, probe);
+    while (!read.isCommitted() && !read.attempt().message().contains("may be missing")) {
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        findings.addViolation(Property.REFUSAL, "the refusal does not name the damage: " + read);
+        return;
+      }
+      Thread.sleep(POLL_INTERVAL);
+      read = probes.readProbe(session, probe);
+    }
+    log.accept(read.toString());
+    if (read.isCommitted() && !read.getResponse()) {
+      findings.addViolation(Property.DURABILITY, "a damaged log is served: " + read);
+    }
+  }
+
+  private boolean jumpClock(int nodeId) throws IOException, InterruptedException {
+    killNodes(nodeId);
+    setRandomClockOffset(nodeId, random.nextBoolean());
+    target.launchNodeWithClockOffset(nodeId);
+    if (!awaitRecovery()) {
+      return false;
+    }
+    for (int remainingCount = CLOCK_JUMP_COUNT; remainingCount > 0; remainingCount--) {
+      setRandomClockOffset(nodeId, remainingCount % 2 == 1);
+      sleepBetween(1000, 1500);
+    }
+    // The load carries timestamps between all nodes, which hides the difference of their clocks.
+    isLoadSuspended.set(true);
+    sleepBetween(1000, 1500);
+    for (int count = 0; count < COMMIT_POINT_PROBE_COUNT; count++) {
+      probes.checkCommitPoint(
+          session, nodeId, addInRing(nodeId, random.nextInt(1, nodeCount)), findings);
+    }
+    isLoadSuspended.set(false);
+    target.setClockOffset(nodeId, Duration.ZERO);
+    return true;
+  }
+
+  private void setRandomClockOffset(int nodeId, boolean isAhead) throws IOException {
+    int seconds = random.nextInt(1, MAX_CLOCK_OFFSET_SECONDS) * (isAhead ? 1 : -1);
+    log.accept("offset the clock of node %d by %d s".formatted(nodeId, seconds));
+    target.setClockOffset(nodeId, Duration.ofSeconds(seconds));
+  }
+
+  /**
+   * The last fragment decides a commit on all fragments. Its backup is the gateway, and is paused
+   * once the other fragments have had time to prepare.
+   */
+  private void pauseDeciderInCommit(WideWrite write) throws IOException, InterruptedException {
+    int deciderId = nodeCount - 1;
+    ClientSession writer = session.getNestedSession();
+    CompletableFuture<Boolean> readiness = new CompletableFuture<>();
+    CountDownLatch deciderPaused = new CountDownLatch(1);
+    try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      var _ =
+          thread.submit(
+              () -> {
+                try {
+                  for (int count = 0;
+                      count < MAX_WIDE_WRITE_ATTEMPTS && !readiness.isDone();
+                      count++) {
+                    writer.selectNode(0);
+                    probes.commitWideWrite(
+                        writer,
+                        write,
+                        _ -> {
+                          readiness.complete(true);
+                          deciderPaused.await();
+                          return true;
+                        });
+                  }
+                  return true;
+                } finally {
+                  readiness.complete(false);
+                }
+              });
+      try {
+        if (!readiness.join()) {
+          findings.addViolation(
+              Property.AVAILABILITY,
+              "%s failed %d times on a healthy cluster".formatted(write, MAX_WIDE_WRITE_ATTEMPTS));
+        }
+        target.pauseNode(deciderId);
+      } finally {
+        deciderPaused.countDown();
+      }
+      sleepBetween(10, 50);
+      pauseNodes(List.of(0, deciderId));
+    }
   }
 
   private void pauseNodes(List<Integer> nodeIds) throws IOException, InterruptedException {
@@ -205,11 +362,15 @@ final class FaultInjector {
       return false;
     }
     sleepBetween(1000, 2500);
+    restartOnSavedDisk(nodeId);
+    return true;
+  }
+
+  private void restartOnSavedDisk(int nodeId) throws IOException, InterruptedException {
     killNodes(nodeId);
     log.accept("restore the old disk of node " + nodeId);
     target.restoreDisk(nodeId);
     launchNodes(nodeId);
-    return true;
   }
 
   /** Probes every fragment through every live node, and lets the load run on for a while. */

@@ -35,7 +35,19 @@ public enum FaultKind {
   /** Stops every node gracefully at once. */
   STOP_ALL(2),
   /** Kills node i or a neighbour while node i hands its roles over. */
-  KILL_IN_STOP(2);
+  KILL_IN_STOP(2),
+  /** Restarts nodes i and i + 1, each with a different damaged record in the log of fragment i. */
+  BOTH_LOGS_DAMAGED(3),
+  /** Restarts node i with a damaged log and node i + 1 with no data, which later returns. */
+  DAMAGED_LOG_DISK_LOSS(5),
+  /** Makes the wall clock of node i jump in both directions, by up to an hour. */
+  CLOCK_JUMPS(2),
+  /** Pauses both nodes of the deciding fragment while an update of a replicated row commits. */
+  TWO_ADJACENT_IN_UPDATE(5),
+  /** The same while a bulk load commits. */
+  TWO_ADJACENT_IN_LOAD(5),
+  /** The same while DDL commits. */
+  TWO_ADJACENT_IN_DDL(5);
 
   private final int minNodeCount;
 

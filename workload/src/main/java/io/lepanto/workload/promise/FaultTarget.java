@@ -1,6 +1,7 @@
 package io.lepanto.workload.promise;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Random;
 
 /**
@@ -18,6 +19,12 @@ public interface FaultTarget {
   /** Launches a dead node, without waiting for it. */
   void launchNode(int nodeId) throws IOException;
 
+  /** Launches a dead node whose wall clock follows {@link #setClockOffset}. */
+  void launchNodeWithClockOffset(int nodeId) throws IOException;
+
+  /** Sets the difference from the true time, which takes effect within a second. */
+  void setClockOffset(int nodeId, Duration offset) throws IOException;
+
   void pauseNode(int nodeId) throws IOException, InterruptedException;
 
   void resumeNode(int nodeId) throws IOException, InterruptedException;
@@ -31,6 +38,9 @@ public interface FaultTarget {
 
   /** Overwrites, truncates or deletes a few of a node's files, and returns what it did. */
   String damageDisk(int nodeId, Random random) throws IOException;
+
+  /** Flips a bit of the log record that contains {@code marker}. Returns whether there is one. */
+  boolean damageLogRecord(int nodeId, int fragmentId, String marker) throws IOException;
 
   /** Returns whether every node serves and every fragment has both home copies in sync. */
   boolean isInSync() throws IOException;

@@ -6,13 +6,12 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Purchases that each touch one known fragment, which show when each fragment is available. One
@@ -34,7 +33,14 @@ final class FragmentWorkload implements Workload {
   private final long[] fragmentKeys;
   private final Queue<Operation<Probe, Boolean>> writes = new ConcurrentLinkedQueue<>();
 
-  private record Probe(int fragment, long probeId) {}
+  private final Queue<Operation<RowBatch, Boolean>> wideWrites = new ConcurrentLinkedQueue<>();
+
+  record Probe(int fragment, long probeId) {
+    /** Returns a text in the probe's row, by which its log record can be found. */
+    String getMarker() {
+      return "<probe " + probeId + ">";
+    }
+  }
 
   FragmentWorkload(int fragmentCount) {
     fragmentKeys = new long[fragmentCount];
@@ -43,10 +49,12 @@ final class FragmentWorkload implements Workload {
   @Override
   public List<Table> getTables() {
     return List.of(
-        new Table("promise_games", "game_id integer PRIMARY KEY", "REPLICATED"),
+        new Table("promise_games", "game_id integer PRIMARY KEY, jackpot bigint", "REPLICATED"),
         new Table(
             "promise_probes",
-            "fragment_key bigint, probe_id bigint, game_id integer NOT NULL, PRIMARY KEY (fragment_key, probe_id)",
+            """
+            fragment_key bigint, probe_id bigint, game_id integer NOT NULL, marker text,
+            PRIMARY KEY (fragment_key, probe_id)""",
             "BY (fragment_key)"));
   }
 
@@ -84,38 +92,88 @@ final class FragmentWorkload implements Workload {
   @Override
   public Attempt checkHistory(ClientSession session, Findings findings)
       throws InterruptedException {
-    Set<Long> storedIds = new HashSet<>();
-    Attempt read =
-        session
-            .runImplicit(
-                "final read",
-                "probes",
-                connection -> {
-                  new SqlCall("SELECT probe_id FROM promise_probes")
-                      .fetchRows(connection)
-                      .forEach(row -> storedIds.add(row.getLong(0)));
-                  return storedIds.size();
-                })
-            .attempt();
-    if (read.isCommitted()) {
-      writes.forEach(
-          write -> findings.checkOutcome(write, storedIds.contains(write.request().probeId)));
+    List<Operation<RowBatch, Boolean>> batches = new ArrayList<>(wideWrites);
+    for (Operation<Probe, Boolean> write : writes) {
+      batches.add(
+          new Operation<>(
+              write.attempt(), new RowBatch(write.request().probeId, 1), write.response()));
     }
-    return read;
+    return RowBatch.checkWrites(session, "promise_probes", "probe_id", batches, findings);
+  }
+
+  /** Returns a probe that has committed after retries or not, or null after a violation. */
+  @Nullable Probe commitProbe(ClientSession session, int gateway, int fragment, Findings findings)
+      throws InterruptedException {
+    Operation<?, ?> write =
+        checkAvailable(
+            session,
+            gateway,
+            findings,
+            () -> writeProbe(session, PROBE_PREFIX + "write", fragment));
+    return write.isCommitted() ? (Probe) write.request() : null;
+  }
+
+  Operation<Probe, Boolean> readProbe(ClientSession session, Probe probe)
+      throws InterruptedException {
+    return session.runImplicit(
+        PROBE_PREFIX + "read", probe, connection -> isStored(connection, probe));
+  }
+
+  /** Commits a probe on every fragment together with {@code write}. */
+  void commitWideWrite(
+      ClientSession session, WideWrite write, ClientSession.Block<Boolean> beforeCommit)
+      throws InterruptedException {
+    long probeId = session.createId();
+    wideWrites.add(
+        session.runBlock(
+            PROBE_PREFIX + "with wide locks",
+            new RowBatch(probeId, (long) fragmentKeys.length + write.getInsertedRowCount()),
+            connection -> {
+              for (int fragment = 0; fragment < fragmentKeys.length; fragment++) {
+                buildInsert(new Probe(fragment, probeId)).fetchLong(connection);
+              }
+              write.buildCall(probeId).fetchLong(connection);
+              return beforeCommit.runStatements(connection);
+            }));
+  }
+
+  /**
+   * Takes a snapshot through {@code gateway} just after a commit there. Requires that it lacks a
+   * later commit through {@code otherGateway}, whose clock may be behind.
+   */
+  void checkCommitPoint(ClientSession session, int gateway, int otherGateway, Findings findings)
+      throws InterruptedException {
+    ClientSession writer = session.getNestedSession();
+    // The first write opens the connection, so that the last one follows the snapshot at once.
+    checkWrite(writer, otherGateway, otherGateway, findings);
+    checkWrite(session, gateway, gateway, findings);
+    Operation<String, Boolean> read =
+        session.runBlock(
+            PROBE_PREFIX + "of a commit point",
+            "",
+            connection -> {
+              buildQuery(new Probe(gateway, 0)).fetchRows(connection);
+              Probe later = commitProbe(writer, otherGateway, otherGateway, findings);
+              return later != null && isStored(connection, later);
+            });
+    if (read.isCommitted() && read.getResponse()) {
+      findings.addViolation(
+          Property.SNAPSHOT, "a commit that began after the snapshot is in it: " + read);
+    }
   }
 
   /** Requires that {@code fragment} takes a write through {@code gateway}, after retries or not. */
   boolean checkWrite(ClientSession session, int gateway, int fragment, Findings findings)
       throws InterruptedException {
-    return checkAvailable(
-        session, gateway, findings, () -> writeProbe(session, PROBE_PREFIX + "write", fragment));
+    return commitProbe(session, gateway, fragment, findings) != null;
   }
 
   /** Requires that a scan of all fragments succeeds through {@code gateway}. */
   boolean checkScan(ClientSession session, int gateway, Findings findings)
       throws InterruptedException {
     return checkAvailable(
-        session, gateway, findings, () -> scanProbes(session, PROBE_PREFIX + "scan"));
+            session, gateway, findings, () -> scanProbes(session, PROBE_PREFIX + "scan"))
+        .isCommitted();
   }
 
   /** Requires that a write, a point read and a full scan that need {@code fragment} are refused. */
@@ -161,7 +219,8 @@ final class FragmentWorkload implements Workload {
     return stalls;
   }
 
-  private static boolean checkAvailable(
+  /** Returns the last attempt. */
+  private static Operation<?, ?> checkAvailable(
       ClientSession session, int gateway, Findings findings, Request request)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + AVAILABILITY_TIMEOUT.toNanos();
@@ -169,13 +228,13 @@ final class FragmentWorkload implements Workload {
       session.selectNode(gateway);
       Operation<?, ?> operation = request.sendRequest();
       if (operation.isCommitted()) {
-        return true;
+        return operation;
       }
       if (System.nanoTime() - deadlineNanos >= 0) {
         findings.addViolation(
             Property.AVAILABILITY,
             "still failing after %d s: %s".formatted(AVAILABILITY_TIMEOUT.toSeconds(), operation));
-        return false;
+        return operation;
       }
     }
   }
@@ -198,9 +257,14 @@ final class FragmentWorkload implements Workload {
 
   private SqlCall buildInsert(Probe probe) {
     return new SqlCall(
-        "INSERT INTO promise_probes VALUES (?, ?, (SELECT game_id FROM promise_games WHERE game_id = 1))",
+        "INSERT INTO promise_probes VALUES (?, ?, (SELECT game_id FROM promise_games WHERE game_id = 1), ?)",
         fragmentKeys[probe.fragment],
-        probe.probeId);
+        probe.probeId,
+        probe.getMarker());
+  }
+
+  private boolean isStored(Connection connection, Probe probe) throws SQLException {
+    return !buildQuery(probe).fetchRows(connection).isEmpty();
   }
 
   private SqlCall buildQuery(Probe probe) {

@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,7 @@ public final class PromiseCheck {
   private final FragmentWorkload fragments;
   private final List<Workload> workloads = new ArrayList<>();
   private final List<Workload.Client> clients = new ArrayList<>();
+  private final AtomicBoolean isLoadSuspended = new AtomicBoolean();
   private volatile boolean isStopping;
 
   /**
@@ -75,12 +77,18 @@ public final class PromiseCheck {
             new SettlementWorkload(),
             sales,
             new BulkWorkload(dialect == Dialect.LEPANTO ? endpoints.getNodeCount() : 0),
-            new ReceiptWorkload()));
+            new ReceiptWorkload(),
+            new LockingWorkload()));
     fragments = new FragmentWorkload(endpoints.getNodeCount());
     if (dialect == Dialect.LEPANTO) {
       // PostgreSQL has no fragments, copies or exchanges, and its DDL does not respect snapshots.
       workloads.addAll(
-          List.of(fragments, new SchemaWorkload(), new CounterWorkload(), new RankingWorkload()));
+          List.of(
+              fragments,
+              new SchemaWorkload(),
+              new CounterWorkload(),
+              new RankingWorkload(),
+              new OutcomeWorkload(endpoints.getNodeCount())));
     }
     workloads.forEach(workload -> clients.addAll(workload.getClients()));
   }
@@ -109,7 +117,8 @@ public final class PromiseCheck {
                     fragments,
                     session,
                     findings,
-                    log)
+                    log,
+                    isLoadSuspended)
                 .injectFaults(schedule.kinds(), schedule.roundCount());
           }
         }
@@ -160,7 +169,9 @@ public final class PromiseCheck {
           session.selectRandomNode();
           changeMicros = history.getMicros() + 1000L * random.nextInt(MAX_MILLIS_ON_ONE_NODE);
         }
-        client.runStep(session);
+        if (!isLoadSuspended.get()) {
+          client.runStep(session);
+        }
         Thread.sleep(random.nextInt(MAX_THINK_TIME_MILLIS));
       } while (!isStopping);
     } catch (InterruptedException _) {
@@ -222,7 +233,10 @@ public final class PromiseCheck {
     for (Operation<?, ?> operation : history.getOperations()) {
       Attempt attempt = operation.attempt();
       String sqlState = attempt.sqlState();
-      if (!DOCUMENTED_SQL_STATES.contains(sqlState)
+      boolean isCancelled =
+          sqlState.equals("57014") && attempt.kind().startsWith(OutcomeWorkload.INTERRUPTED_PREFIX);
+      if (!isCancelled
+          && !DOCUMENTED_SQL_STATES.contains(sqlState)
           && !CONSTRAINT_SQL_STATES.contains(sqlState)
           && !sqlState.startsWith("08")) {
         findings.addViolation(Property.DOCUMENTED_ERRORS, operation.toString());

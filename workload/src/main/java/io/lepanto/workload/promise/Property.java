@@ -9,6 +9,7 @@ public enum Property {
   SERIALIZABILITY("Transactions are serializable"),
   REAL_TIME_ORDER("No read is stale"),
   SNAPSHOT("Queries read one whole snapshot"),
+  OPACITY("Even an aborted transaction sees one state"),
   SINGLE_SALE("Nothing is sold or paid twice"),
   SEALED_DRAW("A closed draw does not change"),
   VALID_REJECTION("Every rejection has a cause"),
