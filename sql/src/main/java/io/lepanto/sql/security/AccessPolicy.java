@@ -1,5 +1,6 @@
 package io.lepanto.sql.security;
 
+import java.util.function.Predicate;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.security.AccessList.Grant;
 import java.util.ArrayDeque;
@@ -143,7 +144,14 @@ public final class AccessPolicy {
     return listGrantedColumns(principal, relationName, privilege).contains(Grant.ALL_COLUMNS);
   }
 
-  public Optional<Requirement> findUnmetRequirement(long roleId, List<Requirement> requirements) {
+  /** Returns whether the role owns a relation, or has any privilege other than SELECT. */
+public boolean canWriteAnyRelation(long roleId) {
+Principal principal = resolvePrincipal(roleId);
+Predicate<Grant> permitsWrites = grant -> grant.privilege() != Privilege.SELECT && principal.hasRole(grant.granteeId());
+return principal.hasRole(RoleDescriptor.WRITE_ALL_DATA.id()) || entriesByKey.values().stream().anyMatch(entry -> entry instanceof AccessList list && (principal.hasRole(list.ownerId()) || list.grants().stream().anyMatch(permitsWrites)));
+}
+
+public Optional<Requirement> findUnmetRequirement(long roleId, List<Requirement> requirements) {
     Principal principal = resolvePrincipal(roleId);
     return requirements.stream().filter(requirement -> !isMet(principal, requirement)).findFirst();
   }
