@@ -30,8 +30,8 @@ class DataLossTest {
           .hasMessageContainingAll("may be missing", "node 1 has an empty log");
     }
 
-    cluster.acceptLoss(0);
-    if (damage == LogDamage.DELETED_REPLICA || damage == LogDamage.EMPTY_DISK) {
+    int earlierCount = cluster.getHistory(0).getAcknowledgedCount() - 1;
+cluster.acceptLoss(0, damage.keepsEarlierRecords() ? earlierCount : 0); if (damage == LogDamage.DELETED_REPLICA || damage == LogDamage.EMPTY_DISK) {
       assertThat(findServingFragments(cluster)).containsExactly(1, 2, 3, 4);
     } else {
       cluster.waitUntilRecovered();
@@ -89,7 +89,7 @@ class DataLossTest {
     assertThat(findServingFragments(cluster)).isEmpty();
 
     for (int fragmentId = 0; fragmentId < 3; fragmentId++) {
-      cluster.acceptLoss(fragmentId);
+      cluster.acceptLoss(fragmentId, cluster.getHistory(fragmentId).getAcknowledgedCount());
     }
     cluster.waitUntilRecovered();
     assertThat(cluster.getHistory(0).getAcknowledgedValues()).containsSequence(expectedValues);
@@ -110,8 +110,7 @@ class DataLossTest {
     assertThat(findServingFragments(cluster)).containsExactly(2, 3, 4);
     assertThat(cluster.getRefusalReason(0)).contains("node 1 must be started");
 
-    cluster.acceptLoss(0);
-    cluster.acceptLoss(1);
+    cluster.acceptLoss(0, isOtherDiskOld ? 0 : cluster.getHistory(0).getAcknowledgedCount()); cluster.acceptLoss(1, cluster.getHistory(1).getAcknowledgedCount());
     assertThat(findServingFragments(cluster)).hasSize(5);
     assertThat(cluster.getHistory(0).getAcknowledgedValues().contains(lastValue))
         .isNotEqualTo(isOtherDiskOld);

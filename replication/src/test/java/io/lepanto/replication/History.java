@@ -33,6 +33,7 @@ final class History {
   private final Map<Long, Integer> primaryNodeIdsByEpoch = new HashMap<>();
   private int acknowledgedCount;
   private boolean isLossAccepted;
+private int intactCount;
 
   /** The sequence before an accepted loss, which an absent copy may still return with. */
   private List<Long> abandonedValues = List.of();
@@ -48,7 +49,7 @@ final class History {
 
   /** Returns how many values every later primary must have. */
   int getRequiredCount() {
-    return isLossAccepted ? 0 : acknowledgedCount;
+    return isLossAccepted ? intactCount : acknowledgedCount;
   }
 
   List<Long> getAcknowledgedValues() {
@@ -56,10 +57,10 @@ final class History {
   }
 
   /**
-   * Lets the next primary continue any prefix of the sequence, even with entries that the lost
+   * Lets the next primary continue any prefix of at least {@code intactCount} values, even with entries that the lost
    * epochs had dropped.
    */
-  void acceptLoss() {
+  void acceptLoss(int intactCount) { this.intactCount = intactCount;
     isLossAccepted = true;
     abandonedValues = List.copyOf(values);
   }
@@ -80,7 +81,7 @@ final class History {
 
   void recordValue(int position, long value) {
     if (isLossAccepted && position < values.size() && values.get(position) != value) {
-      values.subList(position, values.size()).clear();
+      dropValuesFrom(position);
     }
     if (position == values.size()) {
       values.add(value);
@@ -98,13 +99,16 @@ final class History {
   void recordPrimary(long epoch, int nodeId, int valueCount) {
     if (isLossAccepted) {
       isLossAccepted = false;
-      values.subList(valueCount, values.size()).clear();
+      dropValuesFrom(valueCount);
       acknowledgedCount = Math.min(acknowledgedCount, valueCount);
     }
     Invariant.ONE_PRIMARY_PER_EPOCH.check(
         primaryNodeIdsByEpoch.put(epoch, nodeId) == null,
         "fragmentId=%d, epoch=%d",
-        fragmentId,
-        epoch);
-  }
+        fragmentId, epoch); }
+
+private void dropValuesFrom(int position) {
+Invariant.DURABILITY.check(position >= intactCount, "position=%d, intactCount=%d", position, intactCount);
+values.subList(position, values.size()).clear();
+}
 }

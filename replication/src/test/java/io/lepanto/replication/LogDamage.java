@@ -56,4 +56,6 @@ enum LogDamage {
       }
     }
   }
+
+boolean keepsEarlierRecords() { return this == FLIPPED_BIT || this == ZEROED_SUFFIX || this == TRUNCATED_SEGMENT; }
 }

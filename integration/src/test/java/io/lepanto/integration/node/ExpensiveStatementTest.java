@@ -97,7 +97,7 @@ class ExpensiveStatementTest {
       while (!analysts.stream().allMatch(Future::isDone)) {
         executeWithRetries(
             connection, "INSERT INTO purchases VALUES (%d)".formatted(++purchaseCount));
-        runWithRetries(() -> queryValue(connection, "SELECT count(*) FROM pg_stat_activity"));
+        queryWithRetries(connection, "SELECT count(*) FROM pg_stat_activity");
         int nodeId = purchaseCount % NODE_COUNT;
         assertThat(cluster.findProcess(nodeId)).isPresent();
         Conditions.waitUntil(() -> assertThat(cluster.fetchStatus(nodeId)).isPresent());
@@ -110,18 +110,15 @@ class ExpensiveStatementTest {
       assertThat(unexpectedErrors).isEmpty();
 
       cluster.awaitInSync(Duration.ofMinutes(2));
-      assertThat(queryValue(connection, "SELECT count(*) FROM purchases"))
+      assertThat(queryWithRetries(connection, "SELECT count(*) FROM purchases"))
           .isEqualTo(Integer.toString(purchaseCount));
       String otherQueries = "SELECT count(*) FROM lepanto_queries WHERE pid <> pg_backend_pid()";
-      Conditions.waitUntil(() -> assertThat(queryValue(connection, otherQueries)).isEqualTo("0"));
+      Conditions.waitUntil(() -> assertThat(queryWithRetries(connection, otherQueries)).isEqualTo("0"));
       // The failed statements have returned their memory, and the budget still applies.
-      runWithRetries(
-          () ->
-              assertThat(queryValue(connection, "SELECT length(repeat('x', 10000000))"))
-                  .isEqualTo("10000000"));
+      assertThat(queryWithRetries(connection, "SELECT length(repeat('x', 10000000))")).isEqualTo("10000000");
       assertFails(
           "53200",
-          () -> queryValue(connection, "SELECT string_to_array(repeat('x', 9000000), NULL)"));
+          () -> queryWithRetries(connection, "SELECT string_to_array(repeat('x', 9000000), NULL)"));
     } catch (Exception | AssertionError failure) {
       throw new AssertionError(unexpectedErrors + "\n" + cluster.readLogTails(), failure);
     }
@@ -142,7 +139,13 @@ class ExpensiveStatementTest {
         });
   }
 
-  private void runWithRetries(Conditions.Assertion action) throws Exception {
+  private String queryWithRetries(Connection connection, String sql) throws Exception {
+List<String> values = new ArrayList<>();
+runWithRetries(() -> values.add(queryValue(connection, sql)));
+return values.getFirst();
+}
+
+private void runWithRetries(Conditions.Assertion action) throws Exception {
     Conditions.waitUntil(
         () -> {
           try {
