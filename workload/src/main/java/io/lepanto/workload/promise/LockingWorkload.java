@@ -26,19 +26,19 @@ final class LockingWorkload implements Workload {
   private static final int MAX_STATEMENT_DELAY_MILLIS = 10;
   private static final int MAX_THINK_TIME_MILLIS = 100;
   private static final String CHECK_VIOLATION = "23514";
-  private static final String SELECT = "SELECT version FROM promise_locked WHERE row_id IN (%s)";
+  private static final String SELECT = "SELECT version FROM promise_locked WHERE %s";
   private static final List<String> READ_TEMPLATES =
       List.of(
           SELECT,
           SELECT + " FOR SHARE",
           SELECT + " FOR UPDATE",
-          "UPDATE promise_locked SET version = version WHERE row_id IN (%s) RETURNING version");
+          "UPDATE promise_locked SET version = version WHERE %s RETURNING version");
 
   /** Violates the constraint if the row's version differs from the second argument. */
   private static final String INCREMENT_TEMPLATE =
       """
       UPDATE promise_locked SET version = version + 1, skew = version - %2$s
-      WHERE row_id IN (%1$s) RETURNING version - 1""";
+      WHERE %1$s RETURNING version - 1""";
 
   private final Queue<Operation<Observation, Boolean>> operations = new ConcurrentLinkedQueue<>();
 
@@ -50,14 +50,16 @@ final class LockingWorkload implements Workload {
     return List.of(
         new Table(
             "promise_locked",
-            "row_id bigint PRIMARY KEY, version bigint NOT NULL, skew bigint CHECK (skew = 0)",
+            """
+            row_id bigint PRIMARY KEY, alias bigint UNIQUE, version bigint NOT NULL,
+            skew bigint CHECK (skew = 0)""",
             "BY (row_id)"));
   }
 
   @Override
   public void loadRows(Connection connection) throws SQLException {
     for (long rowId : ROW_IDS) {
-      new SqlCall("INSERT INTO promise_locked VALUES (?, 0, 0)", rowId).fetchLong(connection);
+      new SqlCall("INSERT INTO promise_locked VALUES (?, ?, 0, 0)", rowId, -rowId).fetchLong(connection);
     }
   }
 
@@ -129,15 +131,16 @@ final class LockingWorkload implements Workload {
     Collections.shuffle(remainingIds, random);
     while (!remainingIds.isEmpty()) {
       List<Long> rowIds = remainingIds.subList(0, 1 + random.nextInt(remainingIds.size()));
-      String markers = rowIds.stream().map(_ -> "?").collect(Collectors.joining(", "));
-      List<Object> parameters = new ArrayList<>(rowIds);
+      boolean usesAlias = random.nextInt(4) == 0;
+String condition = rowIds.stream().map(_ -> "?").collect(Collectors.joining(", ", usesAlias ? "alias IN (" : "row_id IN (", ")"));
+List<Object> parameters = new ArrayList<>(); rowIds.forEach(rowId -> parameters.add(usesAlias ? -rowId : rowId));
       String text;
       if (!observation.increments()) {
-        text = READ_TEMPLATES.get(random.nextInt(READ_TEMPLATES.size())).formatted(markers);
+        text = READ_TEMPLATES.get(random.nextInt(READ_TEMPLATES.size())).formatted(condition);
       } else if (versions.isEmpty()) {
-        text = INCREMENT_TEMPLATE.formatted(markers, "version");
+        text = INCREMENT_TEMPLATE.formatted(condition, "version");
       } else {
-        text = INCREMENT_TEMPLATE.formatted(markers, "?");
+        text = INCREMENT_TEMPLATE.formatted(condition, "?");
         parameters.addFirst(versions.getFirst());
       }
       for (Row row : new SqlCall(text, parameters).fetchRows(connection)) {
