@@ -11,6 +11,7 @@ import io.lepanto.rpc.Multicast;
 import io.lepanto.rpc.Rpc;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -57,6 +58,11 @@ final class PlacementTracker implements PlacementMap {
   private final NavigableMap<Integer, NodeIdentity> liveRuns = new TreeMap<>();
   private final Set<Integer> unresponsiveNodeIds = new TreeSet<>();
   private final Map<Integer, List<Refusal>> refusalsByNodeId = new TreeMap<>();
+  private final FragmentPlacement[] fragmentPlacements;
+
+  /** The entries of {@link #fragmentPlacements} that the next publication recomputes. */
+  private final BitSet staleFragmentIds = new BitSet();
+
   private final List<Consumer<Placement>> listeners = new CopyOnWriteArrayList<>();
   private Consumer<FragmentConfiguration> configurationListener = _ -> {};
   private volatile Placement placement;
@@ -74,6 +80,8 @@ final class PlacementTracker implements PlacementMap {
           FragmentConfiguration.createInitial(new FragmentGroup(fragmentId, nodeCount)));
     }
     liveRuns.put(environment.nodeId(), new NodeIdentity(environment.nodeId(), 0, 0));
+    fragmentPlacements = new FragmentPlacement[nodeCount];
+    staleFragmentIds.set(0, nodeCount);
     placement = createPlacement();
     nextPublicationNanos = environment.clock().getNanos();
   }
@@ -81,6 +89,7 @@ final class PlacementTracker implements PlacementMap {
   /** Starts receiving announcements. {@code listener} learns each later configuration at once. */
   void start(NodeIdentity self, Consumer<FragmentConfiguration> listener) {
     liveRuns.put(self.nodeId(), self);
+    markGroupsStale(self.nodeId());
     configurationListener = listener;
     changes.registerHandler(this::learnConfiguration);
     rpc.registerMessageHandler(
@@ -107,6 +116,7 @@ final class PlacementTracker implements PlacementMap {
       return;
     }
     configurations.set(configuration.fragmentId(), configuration);
+    staleFragmentIds.set(configuration.fragmentId());
     configurationListener.accept(configuration);
     schedulePublication();
     if (configuration.primary().nodeId() == environment.nodeId()
@@ -138,6 +148,7 @@ final class PlacementTracker implements PlacementMap {
     } else {
       unresponsiveNodeIds.remove(nodeId);
     }
+    markGroupsStale(nodeId);
     schedulePublication();
   }
 
@@ -175,6 +186,7 @@ final class PlacementTracker implements PlacementMap {
       return false;
     }
     refusalsByNodeId.put(nodeId, refusals);
+    markGroupsStale(nodeId);
     schedulePublication();
     return true;
   }
@@ -203,6 +215,12 @@ final class PlacementTracker implements PlacementMap {
     return run.equals(liveRuns.get(run.nodeId()));
   }
 
+  /** A fragment's placement depends only on the nodes of its group. */
+  private void markGroupsStale(int nodeId) {
+    FragmentGroup.listGroupsOfNode(nodeId, environment.nodeCount())
+        .forEach(group -> staleFragmentIds.set(group.fragmentId()));
+  }
+
   private void schedulePublication() {
     if (!isPublicationScheduled) {
       isPublicationScheduled = true;
@@ -227,10 +245,13 @@ final class PlacementTracker implements PlacementMap {
   }
 
   private Placement createPlacement() {
-    List<FragmentPlacement> fragments =
-        configurations.stream().map(this::createFragmentPlacement).toList();
+    staleFragmentIds.stream()
+        .forEach(id -> fragmentPlacements[id] = createFragmentPlacement(configurations.get(id)));
+    staleFragmentIds.clear();
     return new Placement(
-        fragments, List.copyOf(liveRuns.keySet()), List.copyOf(unresponsiveNodeIds));
+        List.of(fragmentPlacements),
+        List.copyOf(liveRuns.keySet()),
+        List.copyOf(unresponsiveNodeIds));
   }
 
   private FragmentPlacement createFragmentPlacement(FragmentConfiguration configuration) {

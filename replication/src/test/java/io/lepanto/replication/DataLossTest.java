@@ -31,7 +31,8 @@ class DataLossTest {
     }
 
     int earlierCount = cluster.getHistory(0).getAcknowledgedCount() - 1;
-cluster.acceptLoss(0, damage.keepsEarlierRecords() ? earlierCount : 0); if (damage == LogDamage.DELETED_REPLICA || damage == LogDamage.EMPTY_DISK) {
+    cluster.acceptLoss(0, damage.keepsEarlierRecords() ? earlierCount : 0);
+    if (damage == LogDamage.DELETED_REPLICA || damage == LogDamage.EMPTY_DISK) {
       assertThat(findServingFragments(cluster)).containsExactly(1, 2, 3, 4);
     } else {
       cluster.waitUntilRecovered();
@@ -110,7 +111,8 @@ cluster.acceptLoss(0, damage.keepsEarlierRecords() ? earlierCount : 0); if (dama
     assertThat(findServingFragments(cluster)).containsExactly(2, 3, 4);
     assertThat(cluster.getRefusalReason(0)).contains("node 1 must be started");
 
-    cluster.acceptLoss(0, isOtherDiskOld ? 0 : cluster.getHistory(0).getAcknowledgedCount()); cluster.acceptLoss(1, cluster.getHistory(1).getAcknowledgedCount());
+    cluster.acceptLoss(0, isOtherDiskOld ? 0 : cluster.getHistory(0).getAcknowledgedCount());
+    cluster.acceptLoss(1, cluster.getHistory(1).getAcknowledgedCount());
     assertThat(findServingFragments(cluster)).hasSize(5);
     assertThat(cluster.getHistory(0).getAcknowledgedValues().contains(lastValue))
         .isNotEqualTo(isOtherDiskOld);

@@ -33,7 +33,7 @@ final class History {
   private final Map<Long, Integer> primaryNodeIdsByEpoch = new HashMap<>();
   private int acknowledgedCount;
   private boolean isLossAccepted;
-private int intactCount;
+  private int intactCount;
 
   /** The sequence before an accepted loss, which an absent copy may still return with. */
   private List<Long> abandonedValues = List.of();
@@ -57,10 +57,11 @@ private int intactCount;
   }
 
   /**
-   * Lets the next primary continue any prefix of at least {@code intactCount} values, even with entries that the lost
-   * epochs had dropped.
+   * Lets the next primary continue any prefix of at least {@code intactCount} values, even with
+   * entries that the lost epochs had dropped.
    */
-  void acceptLoss(int intactCount) { this.intactCount = intactCount;
+  void acceptLoss(int intactCount) {
+    this.intactCount = intactCount;
     isLossAccepted = true;
     abandonedValues = List.copyOf(values);
   }
@@ -105,10 +106,13 @@ private int intactCount;
     Invariant.ONE_PRIMARY_PER_EPOCH.check(
         primaryNodeIdsByEpoch.put(epoch, nodeId) == null,
         "fragmentId=%d, epoch=%d",
-        fragmentId, epoch); }
+        fragmentId,
+        epoch);
+  }
 
-private void dropValuesFrom(int position) {
-Invariant.DURABILITY.check(position >= intactCount, "position=%d, intactCount=%d", position, intactCount);
-values.subList(position, values.size()).clear();
-}
+  private void dropValuesFrom(int position) {
+    Invariant.DURABILITY.check(
+        position >= intactCount, "position=%d, intactCount=%d", position, intactCount);
+    values.subList(position, values.size()).clear();
+  }
 }

@@ -57,5 +57,7 @@ enum LogDamage {
     }
   }
 
-boolean keepsEarlierRecords() { return this == FLIPPED_BIT || this == ZEROED_SUFFIX || this == TRUNCATED_SEGMENT; }
+  boolean keepsEarlierRecords() {
+    return this == FLIPPED_BIT || this == ZEROED_SUFFIX || this == TRUNCATED_SEGMENT;
+  }
 }

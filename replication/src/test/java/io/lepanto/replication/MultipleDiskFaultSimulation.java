@@ -90,10 +90,13 @@ public final class MultipleDiskFaultSimulation implements LongConsumer {
               isPowerLoss
                   ? List.of(LogDamage.FLIPPED_BIT, LogDamage.DELETED_LOG, LogDamage.EMPTY_DISK)
                   : List.of(LogDamage.values()));
-      int intactCount = values.size(); for (SimulatedNode node : holders) { if (node.getNodeId() < 2 || random.nextBoolean()) {
+      int intactCount = values.size();
+      for (SimulatedNode node : holders) {
+        if (node.getNodeId() < 2 || random.nextBoolean()) {
           LogDamage kind = kinds.get(random.nextInt(kinds.size()));
-          int index = drawRecentIndex(values); kind.damageRecord(node.getDisk(), 0, values.get(index));
-intactCount = Math.min(intactCount, kind.keepsEarlierRecords() ? index : 0);
+          int index = drawRecentIndex(values);
+          kind.damageRecord(node.getDisk(), 0, values.get(index));
+          intactCount = Math.min(intactCount, kind.keepsEarlierRecords() ? index : 0);
           if (kind == LogDamage.EMPTY_DISK) {
             kinds.remove(kind); // A second one could destroy another fragment.
           }
@@ -106,7 +109,7 @@ intactCount = Math.min(intactCount, kind.keepsEarlierRecords() ? index : 0);
         assertThat(reason).contains("may be missing");
         if (reason.contains("position 0:0 ")) {
           assertThat(intactCount).isZero();
-return; // Nothing is left.
+          return; // Nothing is left.
         }
         cluster.acceptLoss(0, intactCount);
       }

@@ -89,7 +89,8 @@ final class SimulatedCluster implements FaultInjector.Cluster {
   }
 
   /** Does what the operator's command does: tells every running node. */
-  void acceptLoss(int fragmentId, int intactCount) { getHistory(fragmentId).acceptLoss(intactCount);
+  void acceptLoss(int fragmentId, int intactCount) {
+    getHistory(fragmentId).acceptLoss(intactCount);
     processes.forEach(
         (nodeId, process) -> {
           if (getNode(nodeId).isRunning()) {

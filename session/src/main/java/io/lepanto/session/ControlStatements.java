@@ -109,18 +109,29 @@ final class ControlStatements {
           SqlState.INVALID_PARAMETER_VALUE, "the token of lepanto_fence must not be empty");
     }
     long roleId = state.getTransaction().getRole().id();
-SessionFence fence = SessionFence.createForToken(roleId, token);
-return checkCanWrite(roleId).thenCompose(_ -> state.services.catalogWriter().insertFence(fence)).thenApply(_ -> "CALL"); }
+    SessionFence fence = SessionFence.createForToken(roleId, token);
+    return checkCanWrite(roleId)
+        .thenCompose(_ -> state.services.catalogWriter().insertFence(fence))
+        .thenApply(_ -> "CALL");
+  }
 
-/** A fence takes disk space, and a role that cannot write has no use for one. */
-private CompletableFuture<?> checkCanWrite(long roleId) {
-CatalogCache cache = state.services.catalogCache();
-if (cache.getLastPolicy().canWriteAnyRelation(roleId)) { return Session.DONE; }
-return cache.refreshCatalog().thenAccept(catalog -> {
-if (!catalog.getPolicy().canWriteAnyRelation(roleId)) {
-throw new DatabaseException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for lepanto_fence: the role has no privilege to write");
-}});
-}
+  /** A fence takes disk space, and a role that cannot write has no use for one. */
+  private CompletableFuture<?> checkCanWrite(long roleId) {
+    CatalogCache cache = state.services.catalogCache();
+    if (cache.getLastPolicy().canWriteAnyRelation(roleId)) {
+      return Session.DONE;
+    }
+    return cache
+        .refreshCatalog()
+        .thenAccept(
+            catalog -> {
+              if (!catalog.getPolicy().canWriteAnyRelation(roleId)) {
+                throw new DatabaseException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "permission denied for lepanto_fence: the role has no privilege to write");
+              }
+            });
+  }
 
   /** Runs a query that consists of calls of set_config, and returns the new values as its row. */
   String runSettingChanges(Portal portal) {

@@ -55,7 +55,7 @@ public final class SimulatedDisk implements Disk {
   private boolean shouldFailNextSync;
   private boolean hasFailedSync;
   private long capacityBytes = 1L << 40;
-private boolean hasBeenFull;
+  private boolean hasBeenFull;
 
   public SimulatedDisk(RandomGenerator random) {
     this(random, () -> {});
@@ -118,10 +118,14 @@ private boolean hasBeenFull;
 
   /** Makes writes that would grow the total size beyond {@code bytes} fail with 53100. */
   public synchronized void setCapacityBytes(long bytes) {
-    capacityBytes = bytes; hasBeenFull |= bytes == 0; }
+    capacityBytes = bytes;
+    hasBeenFull |= bytes == 0;
+  }
 
-/** Returns whether the capacity has ever been 0. */
-public synchronized boolean hasBeenFull() { return hasBeenFull; }
+  /** Returns whether the capacity has ever been 0. */
+  public synchronized boolean hasBeenFull() {
+    return hasBeenFull;
+  }
 
   public synchronized Image createImage() {
     Image image = new Image();

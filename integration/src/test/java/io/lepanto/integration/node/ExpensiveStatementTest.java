@@ -113,9 +113,11 @@ class ExpensiveStatementTest {
       assertThat(queryWithRetries(connection, "SELECT count(*) FROM purchases"))
           .isEqualTo(Integer.toString(purchaseCount));
       String otherQueries = "SELECT count(*) FROM lepanto_queries WHERE pid <> pg_backend_pid()";
-      Conditions.waitUntil(() -> assertThat(queryWithRetries(connection, otherQueries)).isEqualTo("0"));
+      Conditions.waitUntil(
+          () -> assertThat(queryWithRetries(connection, otherQueries)).isEqualTo("0"));
       // The failed statements have returned their memory, and the budget still applies.
-      assertThat(queryWithRetries(connection, "SELECT length(repeat('x', 10000000))")).isEqualTo("10000000");
+      assertThat(queryWithRetries(connection, "SELECT length(repeat('x', 10000000))"))
+          .isEqualTo("10000000");
       assertFails(
           "53200",
           () -> queryWithRetries(connection, "SELECT string_to_array(repeat('x', 9000000), NULL)"));
@@ -140,12 +142,12 @@ class ExpensiveStatementTest {
   }
 
   private String queryWithRetries(Connection connection, String sql) throws Exception {
-List<String> values = new ArrayList<>();
-runWithRetries(() -> values.add(queryValue(connection, sql)));
-return values.getFirst();
-}
+    List<String> values = new ArrayList<>();
+    runWithRetries(() -> values.add(queryValue(connection, sql)));
+    return values.getFirst();
+  }
 
-private void runWithRetries(Conditions.Assertion action) throws Exception {
+  private void runWithRetries(Conditions.Assertion action) throws Exception {
     Conditions.waitUntil(
         () -> {
           try {

@@ -171,7 +171,8 @@ final class AccessControlTest {
         "CREATE ROLE other",
         "ALTER ROLE reader SUPERUSER",
         "ALTER ROLE seller PASSWORD 'x'",
-        "DROP ROLE seller", "CALL lepanto_fence('token')",
+        "DROP ROLE seller",
+        "CALL lepanto_fence('token')",
         "CALL lepanto_list_definitions()"
       })
   void deniesReaderEveryChange(String sql) throws Exception {

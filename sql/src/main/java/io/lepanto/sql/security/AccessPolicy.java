@@ -1,6 +1,5 @@
 package io.lepanto.sql.security;
 
-import java.util.function.Predicate;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.security.AccessList.Grant;
 import java.util.ArrayDeque;
@@ -14,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -145,13 +145,20 @@ public final class AccessPolicy {
   }
 
   /** Returns whether the role owns a relation, or has any privilege other than SELECT. */
-public boolean canWriteAnyRelation(long roleId) {
-Principal principal = resolvePrincipal(roleId);
-Predicate<Grant> permitsWrites = grant -> grant.privilege() != Privilege.SELECT && principal.hasRole(grant.granteeId());
-return principal.hasRole(RoleDescriptor.WRITE_ALL_DATA.id()) || entriesByKey.values().stream().anyMatch(entry -> entry instanceof AccessList list && (principal.hasRole(list.ownerId()) || list.grants().stream().anyMatch(permitsWrites)));
-}
+  public boolean canWriteAnyRelation(long roleId) {
+    Principal principal = resolvePrincipal(roleId);
+    Predicate<Grant> permitsWrites =
+        grant -> grant.privilege() != Privilege.SELECT && principal.hasRole(grant.granteeId());
+    return principal.hasRole(RoleDescriptor.WRITE_ALL_DATA.id())
+        || entriesByKey.values().stream()
+            .anyMatch(
+                entry ->
+                    entry instanceof AccessList list
+                        && (principal.hasRole(list.ownerId())
+                            || list.grants().stream().anyMatch(permitsWrites)));
+  }
 
-public Optional<Requirement> findUnmetRequirement(long roleId, List<Requirement> requirements) {
+  public Optional<Requirement> findUnmetRequirement(long roleId, List<Requirement> requirements) {
     Principal principal = resolvePrincipal(roleId);
     return requirements.stream().filter(requirement -> !isMet(principal, requirement)).findFirst();
   }

@@ -42,7 +42,6 @@ final class RandomWorkload {
           SqlState.DIVISION_BY_ZERO,
           SqlState.QUERY_CANCELED,
           SqlState.SNAPSHOT_TOO_OLD,
-          
           SqlState.DATA_CORRUPTED);
 
   private final TransactionCluster cluster;
@@ -189,8 +188,10 @@ final class RandomWorkload {
   }
 
   private void checkError(DatabaseException error) {
-    boolean isInjected = error.getSqlState() == SqlState.DISK_FULL && simulation.getNodes().stream().anyMatch(node -> node.getDisk().hasBeenFull());
-if (!isInjected && !EXPECTED_ERRORS.contains(error.getSqlState())) {
+    boolean isInjected =
+        error.getSqlState() == SqlState.DISK_FULL
+            && simulation.getNodes().stream().anyMatch(node -> node.getDisk().hasBeenFull());
+    if (!isInjected && !EXPECTED_ERRORS.contains(error.getSqlState())) {
       // A future would swallow the error.
       simulation.schedule(
           Duration.ZERO,

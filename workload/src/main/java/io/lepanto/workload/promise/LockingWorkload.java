@@ -59,7 +59,8 @@ final class LockingWorkload implements Workload {
   @Override
   public void loadRows(Connection connection) throws SQLException {
     for (long rowId : ROW_IDS) {
-      new SqlCall("INSERT INTO promise_locked VALUES (?, ?, 0, 0)", rowId, -rowId).fetchLong(connection);
+      new SqlCall("INSERT INTO promise_locked VALUES (?, ?, 0, 0)", rowId, -rowId)
+          .fetchLong(connection);
     }
   }
 
@@ -132,8 +133,12 @@ final class LockingWorkload implements Workload {
     while (!remainingIds.isEmpty()) {
       List<Long> rowIds = remainingIds.subList(0, 1 + random.nextInt(remainingIds.size()));
       boolean usesAlias = random.nextInt(4) == 0;
-String condition = rowIds.stream().map(_ -> "?").collect(Collectors.joining(", ", usesAlias ? "alias IN (" : "row_id IN (", ")"));
-List<Object> parameters = new ArrayList<>(); rowIds.forEach(rowId -> parameters.add(usesAlias ? -rowId : rowId));
+      String condition =
+          rowIds.stream()
+              .map(_ -> "?")
+              .collect(Collectors.joining(", ", usesAlias ? "alias IN (" : "row_id IN (", ")"));
+      List<Object> parameters = new ArrayList<>();
+      rowIds.forEach(rowId -> parameters.add(usesAlias ? -rowId : rowId));
       String text;
       if (!observation.increments()) {
         text = READ_TEMPLATES.get(random.nextInt(READ_TEMPLATES.size())).formatted(condition);
