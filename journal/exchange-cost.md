@@ -25,7 +25,10 @@ But at this size the bytes decide, since the tunnel cuts each chunk into packets
 out and one in cost about 40 ms. Retransmissions were about 1.5% of the packets. TLS record sizes and slow start were not varied.
 
 So the roofline of an all-to-all is about 25 MB/s on a typical machine, half of one flow, because the same core sends and receives. The query
-waits for the slowest machine, and reached 15 MB/s.
+waits for the slowest machine, and reached 15 MB/s. With 50 MB from each node, `bench exchange` gave 18.5 MB/s (the worst of three runs: 17.7). That is 67% of that run's
+single flow, but that flow was slow, at 27 MB/s, and all to one gave 70. It is 41% of the 45 MB/s measured on other machines.
+
+Incast did not return: on 12 local nodes with links of 24 Mbit/s, all-to-all reached 86% of one flow, with 2 retransmissions.
 
 ## Compression
 
@@ -48,7 +51,7 @@ At 40 ns a byte, almost any coding pays. The rows of a page have no order, which
 | Time without sales | 2.3 to 2.5 s | 1.8 to 2.5 s in 20 runs; median 2.1 s |
 
 A key and its count now take 15 bits instead of 64. Coding and decoding cost about 55 ns a row on these machines, which is more than a fast link
-saves, so it ends above a budget of 768 KiB. That threshold is arithmetic, and was not measured.
+saves, so it ends above a budget of 768 KiB. That threshold is arithmetic. On three local nodes, a repartition of 12 million narrow rows took as long with the adaptive budget as with compression off.
 
 ## Relayed remainders
 

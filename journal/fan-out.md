@@ -37,6 +37,8 @@ Messages that the busiest of 256 simulated nodes sends in one second, of which 8
 The third row was a surprise: every prepared fragment probed the gateway every 280 ms, as they also do while the slowest fragment validates a settlement. Those
 probes serve hedged purchases, so transactions on ten or more fragments no longer get them. What remains of a failover is prompt heartbeats, as on 16 nodes.
 
+On 64 warm one-core machines with 3,760 purchases/s, twelve updates of the open draw's row took 37 to 66 ms, and the slowest purchase beside them 82 ms. The direct version was not timed there.
+
 The simulator's random faults pass 1,000 seeds with every round relayed.
 
 ## A failover during a large write

@@ -1,9 +1,9 @@
 package io.lepanto.rpc;
 
-import io.lepanto.common.io.TrafficClass;
-import io.lepanto.common.io.NodeEnvironment;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.io.TrafficClass;
 import io.lepanto.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,7 +37,8 @@ class MulticastTest {
     sendNotice();
 
     assertThat(receiverIds).containsExactlyElementsOf(NODE_IDS);
-    assertThat(Arrays.stream(simulation.getNetwork().takeSentMessageCounts())).allMatch(count -> count <= 15);
+    assertThat(Arrays.stream(simulation.getNetwork().takeSentMessageCounts()))
+        .allMatch(count -> count <= 15);
   }
 
   @Test
@@ -60,7 +61,9 @@ class MulticastTest {
     multicast.registerHandler(_ -> receiverIds.add(environment.nodeId()));
     rpc.start();
     if (environment.nodeId() == 0) {
-      senders.add(() -> environment.eventLoop().execute(() -> multicast.sendMessage(NODE_IDS, new Notice())));
+      senders.add(
+          () ->
+              environment.eventLoop().execute(() -> multicast.sendMessage(NODE_IDS, new Notice())));
     }
   }
 }
