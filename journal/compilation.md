@@ -55,15 +55,15 @@ With the present warm-up, which knows no workload, and the last line's options:
 | Change | C2 in the warm-up, s | C2 in sales | C2 in the night, s |
 | --- | --- | --- | --- |
 | None | 11.4 | 2.6% | 1.5, on the fastest machine |
-| A long queue neither raises thresholds nor drops tasks | 12.3 | 0.7% | 1.8 |
-| And no C2 for the planner, streams and class loading; loops after 300,000 iterations | 13.0 | 2.1% | 1.9 |
+| A long queue neither raises thresholds nor drops tasks (**kept**); this run had no C2 for the planner, streams and class loading | 12.3 | 0.7% | 1.8 |
+| The same, and loops after 300,000 iterations | 13.0 | 2.1% | 1.9 |
 | The queue's change, and loops after 2 million iterations | 12.6 | 3.4% | 1.9 |
-| The queue's change, C2 after 2,000 calls for the commit path and after 20,000 elsewhere (**kept**) | 8.2 | 0.6% | 1.6 |
+| The queue's change, C2 after 2,000 calls for the commit path and after 20,000 elsewhere | 8.2 | 0.6% | 1.6 |
 
-A threshold of 2,000 for everything compiled over 4,000 methods, many of which are hot only during the start. Excluding packages by name
+The last line looked best, but [was worse in a whole night](#whole-clusters). A threshold of 2,000 for everything compiled over 4,000 methods, many of which are hot only during the start. Excluding packages by name
 missed most of them. Less unrolling gained nothing that these runs could show, and was not kept.
 
-**The earlier warm-up flattered the benchmark by about 0.7 s of compilation:** 0.9 s with queries like the report's, and 1.6 s with neutral ones.
+**The earlier warm-up flattered the benchmark by about 0.8 s of compilation:** 0.9 s with queries like the report's, and 1.7 s with neutral ones.
 
 ## How much warm-up
 
@@ -85,6 +85,23 @@ Not built:
 - **Warming up after joining.** A scratch cluster would take memory that the budget has given to real statements, and fill the core while commits depend on it.
 - **Pausing C2.** The JVM has no such control, a quota needs a delegated cgroup, and a signal could stop the thread while it holds the JVM's locks.
 - **C2 below the queries' priority during a query.** A thread cannot raise its priority again without a privilege.
+
+## Whole clusters
+
+All six machines had the same options, and the builds differed only by this work. Each column is one run, in this order. **The machines were faster in the last
+one:** the network's tunnel took 5 to 7% of their cores, against 5 to 12% in the others. Its result time and latencies are therefore not all gain.
+
+| | Before | 20,000 calls outside the commit path, loops after 300,000 | 2,000 calls everywhere, loops after 50,000 (**kept**) |
+| --- | --- | --- | --- |
+| A node serves after, s | 52 to 79 | 36 to 53 | 41 to 47 |
+| C2 in sales | 7 to 21% | 0.8 to 1.9% | 1.1 to 2.6% |
+| C2 in the night, s | 2.4 to 5.7 | 1.9 to 2.5 | 1.3 to 1.9 |
+| Queries in the night, s | 2.8 to 4.0 | 4.0 to 4.9 | 3.4 to 3.9 |
+| Purchase p99 in sales, and in the night, ms | 49, 42 | 29, 42 | 20, 24 |
+| Slowest purchase, the first ones included, ms | 142 | 170 | 88 |
+| Result time, s | 27.9 | 28.5 | 18.1 |
+
+The wrong guess was to minimize the compiler's own time. What it saved with high thresholds, the queries lost in profiling code.
 
 ## Smaller changes
 
