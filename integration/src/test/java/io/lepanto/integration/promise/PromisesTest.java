@@ -19,7 +19,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Bounded runs of the promise check on real node processes. Together they cover every fault. */
+/**
+ * Bounded runs of the promise check on real node processes. Only the command runs clock jumps,
+ * which need libfaketime.
+ */
 class PromisesTest {
   private static final ResourceLimits LIMITS =
       new ResourceLimits(512, 0, 0, ResourceLimits.DEFAULT_MAX_CONNECTIONS);
@@ -57,8 +60,16 @@ class PromisesTest {
   }
 
   @Test
-  void keepsPromisesWithSlowNodes() throws Exception {
-    checkPromises(3, 5, FaultKind.SLOW);
+  void keepsPromisesWithSlowNodesAndDoubleFaults() throws Exception {
+    checkPromises(
+        5,
+        5,
+        FaultKind.SLOW,
+        FaultKind.BOTH_LOGS_DAMAGED,
+        FaultKind.DAMAGED_LOG_DISK_LOSS,
+        FaultKind.TWO_ADJACENT_IN_UPDATE,
+        FaultKind.TWO_ADJACENT_IN_LOAD,
+        FaultKind.TWO_ADJACENT_IN_DDL);
   }
 
   @Test

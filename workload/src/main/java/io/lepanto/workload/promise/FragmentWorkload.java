@@ -162,10 +162,19 @@ final class FragmentWorkload implements Workload {
     }
   }
 
-  /** Requires that {@code fragment} takes a write through {@code gateway}, after retries or not. */
+  /** Requires that {@code fragment} takes a write through {@code gateway}, and returns its row. */
   boolean checkWrite(ClientSession session, int gateway, int fragment, Findings findings)
       throws InterruptedException {
-    return commitProbe(session, gateway, fragment, findings) != null;
+    Probe probe = commitProbe(session, gateway, fragment, findings);
+    if (probe == null) {
+      return false;
+    }
+    Operation<?, ?> read =
+        checkAvailable(session, gateway, findings, () -> readProbe(session, probe));
+    if (read.isCommitted() && read.getResponse().equals(false)) {
+      findings.addViolation(Property.REAL_TIME_ORDER, "a probe was not read back: " + read);
+    }
+    return read.isCommitted();
   }
 
   /** Requires that a scan of all fragments succeeds through {@code gateway}. */
