@@ -57,7 +57,14 @@ These options were weighed by reasoning, and only the last was built.
 
 A purchase pays one locked read of an absent key in the message that it already sends. A fence costs one commit on each fragment, and is needed only
 if a rejection meets an unanswered attempt and the key is absent. With the gateway paused, such a rejection took 179 and 182 ms on three local nodes,
-80 of them the hedge delay. Fence rows are never deleted, since nothing bounds the delay of a request.
+80 of them the hedge delay. Fence rows are never deleted, since nothing bounds the delay of a request. Only a role that can write, and so could fill a disk anyway, may add them.
+Three ways to bound them were rejected on paper:
+
+| Option | Drawback |
+| --- | --- |
+| Delete rows after some time, or beyond some count | `REJECTED` would rest on a bound on delays. |
+| A fixed number of slots, each fencing all tokens up to its highest | One client with high tokens could stop every terminal of its role for good. |
+| Tokens that the server issues and that expire | Sound, but every driver's recipe needs a renewal, and one forward clock jump expires all connections at once. |
 
 ## The driver's Sync
 
