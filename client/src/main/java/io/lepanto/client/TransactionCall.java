@@ -16,19 +16,19 @@ import org.jspecify.annotations.Nullable;
  * decides.
  */
 final class TransactionCall {
-  private final TerminalConnections connections;
+
   private final IdempotentTransaction transaction;
   private final AtomicTask task;
-  private final long deadlineNanos;
+
   private final HedgedCall write;
   private int resolvingAttemptCount;
   private @Nullable SQLException resolutionError;
 
   TransactionCall(
       TerminalConnections connections, IdempotentTransaction transaction, long deadlineNanos) {
-    this.connections = connections;
+
     this.transaction = transaction;
-    this.deadlineNanos = deadlineNanos;
+
     task = new AtomicTask(transaction);
     write = new HedgedCall(connections, task, deadlineNanos);
   }

@@ -67,7 +67,7 @@ final class ScratchCluster implements AutoCloseable {
     List<Integer> ports = reservedPorts.reservePorts(PORTS_PER_NODE * nodeCount);
     List<InetSocketAddress> rpcAddresses =
         ports.stream()
-            .skip(2 * nodeCount)
+            .skip(2L * nodeCount)
             .map(port -> InetSocketAddress.createUnresolved(host, port))
             .toList();
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {

@@ -274,6 +274,7 @@ public final class BytesVector extends ColumnVector {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality") // Vectors of one pool share its array.
   public int compareValues(int index, ColumnVector other, int otherIndex) {
     BytesVector that = (BytesVector) other;
     int start = starts[index];
