@@ -1,0 +1,73 @@
+# The cost and the tail of a purchase on one core
+
+## Problem
+
+At 59 purchases/s a node, sales took about a third of a one-core machine and 8 packets each. A node that was cut off
+during the report delayed purchases by 343 ms, against a limit of 200.
+
+Figures are from 8 one-core virtual machines with TLS, capped disks and links, 78 million tickets each, and 470 purchases/s with receipts
+from 937 terminals. Each is one run unless stated. The same load took 13% of the fastest machine and 60 to 70% of the slowest, so
+counts are better evidence than times.
+
+## Where the core goes
+
+A middling machine, seven minutes after its start, with sales alone:
+
+| Work | Percent of the core | Context switches a second |
+| --- | --- | --- |
+| Event loop | 9 to 13 | 1,020 |
+| Network tunnel | 8 to 11 | 1,160 |
+| Log threads | 3.5 to 5.4 | 620, for 137 syncs |
+| Interrupts | 2 to 4 | |
+
+The event loop's profile is flat: system calls take 27%, TLS 12%, the session 9%, running statements 8%, applying records 7% and the failure
+detector's tick 5%. It spends 1.5 to 2.2 ms on a purchase, against 0.4 ms on the fastest machine and about 0.1 ms on a saturated node. We attribute
+that to caches that are cold after each of a purchase's ten or so wake-ups; these machines have no counters to confirm it.
+
+A purchase on one fragment makes the nodes send six packets: the request to the primary, the append, its acknowledgement, the result, TCP's
+acknowledgement of that, and the answer to the terminal. With the second fragments and the claims, the floor is about 405 packets a second.
+
+## Changes to the cost
+
+| Change | Its own gain |
+| --- | --- |
+| A prepared participant's commit record waits for the next record. | By construction, two packets and two syncs for most of the 12% of purchases on two fragments. The disks' flush counts, 130 to 142 a second before and after, did not show it. |
+| `ResponseAcknowledger` follows requests and responses, instead of taking any read within 80 ms of the last exchange for a request. | Not measured alone. With the row above, a node sent 370 to 440 packets a second. It had sent 478, on 16 nodes. |
+| Logs are written and pre-filled with `O_DIRECT`. | PROBE |
+| The primary ships a group before it wakes the log's thread. | Not measured alone. |
+
+With all four, the median purchase before the report took 11.5 ms instead of 12.8, in one pair of nights. **The share of the core did not change measurably**: it
+remains about a third, against a requirement of 23%.
+
+## Changes to the tail
+
+The terminals' ledger gives each slow purchase's gateway, fragment and attempt count. Nodes now log a late event loop, which shows whose stall it was.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| Three stalls of 70 ms raised the suspicion timeout to 240 ms, and false alarms compounded. A node that had stalled also lengthened its own heartbeat interval, up to 200 ms. | Found by reading, and reproduced in the simulator. It is the likely cause of the 343 ms. | The timeout stops at 90 ms unless the repeated stalls are longer. Each peer counts once. The interval follows the receiver's timeout. |
+| A hedged attempt was rejected, and the terminal then read, fenced and read again, even after the first attempt had answered. The read could also go through the stalled gateway. | All five of the slowest episodes in 85 s ended with such a purchase: 334, 280, 198, 160 and 158 ms. The first two followed a short stall. | The late answer ends the transaction. Reads start at the node that answered. No fence starts while the first gateway shows progress. |
+| A fence sent one message to every node. | By reading. | It uses the [relays](fan-out.md). |
+| One slow answer tripled into the terminal's next hedge delay. | By reading. | It takes two in a row. |
+| A lost packet waits 200 ms for TCP's timer. | A node had 14 retransmission timeouts since its machine started. None was traced to a purchase. | `TCP_RTO_MIN_US` is 48 ms on control and commit connections. |
+
+FAULTS
+
+## What failed, or was not built
+
+- **A wrong guess: that the second round of two-fragment purchases sets the p99.** Their median is 17 ms against 11. But the p99 of cash purchases alone was
+  23 to 27 ms, against 27 to 29 for all, and during the report 70 against 78. Stalls of machines set it. Preparing both fragments in parallel
+  could gain only that difference, and would hold a hot account's lock for a whole round.
+- **Scheduling points in long work.** A thread that the tunnel preempts may wait for a query until the next timer tick. A probe at nice 10 used
+  55% of each core, twice for 5 s in each variant. The median purchase took 16.4 and 14.9 ms without scheduling points, 12.4 and 15.1 ms with `sched_yield` every 250 µs,
+  and 15.8 and 15.3 ms with a 200 µs slice and a read of the thread's CPU clock. At 76% and for 10 s each, it took 17.6 ms without, 14.8 with `sched_yield`, 17.9 under
+  `SCHED_IDLE`, and 16.7 with the event loop at nice −15. Yielding gained in two trials of three, so it deserves a longer one.
+- **Real-time priority for the event loop.** Netty's task queue spins while a producer is preempted, which on one core would stop the node.
+- **One flush for both logs.** Each syncs 68 times a second for about a millisecond, so they rarely coincide.
+- **Keys that hash to the terminal's own gateway.** That would halve the nodes' packets and remove one of a purchase's three machines. It changes the
+  workload and not the database.
+
+## Left
+
+A purchase that is rejected while its gateway is dead needs the hedge delay, an attempt, two reads and a commit on every fragment. That took
+158 to 198 ms on 8 nodes, and will take longer on more. One purchase in 700 is rejected, apart from those at the close of a draw.
