@@ -33,11 +33,21 @@ acknowledgement of that, and the answer to the terminal. With the second fragmen
 | --- | --- |
 | A prepared participant's commit record waits for the next record. | By construction, two packets and two syncs for most of the 12% of purchases on two fragments. The disks' flush counts, 130 to 142 a second before and after, did not show it. |
 | `ResponseAcknowledger` follows requests and responses, instead of taking any read within 80 ms of the last exchange for a request. | Not measured alone. With the row above, a node sent 370 to 440 packets a second. It had sent 478, on 16 nodes. |
-| Logs are written and pre-filled with `O_DIRECT`. | PROBE |
+| Logs are written and pre-filled with `O_DIRECT`. | 4% of a sync's CPU time in the probe below. Filling the page cache also took an estimated 55 ms for each 16 MiB file. The first read of a wide value now goes to the device. |
 | The primary ships a group before it wakes the log's thread. | Not measured alone. |
 
 With all four, the median purchase before the report took 11.5 ms instead of 12.8, in one pair of nights. **The share of the core did not change measurably**: it
 remains about a third, against a requirement of 23%.
+
+A C probe overwrote 8 KiB and synced it, 150 times for each variant, three times in turn. These are the means of five machines; two others were
+four times as fast. Nearly all of the cost is that of the two device requests, so the log keeps its thread.
+
+| Write | CPU, µs | Latency, µs |
+| --- | --- | --- |
+| Through the page cache, on another thread | 381 | 686 |
+| Direct, on another thread | 367 | 669 |
+| Direct, with `io_submit` and an eventfd | 348 | 638 |
+| Direct, blocking the caller | 329 | 603 |
 
 ## Changes to the tail
 
@@ -46,12 +56,24 @@ The terminals' ledger gives each slow purchase's gateway, fragment and attempt c
 | Cause | Evidence | Change |
 | --- | --- | --- |
 | Three stalls of 70 ms raised the suspicion timeout to 240 ms, and false alarms compounded. A node that had stalled also lengthened its own heartbeat interval, up to 200 ms. | Found by reading, and reproduced in the simulator. It is the likely cause of the 343 ms. | The timeout stops at 90 ms unless the repeated stalls are longer. Each peer counts once. The interval follows the receiver's timeout. |
-| A hedged attempt was rejected, and the terminal then read, fenced and read again, even after the first attempt had answered. The read could also go through the stalled gateway. | All five of the slowest episodes in 85 s ended with such a purchase: 334, 280, 198, 160 and 158 ms. The first two followed a short stall. | The late answer ends the transaction. Reads start at the node that answered. No fence starts while the first gateway shows progress. |
+| A hedged attempt was rejected, and the terminal then read, and perhaps fenced and read again, even after the first attempt had answered. The read could also go through the stalled gateway. | All five of the slowest episodes in 85 s ended with such a purchase: 334, 280, 198, 160 and 158 ms. The first two followed a short stall. | The late answer ends the transaction. Reads start at the node that answered. No fence starts while the first gateway shows progress. |
 | A fence sent one message to every node. | By reading. | It uses the [relays](fan-out.md). |
 | One slow answer tripled into the terminal's next hedge delay. | By reading. | It takes two in a row. |
 | A lost packet waits 200 ms for TCP's timer. | A node had 14 retransmission timeouts since its machine started. None was traced to a purchase. | `TCP_RTO_MIN_US` is 48 ms on control and commit connections. |
 
-FAULTS
+The slowest purchase around a node that was stopped with SIGSTOP:
+
+| Load | Stopped for 100 ms | For 2 or 3 s |
+| --- | --- | --- |
+| Sales alone; the new timeout, the old terminals | 123, 131 ms | 198, 160, 131 ms |
+| Sales and queries, with another node already lost; new terminals | 160, 199, 148, 125 ms | **250**, 159, 197 ms |
+
+With queries, choosing a configuration took up to 48 ms instead of 19, since they stopped only afterwards. They now stop at the suspicion.
+That has not been measured on machines. A stall of 100 ms still causes a failover: a timeout above it would leave under 70 ms for a real one.
+
+A night without an injected fault had 148 purchases over 200 ms, the slowest 649 ms. All were in two episodes in which the event loops of several machines
+were late together, by up to 343 ms and outside any collection. Hundreds of machines were joining their network at that time. Two other nights had
+maxima of 154 ms, before all these changes, and 208 ms.
 
 ## What failed, or was not built
 

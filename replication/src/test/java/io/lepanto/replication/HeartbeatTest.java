@@ -110,6 +110,33 @@ class HeartbeatTest {
     assertThat(admission.getCpuShare()).isLessThan(0.2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void pausesQueriesBeforeNewConfigurationIsChosen(int nodeId) {
+    runFor(5_000);
+    AdmissionController admission = cluster.getEnvironment(nodeId).admission();
+    admission.recordCommit(Duration.ofMillis(1).toNanos());
+    cluster.getNode(1).pause();
+
+    cluster
+        .getSimulation()
+        .runUntil(
+            () -> admission.getPauseNanos() > Duration.ofMillis(100).toNanos(),
+            Duration.ofMillis(120));
+
+    Placement placement = cluster.getService(2).getPlacementMap().getPlacement();
+    assertThat(placement.getPrimaryNodeId(1)).isEqualTo(1);
+    assertThat(
+            cluster
+                .getService(0)
+                .getPlacementMap()
+                .getPlacement()
+                .fragments()
+                .getFirst()
+                .backupNodeId())
+        .isEqualTo(1);
+  }
+
   private void assertNodeIsDown(int downNodeId, int firstObserverId) {
     for (int nodeId = firstObserverId; nodeId < NODE_COUNT; nodeId++) {
       assertThat(cluster.getService(nodeId).getPlacementMap().getPlacement().isNodeLive(downNodeId))

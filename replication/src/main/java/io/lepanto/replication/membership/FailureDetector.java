@@ -387,6 +387,10 @@ public final class FailureDetector {
     peer.isReportedSilent = false;
     classifyPeer(peer, peer.heardNanos);
     if (heartbeat.isAlert() && !peer.isDistant()) {
+      if (previous != null && !previous.isAlert()) {
+        // This node is about to vote, and may become a temporary backup.
+        environment.admission().recordConfigurationChange();
+      }
       schedule.recordNearbyAlert(peer.heardNanos);
       expediteTick();
     }
@@ -498,6 +502,7 @@ public final class FailureDetector {
       timeout.recordRecovery(getNanos() - peer.healthChangeNanos);
     }
     if (!isHealthy && peer.isPartner) {
+      environment.admission().recordConfigurationChange();
       schedule.raiseAlert(getNanos());
       expediteTick();
     }
