@@ -38,4 +38,5 @@ same key could pass both checks in between. The table then had two rows with one
 ## Evidence
 
 `models/backdated-commit.pml` has 243,987 states, and fails without each of its eight safeguards. The simulator caught six planted bugs, the slowest at seed 116.
+Since the fix, seeds 1,000 to 3,999 pass, and so do 2,500 more in which settlements are the favoured kind.
 A promise check on three nodes, with a kill and pauses, passed over 51,660 transactions, of which 136 were committed settlements of a live table.
