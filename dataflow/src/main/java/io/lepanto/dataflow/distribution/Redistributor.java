@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,9 @@ public final class Redistributor {
   private final boolean isGateway;
 
   private final WorkAssignment assignment;
-  private final Function<SlicedRows, RowSource> stageScheduler;
+  private final Function<DistributedRows, RowSource> stageScheduler;
+
+  private UnaryOperator<Exchange.Input> inputRecorder = UnaryOperator.identity();
 
   /** The owners of {@link Layout#BALANCED}, which are chosen once for the query. */
   private int @Nullable [] balancedOwners;
@@ -45,7 +48,7 @@ public final class Redistributor {
       Exchange exchange,
       int localNodeId,
       WorkAssignment assignment,
-      Function<SlicedRows, RowSource> stageScheduler) {
+      Function<DistributedRows, RowSource> stageScheduler) {
     this.context = context;
     this.exchange = exchange;
     this.localNodeId = localNodeId;
@@ -54,13 +57,17 @@ public final class Redistributor {
     isGateway = localNodeId == assignment.gatewayNodeId();
   }
 
+  public void setInputRecorder(UnaryOperator<Exchange.Input> recorder) {
+    inputRecorder = recorder;
+  }
+
   /** Lets the nodes steal each other's slices of {@code rows}, which lose their distribution. */
   public DistributedRows allowStealing(DistributedRows rows) {
     SlicedRows sliced = rows.sliced();
     return sliced == null
         ? rows
         : new DistributedRows(
-            rows.columns(), sliced.releaseAfter(stageScheduler.apply(sliced)), Fixed.ARBITRARY);
+            rows.columns(), sliced.releaseAfter(stageScheduler.apply(rows)), Fixed.ARBITRARY);
   }
 
   /** Allows stealing unless {@code rows} are hashed on a subset of {@code keyColumns}. */
@@ -112,7 +119,8 @@ public final class Redistributor {
   public <T> T repartition(
       Exchange.Input input, int[] keyColumns, Layout layout, Function<RowSource, T> receiver) {
     int[] owners = getOwners(layout);
-    return exchange.route(input, () -> new SliceRouter(owners, keyColumns), receiver);
+    return exchange.route(
+        inputRecorder.apply(input), () -> new SliceRouter(owners, keyColumns), receiver);
   }
 
   /** Passes all rows to {@code receiver} on every node. */

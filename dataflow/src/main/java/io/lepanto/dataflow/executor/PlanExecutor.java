@@ -309,6 +309,9 @@ public final class PlanExecutor implements AutoCloseable {
     OperatorProfiler profiler = task.getContext().getProfiler();
     NodeStatistics statistics = task.getStatistics(node);
     DistributedRows rows = profiler.callFor(statistics, work);
-    return rows.addOperator(source -> profiler.observeOutput(statistics, source));
+    DistributedRows observed =
+        rows.addOperator(source -> profiler.observeOutput(statistics, source));
+    task.getSliceScheduler().recordPlanNode(observed, node);
+    return observed;
   }
 }

@@ -14,6 +14,7 @@ import io.lepanto.operator.memory.SpillSpace;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -27,6 +28,8 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
   private final StatementThreads threads;
   private final QueryQueue.Entry queueEntry;
   private final int driverCount;
+  private boolean retainsOutput;
+  private Runnable releaseAction = () -> {};
   private final MemoryAccount memoryAccount;
   private final SpillDirectories spillDirectories;
   private final OperatorProfiler profiler;
@@ -156,8 +159,20 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
   @Override
   public void close() {
     queueEntry.close();
-    memoryAccount.close();
-    spillDirectories.close();
+    Executor executor =
+        retainsOutput && failure.isDone() ? RetainedOutputs.EXPIRY_EXECUTOR : Runnable::run;
+    executor.execute(
+        () -> {
+          releaseAction.run();
+          memoryAccount.close();
+          spillDirectories.close();
+        });
+  }
+
+  /** Keeps the memory of an aborted task for a rerun, and runs {@code action} before freeing it. */
+  void retainOutput(Runnable action) {
+    retainsOutput = true;
+    releaseAction = action;
   }
 
   private void awaitTurn() {

@@ -80,6 +80,9 @@ public final class TaskState {
             nodeId,
             assignment,
             rows -> sliceScheduler.scheduleStage(rows, exchange));
+    if (getOptions().stragglerAvoidance() == QueryOptions.StragglerAvoidance.KEEP_ALL) {
+      redistributor.setInputRecorder(sliceScheduler::retainInput);
+    }
     statementContext = descriptor.request().context();
   }
 
@@ -138,8 +141,8 @@ public final class TaskState {
 
   private int getSpeed() {
     return switch (getOptions().stragglerAvoidance()) {
-      case OFF -> 0;
-      case ON ->
+      case OFF, SLICES_ONLY -> 0;
+      case ON, REPEAT, KEEP_LEAF, KEEP_ALL ->
           hasLargeScan
               ? (int) Math.ceil(FULL_SPEED * context.getThreads().getAvailableCpuShare())
               : 0;

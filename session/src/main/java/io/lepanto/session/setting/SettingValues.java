@@ -84,9 +84,11 @@ final class SettingValues {
         };
   }
 
-  static Normalizer acceptBooleanOr(String choice) {
+  static Normalizer acceptBooleanOr(String... choices) {
     return (name, value) ->
-        choice.equals(foldCase(value)) ? choice : acceptBoolean().normalizeValue(name, value);
+        List.of(choices).contains(foldCase(value))
+            ? foldCase(value)
+            : acceptBoolean().normalizeValue(name, value);
   }
 
   static Normalizer acceptChoice(String... choices) {
