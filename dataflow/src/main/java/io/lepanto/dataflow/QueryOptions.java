@@ -60,21 +60,8 @@ public record QueryOptions(
   public enum StragglerAvoidance {
     ON,
     OFF,
-    /** Slices are stolen, but no partition moves. */
-    SLICES_ONLY,
-    /** As ON, and an idle thief repeats a late round. */
-    REPEAT,
-    /** As ON, and a rerun after a failure replays the finished rounds of earlier attempts. */
-    KEEP_LEAF,
-    /** As KEEP_LEAF, and the input of every repartition is retained too, but not replayed. */
-    KEEP_ALL,
     /** They move whatever the speeds are. It is slow, and lets small tables test those paths. */
     AGGRESSIVE
-  }
-
-  public boolean retainsOutput() {
-    return stragglerAvoidance == StragglerAvoidance.KEEP_LEAF
-        || stragglerAvoidance == StragglerAvoidance.KEEP_ALL;
   }
 
   public boolean handlesSkew() {

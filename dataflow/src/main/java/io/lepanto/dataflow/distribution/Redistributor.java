@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +30,7 @@ public final class Redistributor {
   private final boolean isGateway;
 
   private final WorkAssignment assignment;
-  private final Function<DistributedRows, RowSource> stageScheduler;
-
-  private UnaryOperator<Exchange.Input> inputRecorder = UnaryOperator.identity();
+  private final Function<SlicedRows, RowSource> stageScheduler;
 
   /** The owners of {@link Layout#BALANCED}, which are chosen once for the query. */
   private int @Nullable [] balancedOwners;
@@ -48,7 +45,7 @@ public final class Redistributor {
       Exchange exchange,
       int localNodeId,
       WorkAssignment assignment,
-      Function<DistributedRows, RowSource> stageScheduler) {
+      Function<SlicedRows, RowSource> stageScheduler) {
     this.context = context;
     this.exchange = exchange;
     this.localNodeId = localNodeId;
@@ -57,17 +54,13 @@ public final class Redistributor {
     isGateway = localNodeId == assignment.gatewayNodeId();
   }
 
-  public void setInputRecorder(UnaryOperator<Exchange.Input> recorder) {
-    inputRecorder = recorder;
-  }
-
   /** Lets the nodes steal each other's slices of {@code rows}, which lose their distribution. */
   public DistributedRows allowStealing(DistributedRows rows) {
     SlicedRows sliced = rows.sliced();
     return sliced == null
         ? rows
         : new DistributedRows(
-            rows.columns(), sliced.releaseAfter(stageScheduler.apply(rows)), Fixed.ARBITRARY);
+            rows.columns(), sliced.releaseAfter(stageScheduler.apply(sliced)), Fixed.ARBITRARY);
   }
 
   /** Allows stealing unless {@code rows} are hashed on a subset of {@code keyColumns}. */
@@ -119,8 +112,7 @@ public final class Redistributor {
   public <T> T repartition(
       Exchange.Input input, int[] keyColumns, Layout layout, Function<RowSource, T> receiver) {
     int[] owners = getOwners(layout);
-    return exchange.route(
-        inputRecorder.apply(input), () -> new SliceRouter(owners, keyColumns), receiver);
+    return exchange.route(input, () -> new SliceRouter(owners, keyColumns), receiver);
   }
 
   /** Passes all rows to {@code receiver} on every node. */

@@ -309,9 +309,6 @@ public final class PlanExecutor implements AutoCloseable {
     OperatorProfiler profiler = task.getContext().getProfiler();
     NodeStatistics statistics = task.getStatistics(node);
     DistributedRows rows = profiler.callFor(statistics, work);
-    DistributedRows observed =
-        rows.addOperator(source -> profiler.observeOutput(statistics, source));
-    task.getSliceScheduler().recordPlanNode(observed, node);
-    return observed;
+    return rows.addOperator(source -> profiler.observeOutput(statistics, source));
   }
 }

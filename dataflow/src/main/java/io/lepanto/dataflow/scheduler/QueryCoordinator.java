@@ -121,24 +121,6 @@ public final class QueryCoordinator {
       Placement placement = placementMap.getPlacement();
       WorkAssignment assignment =
           usage.assignWork(environment.nodeId(), placement, handle, request.options());
-      if (failedNanos > 0
-          && request.options().retainsOutput()
-          && usage == TableUsage.READS_DISTRIBUTED) {
-        // Slices stay on their first readers, which have their retained output.
-        WorkAssignment unshifted =
-            WorkAssignment.assignSlices(
-                environment.nodeId(),
-                assignment.readers().stream()
-                    .map(readerIds -> readerIds.stream().limit(1).toList())
-                    .toList());
-        assignment =
-            new WorkAssignment(
-                environment.nodeId(),
-                unshifted.nodeIds(),
-                unshifted.sliceOwners(),
-                assignment.readers(),
-                unshifted.unavailableFragmentIds());
-      }
       long queryId = environment.random().nextLong();
       long attemptStartNanos = environment.clock().getNanos();
       GatewayLink link = new GatewayLink(origin, transaction, inputs, assignment.nodeIds());

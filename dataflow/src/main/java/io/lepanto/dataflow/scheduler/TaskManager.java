@@ -122,13 +122,6 @@ final class TaskManager {
                 findTask(request.queryId())
                     .map(task -> task.getState().getSliceScheduler().grantSlices(request))
                     .orElse(TaskMessages.StealResponse.REFUSAL)));
-    rpc.registerRequestHandler(
-        TaskMessages.COMMIT,
-        (_, request) ->
-            CompletableFuture.completedFuture(
-                findTask(request.queryId())
-                    .map(task -> task.getState().getSliceScheduler().commitRepeat(request))
-                    .orElse(TaskMessages.StealResponse.REFUSAL)));
     watchdog.start();
   }
 

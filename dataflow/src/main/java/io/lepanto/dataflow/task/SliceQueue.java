@@ -37,10 +37,6 @@ final class SliceQueue {
   /** Measured separately, because a backup copy is usually not cached. */
   private final SliceTime stolenTime = new SliceTime();
 
-  /** The running own slices, until one attempt of them is counted. */
-  private List<Integer> undecidedIds = List.of();
-
-  private boolean isRoundLost;
   private boolean isRoundStolen;
   private int roundSliceCount;
 
@@ -81,44 +77,7 @@ final class SliceQueue {
     while (sliceIds.size() < roundSliceCount) {
       sliceIds.add(source.removeFirst());
     }
-    undecidedIds = isRoundStolen || !isDivided ? List.of() : List.copyOf(sliceIds);
-    isRoundLost = false;
     return sliceIds.isEmpty() ? null : new SliceSet(sliceIds);
-  }
-
-  /** Offers the last own round to an idle thief that should finish it first. */
-  synchronized StealResponse offerRepeat(StealRequest request, long nowNanos) {
-    boolean isLate =
-        request.backlogNanos() == 0
-            && ownSliceIds.isEmpty()
-            && undecidedIds.stream()
-                .allMatch(id -> SliceSet.getFragmentId(id) == request.fragmentId())
-            && undecidedIds.size() * request.stolenSliceNanos() + MIN_GAIN_NANOS
-                < estimateBacklogNanos(ownTime.nanos, nowNanos);
-    return isLate
-        ? new StealResponse(undecidedIds, true, !undecidedIds.isEmpty())
-        : new StealResponse(List.of(), ownSliceIds.isEmpty() && undecidedIds.isEmpty());
-  }
-
-  synchronized StealResponse commitRepeat() {
-    StealResponse response = new StealResponse(undecidedIds, true);
-    isRoundLost |= !undecidedIds.isEmpty();
-    undecidedIds = List.of();
-    return response;
-  }
-
-  /** Returns whether this node's attempt of the running round is the counted one. */
-  synchronized boolean commitRound() {
-    undecidedIds = List.of();
-    return !isRoundLost;
-  }
-
-  synchronized boolean isRoundLost() {
-    return isRoundLost;
-  }
-
-  synchronized boolean tryRemoveSlices(SliceSet slices) {
-    return ownSliceIds.containsAll(slices.sliceIds()) && ownSliceIds.removeAll(slices.sliceIds());
   }
 
   synchronized void addStolenSlices(List<Integer> sliceIds) {

@@ -14,7 +14,6 @@ import io.lepanto.operator.memory.SpillSpace;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -28,8 +27,6 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
   private final StatementThreads threads;
   private final QueryQueue.Entry queueEntry;
   private final int driverCount;
-  private boolean retainsOutput;
-  private Runnable releaseAction = () -> {};
   private final MemoryAccount memoryAccount;
   private final SpillDirectories spillDirectories;
   private final OperatorProfiler profiler;
@@ -159,20 +156,8 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
   @Override
   public void close() {
     queueEntry.close();
-    Executor executor =
-        retainsOutput && failure.isDone() ? RetainedOutputs.EXPIRY_EXECUTOR : Runnable::run;
-    executor.execute(
-        () -> {
-          releaseAction.run();
-          memoryAccount.close();
-          spillDirectories.close();
-        });
-  }
-
-  /** Keeps the memory of an aborted task for a rerun, and runs {@code action} before freeing it. */
-  void retainOutput(Runnable action) {
-    retainsOutput = true;
-    releaseAction = action;
+    memoryAccount.close();
+    spillDirectories.close();
   }
 
   private void awaitTurn() {

@@ -41,10 +41,6 @@ public final class TaskMessages {
   public static final RequestType<StealRequest, StealResponse> STEAL =
       new RequestType<>("task.steal", StealRequest.class, StealResponse.class, TrafficClass.QUERY);
 
-  /** Asks the owner to count the thief's attempt of a repeated round; granted slices mean yes. */
-  public static final RequestType<StealRequest, StealResponse> COMMIT =
-      new RequestType<>("task.commit", StealRequest.class, StealResponse.class, TrafficClass.QUERY);
-
   private TaskMessages() {}
 
   /**
@@ -68,11 +64,7 @@ public final class TaskMessages {
    *
    * @param isExhausted whether every later request would be refused
    */
-  public record StealResponse(List<Integer> sliceIds, boolean isExhausted, boolean isRepeat) {
-    public StealResponse(List<Integer> sliceIds, boolean isExhausted) {
-      this(sliceIds, isExhausted, false);
-    }
-
+  public record StealResponse(List<Integer> sliceIds, boolean isExhausted) {
     public static final StealResponse REFUSAL = new StealResponse(List.of(), false);
   }
 

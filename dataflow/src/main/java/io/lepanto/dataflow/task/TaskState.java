@@ -80,9 +80,6 @@ public final class TaskState {
             nodeId,
             assignment,
             rows -> sliceScheduler.scheduleStage(rows, exchange));
-    if (getOptions().stragglerAvoidance() == QueryOptions.StragglerAvoidance.KEEP_ALL) {
-      redistributor.setInputRecorder(sliceScheduler::retainInput);
-    }
     statementContext = descriptor.request().context();
   }
 
@@ -141,8 +138,8 @@ public final class TaskState {
 
   private int getSpeed() {
     return switch (getOptions().stragglerAvoidance()) {
-      case OFF, SLICES_ONLY -> 0;
-      case ON, REPEAT, KEEP_LEAF, KEEP_ALL ->
+      case OFF -> 0;
+      case ON ->
           hasLargeScan
               ? (int) Math.ceil(FULL_SPEED * context.getThreads().getAvailableCpuShare())
               : 0;

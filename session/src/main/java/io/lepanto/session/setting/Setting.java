@@ -51,8 +51,7 @@ public enum Setting {
    */
   LEPANTO_PROGRESS_MESSAGES("off", acceptBoolean()),
   LOAD_SPREADING("on", acceptBoolean()),
-  STRAGGLER_AVOIDANCE(
-      "on", acceptBooleanOr("aggressive", "slices_only", "repeat", "keep_leaf", "keep_all")),
+  STRAGGLER_AVOIDANCE("on", acceptBooleanOr("aggressive")),
   LOCK_PREEMPTION_TIMEOUT("30s", SettingValues.DURATION::normalizeValue),
   LOCK_TIMEOUT("0", acceptOnly("0")),
   MAX_IDENTIFIER_LENGTH(Integer.toString(SyntaxLimits.MAX_IDENTIFIER_BYTES), null),

@@ -84,11 +84,9 @@ final class SettingValues {
         };
   }
 
-  static Normalizer acceptBooleanOr(String... choices) {
+  static Normalizer acceptBooleanOr(String choice) {
     return (name, value) ->
-        List.of(choices).contains(foldCase(value))
-            ? foldCase(value)
-            : acceptBoolean().normalizeValue(name, value);
+        choice.equals(foldCase(value)) ? choice : acceptBoolean().normalizeValue(name, value);
   }
 
   static Normalizer acceptChoice(String... choices) {
