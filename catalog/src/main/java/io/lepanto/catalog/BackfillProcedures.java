@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The fragment's side of an {@link IndexBackfill}. */
 final class BackfillProcedures {
   /** These bound the time for which a batch occupies an event loop and holds its locks. */
-  private static final int MAX_BATCH_ROW_COUNT = 1024;
+  private static final int MAX_BATCH_ROW_COUNT = 256;
 
   private static final long MAX_BATCH_BYTES = 1 << 20;
 
