@@ -89,7 +89,7 @@ final class BackfillProcedures {
     for (int index = 0; index < entry.size(); index++) {
       Object left = entry.get(index);
       Object right = other.get(index);
-      if (left == null || right == null
+      if ((left == null || right == null)
           ? !Objects.equals(left, right)
           : Values.compare(left, right) != 0) {
         return false;

@@ -138,8 +138,10 @@ public record IndexBackfill(
                     id,
                     new CatalogRequest.InsertEntries(
                         index.table().name(), schema, new CatalogRequest.Entries(entries)))));
-    List<List<@Nullable Object>> duplicates =
-        inserts.isEmpty() ? List.of() : runCalls(transaction, inserts);
+    if (inserts.isEmpty()) {
+      return;
+    }
+    List<List<@Nullable Object>> duplicates = runCalls(transaction, inserts);
     if (!duplicates.isEmpty()) {
       throw RowValidator.createDuplicateKeyError(
           index.table(), duplicates.getFirst(), StatementContext.DEFAULT);

@@ -1,7 +1,5 @@
 package io.lepanto.integration.client;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import static io.lepanto.integration.Conditions.waitUntil;
 import static io.lepanto.integration.Jdbc.assertFails;
 import static io.lepanto.integration.Jdbc.executeSql;
@@ -22,6 +20,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -105,17 +105,29 @@ final class IndexTest {
     }
   }
 
-  @Test void skipsRowsOutsideKeyRanges() throws Exception {
-int rowCount = 50 * ROW_COUNT;
-try (Connection connection = cluster.openConnection(0); Statement statement = connection.createStatement()) {
-createTable(connection, "clustered", rowCount);
-for (String sql : List.of("SELECT max(id) FROM clustered", "SELECT * FROM clustered ORDER BY id LIMIT 20", "SELECT id FROM clustered JOIN (VALUES (1), (500)) r (low) ON id BETWEEN low AND low + 9")) {
-Matcher scanned = Pattern.compile("rows scanned: (\\d+)").matcher(readRows(statement.executeQuery("EXPLAIN ANALYZE " + sql), "QUERY PLAN").toString());
-assertThat(scanned.find()).as(sql).isTrue();
-assertThat(Integer.parseInt(scanned.group(1))).as(sql).isLessThan(rowCount / 2);
-} } }
+  @Test
+  void skipsRowsOutsideKeyRanges() throws Exception {
+    int rowCount = 50 * ROW_COUNT;
+    try (Connection connection = cluster.openConnection(0);
+        Statement statement = connection.createStatement()) {
+      createTable(connection, "clustered", rowCount);
+      for (String sql :
+          List.of(
+              "SELECT max(id) FROM clustered",
+              "SELECT * FROM clustered ORDER BY id LIMIT 20",
+              "SELECT id FROM clustered JOIN (VALUES (1), (500)) r (low) ON id BETWEEN low AND low + 9")) {
+        Matcher scanned =
+            Pattern.compile("rows scanned: (\\d+)")
+                .matcher(
+                    readRows(statement.executeQuery("EXPLAIN ANALYZE " + sql), "QUERY PLAN")
+                        .toString());
+        assertThat(scanned.find()).as(sql).isTrue();
+        assertThat(Integer.parseInt(scanned.group(1))).as(sql).isLessThan(rowCount / 2);
+      }
+    }
+  }
 
-@Test
+  @Test
   void fillsEveryCopyOfReplicatedIndex() throws Exception {
     try (Connection connection = cluster.openConnection(0)) {
       executeSql(

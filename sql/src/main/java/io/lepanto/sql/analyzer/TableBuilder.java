@@ -210,9 +210,9 @@ final class TableBuilder {
 
   void addConstraint(Constraint constraint) {
     if (constraint instanceof KeyConstraint key
-        && key.name() instanceof String keyName
-        && IndexAnalyzer.isIndexName(context.getCatalog(), keyName)) {
-      throw createError(SqlState.DUPLICATE_TABLE, "relation \"" + keyName + "\" already exists");
+        && key.name() != null
+        && IndexAnalyzer.isIndexName(context.getCatalog(), key.name())) {
+      throw createError(SqlState.DUPLICATE_TABLE, "relation \"" + key.name() + "\" already exists");
     }
     needsNewStorage = true; // Copying the rows validates them.
     switch (constraint) {
