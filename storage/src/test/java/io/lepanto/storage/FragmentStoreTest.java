@@ -1,5 +1,10 @@
 package io.lepanto.storage;
 
+import static io.lepanto.storage.EvenKeyTable.SCHEMA;
+import static io.lepanto.storage.EvenKeyTable.TABLE_ID;
+import static io.lepanto.storage.EvenKeyTable.createRows;
+import static io.lepanto.storage.EvenKeyTable.deleteRows;
+import static io.lepanto.storage.EvenKeyTable.encodeKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.common.error.SqlState;
@@ -9,9 +14,6 @@ import io.lepanto.common.io.IoPriority;
 import io.lepanto.common.table.Partitioning;
 import io.lepanto.common.table.RowKeys;
 import io.lepanto.common.table.ScanConstraint;
-import io.lepanto.common.table.TableSchema;
-import io.lepanto.common.type.ByteString;
-import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.LongVector;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -20,7 +22,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -34,39 +35,13 @@ import org.junit.jupiter.api.Test;
 
 /** The contract of {@link FragmentStore} beyond what {@link StoreModelTest} covers. */
 final class FragmentStoreTest {
-  private static final long TABLE_ID = 7;
   private static final long LATEST = FragmentStore.LATEST;
-  private static final TableSchema SCHEMA =
-      StoreFixture.createSchema(
-          TABLE_ID, 1, Representation.LONG, Representation.LONG, Representation.BYTES);
 
   private final StoreFixture fixture = new StoreFixture();
 
   @BeforeEach
   void createTable() {
     fixture.createTable(SCHEMA, 1);
-  }
-
-  /** Returns rows {@code (id, value, bytes)} for the even ids in {@code [firstId, endId)}. */
-  private static List<List<Object>> createRows(long firstId, long endId, long value, int width) {
-    Random random = new Random(firstId);
-    List<List<Object>> rows = new ArrayList<>();
-    for (long id = firstId; id < endId; id += 2) {
-      byte[] bytes = new byte[width];
-      random.nextBytes(bytes);
-      rows.add(List.of(id, value, ByteString.wrap(bytes)));
-    }
-    return rows;
-  }
-
-  private static ByteString encodeKey(long id) {
-    return RowKeys.encodeKey(SCHEMA, List.of(id));
-  }
-
-  private void deleteRows(List<List<Object>> rows, long timestamp) {
-    WriteSet writes = new WriteSet();
-    rows.forEach(row -> writes.deleteRow(TABLE_ID, StoreFixture.encodeKey(SCHEMA, row)));
-    fixture.commit(writes, timestamp);
   }
 
   private long countDiskBytes() {
@@ -108,7 +83,7 @@ final class FragmentStoreTest {
     fixture.checkpoint();
     fixture.restart();
     fixture.putRows(SCHEMA, createRows(0, 50, 6, 0), 3);
-    deleteRows(createRows(50, 100, 5, 0), 4);
+    deleteRows(fixture, createRows(50, 100, 5, 0), 4);
     assertThat(fixture.engine.getCachedBytes()).isZero();
     assertThat(fixture.scanRows(TABLE_ID, 4))
         .containsExactlyInAnyOrderElementsOf(createRows(0, 50, 6, 0));
@@ -151,30 +126,6 @@ final class FragmentStoreTest {
     StoreFixture.assertFails(SqlState.SNAPSHOT_TOO_OLD, () -> fixture.store.pinSnapshot(3));
     StoreFixture.assertFails(
         SqlState.SNAPSHOT_TOO_OLD, () -> fixture.store.readKey(TABLE_ID, encodeKey(0), 3, null));
-  }
-
-  @Test
-  void resumesStagedSegmentsAfterRestart() {
-    List<List<Object>> rows = createRows(0, 1000, 1, 1000);
-    List<Long> complete = fixture.stageRows(SCHEMA, createRows(1000, 1010, 1, 0), List.of());
-    List<StagedChunk> chunks =
-        StagedChunk.splitSegment(StoreFixture.buildSegments(SCHEMA, rows, List.of()).getFirst());
-    chunks.subList(0, 2).forEach(chunk -> fixture.store.appendStagedChunk(99, chunk));
-    CompletableFuture<StoreCheckpoint> checkpoint =
-        fixture.store.createCheckpoint(42, new byte[] {1, 2});
-    fixture.store.appendStagedChunk(99, chunks.get(2));
-    fixture.await(checkpoint);
-    fixture.restart();
-    assertThat(fixture.store.getRecoveredIndex()).isEqualTo(42);
-    assertThat(fixture.store.getRecoveredAttachment()).containsExactly(1, 2);
-    assertThat(fixture.scanRows(TABLE_ID, LATEST)).isEmpty();
-    chunks.subList(2, chunks.size()).forEach(chunk -> fixture.store.appendStagedChunk(99, chunk));
-    WriteSet writes = new WriteSet();
-    writes.addStagedSegments(TABLE_ID, List.of(99L, complete.getFirst()));
-    fixture.commit(writes, 2);
-    fixture.checkpoint();
-    assertThat(fixture.scanRows(TABLE_ID, 2)).hasSize(505).containsAll(rows);
-    assertThat(fixture.await(fixture.store.verifyChecksums(Duration.ZERO))).isGreaterThan(500_000);
   }
 
   @Test
@@ -226,82 +177,6 @@ final class FragmentStoreTest {
     try (DiskFile file = fixture.node.getDisk().openFile(path)) {
       file.write(0, ByteBuffer.wrap(content), IoPriority.QUERY);
       file.sync();
-    }
-  }
-
-  @Test
-  void deletesDiscardedSegmentsDespiteOpenQuery() {
-    List<Long> stagedIds = fixture.stageRows(SCHEMA, createRows(0, 10_000, 1, 1000), List.of());
-    fixture.checkpoint();
-    try (ReadView _ = fixture.store.createView(1, null)) {
-      stagedIds.forEach(fixture.store::discardStagedSegment);
-      assertThat(fixture.store.needsCheckpoint()).isTrue();
-      fixture.checkpoint();
-      assertThat(fixture.node.getDisk().listFiles()).containsExactly("store/MANIFEST");
-    }
-  }
-
-  @Test
-  void deletesDiscardedSegments() {
-    fixture
-        .stageRows(SCHEMA, createRows(0, 10, 1, 0), createRows(0, 10, 1, 0))
-        .forEach(fixture.store::discardStagedSegment);
-    fixture.checkpoint();
-    assertThat(fixture.node.getDisk().listFiles()).containsExactly("store/MANIFEST");
-  }
-
-  private DuplicateKey findDuplicate(
-      WriteSet writes, List<List<Object>> inserted, List<List<Object>> deleted) {
-    List<Long> stagedIds = fixture.stageRows(SCHEMA, inserted, deleted);
-    writes.addStagedSegments(TABLE_ID, stagedIds);
-    try (ReadView view = fixture.store.createView(LATEST, writes)) {
-      return view.findDuplicateKey(stagedIds);
-    }
-  }
-
-  @Test
-  void findsDuplicatesInEverySource() {
-    fixture.loadRows(SCHEMA, createRows(0, 100, 1, 0), 2);
-    fixture.putRows(SCHEMA, createRows(100, 200, 1, 0), 3);
-    deleteRows(createRows(10, 12, 1, 0), 4);
-    for (long id : new long[] {20, 120}) {
-      List<List<Object>> row = createRows(id, id + 1, 2, 0);
-      assertThat(findDuplicate(new WriteSet(), row, List.of()))
-          .isEqualTo(new DuplicateKey(TABLE_ID, List.of(id)));
-      assertThat(findDuplicate(new WriteSet(), row, row)).isNull();
-    }
-    List<Object> absent = createRows(10, 11, 2, 0).getFirst();
-    DuplicateKey expected = new DuplicateKey(TABLE_ID, List.of(10L));
-    assertThat(findDuplicate(new WriteSet(), List.of(absent, absent), List.of()))
-        .isEqualTo(expected);
-    WriteSet staged = new WriteSet();
-    assertThat(findDuplicate(staged, List.of(absent), List.of())).isNull();
-    assertThat(findDuplicate(staged, List.of(absent), List.of())).isEqualTo(expected);
-    WriteSet buffered = new WriteSet();
-    buffered.insertRow(TABLE_ID, encodeKey(10), absent);
-    assertThat(findDuplicate(buffered, List.of(absent), List.of())).isEqualTo(expected);
-  }
-
-  @Test
-  void answersConflictChecksOfStagedSegments() {
-    fixture.loadRows(SCHEMA, createRows(0, 100, 1, 0), 2);
-    List<Long> stagedIds =
-        fixture.stageRows(SCHEMA, createRows(100, 200, 2, 0), createRows(0, 10, 0, 0));
-    long oddId = fixture.stageRows(SCHEMA, createRows(101, 200, 2, 0), List.of()).getFirst();
-    long overlappingId =
-        fixture.stageRows(SCHEMA, createRows(198, 300, 2, 0), List.of()).getFirst();
-    try (ReadView view = fixture.store.createView(LATEST, null)) {
-      StagedSegment deletion = view.findStagedSegment(stagedIds.getFirst());
-      StagedSegment insertion = view.findStagedSegment(stagedIds.getLast());
-      assertThat(insertion.containsKey(KeyRange.createForPrefix(encodeKey(150)))).isTrue();
-      assertThat(insertion.containsKey(KeyRange.createForPrefix(encodeKey(151)))).isFalse();
-      assertThat(insertion.mayContainKey(KeyRange.createForPrefix(encodeKey(500)))).isFalse();
-      assertThat(insertion.sharesKey(view.findStagedSegment(oddId))).isFalse();
-      assertThat(insertion.sharesKey(view.findStagedSegment(overlappingId))).isTrue();
-      assertThat(insertion.affectsRow(StoreFixture.createConstraint(1, 2L, 2L))).isTrue();
-      assertThat(insertion.affectsRow(StoreFixture.createConstraint(1, 1L, 1L))).isFalse();
-      assertThat(deletion.affectsRow(StoreFixture.createConstraint(1, 1L, 1L))).isTrue();
-      assertThat(deletion.affectsRow(StoreFixture.createConstraint(0, 10L, 500L))).isFalse();
     }
   }
 
@@ -366,7 +241,7 @@ final class FragmentStoreTest {
     assertThat(fixture.store.getMetrics().segmentCount()).isEqualTo(1);
     assertThat(fixture.node.getDisk().listFiles()).containsAll(valueFiles);
     assertThat(countDiskBytes()).isBetween(1_600_000L, 1_750_000L);
-    deleteRows(rows.subList(20, 800), 6);
+    deleteRows(fixture, rows.subList(20, 800), 6);
     fixture.store.advanceHorizon(6);
     fixture.checkpoint();
     fixture.checkpoint();
@@ -454,7 +329,7 @@ final class FragmentStoreTest {
       fixture.loadRows(
           SCHEMA, createRows(part * 120_000, part * 120_000 + 120_000, 1, 0), 2 + part);
     }
-    deleteRows(createRows(0, 100, 1, 0), 6);
+    deleteRows(fixture, createRows(0, 100, 1, 0), 6);
     fixture.await(fixture.store.createCheckpoint(1, new byte[0])).releaseAction().run();
     assertThat(fixture.store.getMetrics().segmentCount())
         .as("compaction is still running")
@@ -541,7 +416,7 @@ final class FragmentStoreTest {
     List<List<Object>> rows = createRows(0, 100, 1, 500);
     fixture.putRows(SCHEMA, rows, 2);
     StoreCheckpoint checkpoint = fixture.await(fixture.store.createCheckpoint(5, new byte[0]));
-    deleteRows(rows, 3);
+    deleteRows(fixture, rows, 3);
     fixture.store.advanceHorizon(3);
     fixture.checkpoint();
     fixture.checkpoint();
