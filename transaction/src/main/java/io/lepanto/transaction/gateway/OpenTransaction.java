@@ -69,6 +69,7 @@ final class OpenTransaction implements Transaction {
   private final long startNanos;
   private final boolean isLongRetry;
   private final LockedReadValidator lockedReads;
+  private final TransactionSnapshot snapshot;
 
   /** The fragments that have been sent an {@link Execute}, the most recent last. */
   private final SequencedSet<Integer> participantFragmentIds = new LinkedHashSet<>();
@@ -79,18 +80,11 @@ final class OpenTransaction implements Transaction {
   private final Map<Integer, Integer> participantNodeIds = new TreeMap<>();
   private final SnapshotReads snapshotReads = new SnapshotReads();
   private final List<CompletableFuture<?>> pendingOperations = new ArrayList<>();
-  private @Nullable CompletableFuture<Snapshot> snapshotFuture;
-  private @Nullable Snapshot snapshot;
   private volatile long priority;
-  private boolean isExported;
-  private boolean isImported;
   private Phase phase = Phase.OPEN;
 
   /** The most fragments that one statement has involved. */
   private int maxFanOut;
-
-  /** Ends the pin of a snapshot that covers only the participants; null for any other. */
-  private @Nullable Runnable partialPinRelease;
 
   /** Whether other nodes may have scanned or written for this transaction. */
   private boolean hasHandle;
@@ -120,6 +114,7 @@ final class OpenTransaction implements Transaction {
     startNanos = scheduler.getNanos();
     this.isLongRetry = isLongRetry;
     lockedReads = new LockedReadValidator(node.router(), id);
+    snapshot = new TransactionSnapshot(node, snapshots, lockedReads, this::checkOpen);
   }
 
   /** Returns the next attempt of this transaction, which keeps its priority. */
@@ -130,34 +125,24 @@ final class OpenTransaction implements Transaction {
 
   @Override
   public CompletableFuture<Snapshot> getSnapshot() {
-    return runOperation(this::ensureSnapshot);
+    return runOperation(snapshot::ensureSnapshot);
   }
 
   @Override
   public CompletableFuture<String> exportSnapshot() {
-    return runWithSnapshot(
-        current -> {
-          isExported = true;
-          snapshots.broadcastPin(current.timestamp());
-          return CompletableFuture.completedFuture(SnapshotIdentifiers.formatIdentifier(current));
-        });
+    return runOperation(snapshot::exportSnapshot);
   }
 
   @Override
   public CompletableFuture<Void> importSnapshot(String identifier) {
     return runOperation(
         () -> {
-          if (snapshotFuture != null || !participantFragmentIds.isEmpty()) {
+          if (snapshot.isRequested() || !participantFragmentIds.isEmpty()) {
             throw new DatabaseException(
                 SqlState.ACTIVE_SQL_TRANSACTION,
                 "SET TRANSACTION SNAPSHOT must be called before any query");
           }
-          Snapshot imported = SnapshotIdentifiers.parseIdentifier(identifier);
-          snapshotFuture =
-              snapshots
-                  .takeSnapshot()
-                  .thenApply(current -> adoptImported(imported, current, identifier));
-          return snapshotFuture.thenRun(() -> snapshots.broadcastPin(imported.timestamp()));
+          return snapshot.importSnapshot(identifier);
         });
   }
 
@@ -172,7 +157,7 @@ final class OpenTransaction implements Transaction {
 
   @Override
   public CompletableFuture<List<ProcedureResult>> readBeforeWrite(List<ProcedureCall> calls) {
-    return runOperation(() -> snapshotFuture == null ? runUnderLocks(calls) : runOnSnapshot(calls));
+    return runOperation(() -> snapshot.isRequested() ? runOnSnapshot(calls) : runUnderLocks(calls));
   }
 
   @Override
@@ -193,7 +178,9 @@ final class OpenTransaction implements Transaction {
   @Override
   public CompletableFuture<TransactionHandle> enlistFragments(Collection<Integer> fragmentIds) {
     List<Integer> copiedIds = List.copyOf(fragmentIds);
-    return runWithSnapshot(current -> addParticipants(copiedIds, current));
+    return runOperation(
+        () ->
+            snapshot.ensureSnapshot().thenCompose(current -> addParticipants(copiedIds, current)));
   }
 
   @Override
@@ -201,17 +188,11 @@ final class OpenTransaction implements Transaction {
     return runOperation(
         () -> {
           transitionTo(Phase.LAST_STATEMENT);
-          if (snapshotFuture == null) {
-            SequencedSet<Integer> fragmentIds = new LinkedHashSet<>(participantFragmentIds);
-            fragmentIds.add(fragmentId);
-            snapshotFuture =
-                snapshots
-                    .takePartialSnapshot(fragmentIds)
-                    .thenApply(this::adoptPartialSnapshot)
-                    .thenCompose(this::validateSnapshot);
-          }
-          return snapshotFuture.thenCompose(
-              current -> addParticipants(List.of(fragmentId), current));
+          SequencedSet<Integer> fragmentIds = new LinkedHashSet<>(participantFragmentIds);
+          fragmentIds.add(fragmentId);
+          return snapshot
+              .ensurePartialSnapshot(fragmentIds, participantNodeIds.values())
+              .thenCompose(current -> addParticipants(List.of(fragmentId), current));
         });
   }
 
@@ -313,7 +294,7 @@ final class OpenTransaction implements Transaction {
     if (!isWriter) {
       // It is serialized at its snapshot, at its last read of its only fragment, or else now.
       CompletableFuture<?> validation =
-          snapshot == null && participantFragmentIds.size() > 1
+          !snapshot.isAcquired() && participantFragmentIds.size() > 1
               ? lockedReads.validateUnknownReads()
               : CompletableFuture.allOf();
       return validation.whenComplete((_, _) -> releaseResources()).thenRun(() -> {});
@@ -329,12 +310,12 @@ final class OpenTransaction implements Transaction {
                       state,
                       id,
                       priority,
-                      getSnapshotTimestamp(),
+                      snapshot.getTimestamp(),
                       validation,
                       snapshotReads.createParts(participantFragmentIds))
                   .commit();
             })
-        .whenComplete((_, _) -> releaseSnapshot())
+        .whenComplete((_, _) -> snapshot.releaseSnapshot())
         .thenRun(() -> {});
   }
 
@@ -347,11 +328,11 @@ final class OpenTransaction implements Transaction {
     if (!hasHandle) {
       return CompletableFuture.completedFuture(Validation.KEYS);
     }
-    if (isImported || !Objects.requireNonNull(snapshot).skippedFragmentIds().isEmpty()) {
+    if (snapshot.isImported() || !snapshot.coversAllFragments()) {
       return CompletableFuture.completedFuture(Validation.FOOTPRINT);
     }
     return snapshotReads
-        .checkScans(node.router(), getSnapshotTimestamp())
+        .checkScans(node.router(), snapshot.getTimestamp())
         .thenApply(hasChanges -> hasChanges ? Validation.BACKDATED : Validation.FOOTPRINT);
   }
 
@@ -381,26 +362,6 @@ final class OpenTransaction implements Transaction {
     return result;
   }
 
-  private <T> CompletableFuture<T> runWithSnapshot(
-      Function<Snapshot, CompletableFuture<T>> operation) {
-    return runOperation(() -> ensureSnapshot().thenCompose(operation));
-  }
-
-  private CompletableFuture<Snapshot> ensureSnapshot() {
-    if (snapshotFuture == null) {
-      snapshotFuture =
-          snapshots
-              .takeSnapshot()
-              .thenApply(this::adoptSnapshot)
-              .thenCompose(this::validateSnapshot);
-    }
-    return snapshotFuture;
-  }
-
-  private CompletableFuture<Snapshot> validateSnapshot(Snapshot adopted) {
-    return lockedReads.validateSnapshot(adopted).thenApply(_ -> adopted);
-  }
-
   /** Fails with {@code failure}, or with 40001 if it may follow from an inconsistent state. */
   private <T> CompletableFuture<T> validateError(Throwable failure) {
     return phase != Phase.ENDED
@@ -411,47 +372,9 @@ final class OpenTransaction implements Transaction {
         : CompletableFuture.failedFuture(failure);
   }
 
-  private Snapshot adoptSnapshot(Snapshot adopted) {
-    checkOpen();
-    snapshot = adopted;
-    snapshots.retainSnapshot(adopted);
-    return adopted;
-  }
-
-  private Snapshot adoptPartialSnapshot(Snapshot adopted) {
-    checkOpen();
-    snapshot = adopted;
-    partialPinRelease = snapshots.retainPartialSnapshot(adopted, participantNodeIds.values());
-    return adopted;
-  }
-
-  /** A timestamp from the future is not from this cluster, and would drag its clocks along. */
-  private Snapshot adoptImported(Snapshot imported, Snapshot current, String identifier) {
-    if (imported.timestamp() > Math.max(current.timestamp(), node.clock().generateTimestamp())) {
-      throw SnapshotIdentifiers.createInvalidError(identifier);
-    }
-    isImported = true;
-    isExported = true;
-    return adoptSnapshot(imported);
-  }
-
-  private void releaseSnapshot() {
-    if (partialPinRelease != null) {
-      partialPinRelease.run();
-    } else if (snapshot != null) {
-      snapshots.releaseSnapshot(snapshot);
-      if (isExported) {
-        snapshots.broadcastPin(snapshot.timestamp());
-      }
-    }
-  }
-
-  private long getSnapshotTimestamp() {
-    return snapshot == null ? Messages.NO_TIMESTAMP : snapshot.timestamp();
-  }
-
   private CompletableFuture<List<ProcedureResult>> runOnSnapshot(List<ProcedureCall> calls) {
-    return ensureSnapshot()
+    return snapshot
+        .ensureSnapshot()
         .thenCompose(current -> runCalls(calls, call -> readCall(call, current)));
   }
 
@@ -523,12 +446,12 @@ final class OpenTransaction implements Transaction {
             id,
             isWriter ? priority : priority + Messages.TENTATIVE_PRIORITY_OFFSET,
             isFirst,
-            getSnapshotTimestamp(),
+            snapshot.getTimestamp(),
             procedure,
             ReadSet.EMPTY,
             false,
             new ProtocolStep.Continue(
-                snapshot != null && snapshot.skippedFragmentIds().isEmpty(),
+                snapshot.coversAllFragments(),
                 isLongRetry,
                 state.getFanOutPolicy().getGracePeriodMillis(maxFanOut)));
     return node.router()
@@ -561,7 +484,7 @@ final class OpenTransaction implements Transaction {
 
   private void releaseResources() {
     state.deactivateTransaction(id);
-    releaseSnapshot();
+    snapshot.releaseSnapshot();
     node.router()
         .sendRound(
             () -> {

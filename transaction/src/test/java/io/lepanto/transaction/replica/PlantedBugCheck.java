@@ -212,7 +212,7 @@ class PlantedBugCheck {
             NO_CONFIRMATION),
         createBug(
             "a snapshot is not compared with locked reads",
-            "gateway.OpenTransaction",
+            "gateway.TransactionSnapshot",
             "lockedReads.validateSnapshot(adopted)",
             NO_CONFIRMATION),
         createBug(
