@@ -8,6 +8,7 @@ import io.lepanto.workload.data.PurchaseBatch;
 import io.lepanto.workload.data.Timestamps;
 import io.lepanto.workload.sql.Dialect;
 import io.lepanto.workload.sql.SqlTemplate;
+import io.lepanto.workload.sql.TemplateTransaction;
 import io.lepanto.workload.sql.WorkloadSql;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -54,17 +55,7 @@ final class SalesTransactions {
             "purchase_id", claim.ticket().purchaseId(),
             "line_number", (short) claim.ticket().lineNumber(),
             "claimed_at", Timestamps.convertToDateTime(claim.claimedAtMicros()));
-    return new PipelinedTransaction() {
-      @Override
-      public String getSql() {
-        return CLAIM_PRIZE.text();
-      }
-
-      @Override
-      public void bindParameters(PreparedStatement statement) throws SQLException {
-        CLAIM_PRIZE.bindValues(statement, values);
-      }
-
+    return new TemplateTransaction(CLAIM_PRIZE, values) {
       @Override
       public boolean readResults(PreparedStatement statement) throws SQLException {
         ResultSet rows = statement.getResultSet();

@@ -1,7 +1,6 @@
 package io.lepanto.workload.sql;
 
 import io.lepanto.client.IdempotentTransaction;
-import io.lepanto.client.PipelinedTransaction;
 import io.lepanto.workload.data.Draws;
 import io.lepanto.workload.sql.Database.Session;
 import java.sql.Connection;
@@ -44,17 +43,7 @@ public record Settlement(Session session, Draws draws, int drawId) {
             "winning_numbers", draws.getWinningNumbers(drawId),
             "bonus_number", draws.getBonusNumber(drawId));
     SqlTemplate update = WorkloadSql.getStatement(updateName);
-    return new PipelinedTransaction() {
-      @Override
-      public String getSql() {
-        return update.text();
-      }
-
-      @Override
-      public void bindParameters(PreparedStatement statement) throws SQLException {
-        update.bindValues(statement, values);
-      }
-
+    return new TemplateTransaction(update, values) {
       @Override
       public boolean readResults(PreparedStatement statement) throws SQLException {
         return statement.getLargeUpdateCount() > 0;
