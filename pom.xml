@@ -388,5 +388,12 @@
         </plugins>
       </build>
     </profile>
+    <!-- Omits the cluster tests, and has its own output, so that they can run concurrently. -->
+    <profile>
+      <id>unit-tests</id>
+      <build>
+        <directory>${project.basedir}/target/unit-tests</directory>
+      </build>
+    </profile>
   </profiles>
 </project>

@@ -40,4 +40,14 @@
       </exclusions>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- bin/test runs this module's tests in a second, concurrent build. -->
+    <profile>
+      <id>unit-tests</id>
+      <properties>
+        <skipTests>true</skipTests>
+      </properties>
+    </profile>
+  </profiles>
 </project>

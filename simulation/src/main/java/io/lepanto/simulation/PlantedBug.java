@@ -1,11 +1,11 @@
 package io.lepanto.simulation;
 
 import java.io.IOException;
+import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -48,11 +48,9 @@ public record PlantedBug(
       Class<? extends LongConsumer> simulationClass, long seedCount, Path outputDirectory)
       throws IOException, ReflectiveOperationException {
     compileMutation(outputDirectory);
-    List<URL> urls = new ArrayList<>();
-    for (Path directory :
-        List.of(outputDirectory, Path.of("target/classes"), Path.of("target/test-classes"))) {
-      urls.add(directory.toUri().toURL());
-    }
+    URL testClasses = simulationClass.getProtectionDomain().getCodeSource().getLocation();
+    URL mainClasses = URI.create(testClasses.toString()).resolve("../classes/").toURL();
+    List<URL> urls = List.of(outputDirectory.toUri().toURL(), mainClasses, testClasses);
     try (URLClassLoader loader = new ModuleFirstLoader(urls, simulationClass.getClassLoader())) {
       LongConsumer simulation =
           loader
