@@ -42,6 +42,12 @@ INSERT INTO wide SELECT name, id, label, 0, body FROM expected_wide WHERE id BET
 ALTER TABLE wide DROP COLUMN dropped;
 ALTER TABLE wide ADD COLUMN added text NOT NULL DEFAULT 'default';
 
+-- A global unique index with an included column, and a co-located index that is not unique.
+CREATE TABLE indexed (id integer PRIMARY KEY, code text, category integer NOT NULL);
+INSERT INTO indexed SELECT n, 'code ' || n, n % 10 FROM generate_series(1, 500) AS n;
+CREATE UNIQUE INDEX indexed_code ON indexed (code) INCLUDE (category);
+CREATE INDEX indexed_category ON indexed (id, category);
+
 -- A bulk deletion leaves a bitmap, and is too small for a compaction.
 CREATE TABLE expired (id integer PRIMARY KEY) DISTRIBUTED REPLICATED;
 INSERT INTO expired SELECT generate_series(1, 50000);

@@ -27,3 +27,11 @@ SELECT body = repeat(md5('300'), 64) FROM wide WHERE name = 'key 300' AND id = 3
 SELECT count(*) = 3000 AND max(id) = 3000 FROM logged;
 SELECT count(*) = 0 FROM information_schema.tables WHERE table_name = 'dropped';
 SELECT count(*) = 49400 AND min(id) FILTER (WHERE id % 2 = 0) = 1202 FROM expired;
+SELECT count(*) = 2 AND count(*) FILTER (WHERE indisunique) = 1
+FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid
+WHERE relname IN ('indexed_code', 'indexed_category') AND indisvalid;
+SELECT count(*) = 3 AND sum(id) = 751 AND sum(category) = 11 FROM indexed
+WHERE code IN ('code 3', 'code 247', 'code 501', 'updated');
+SELECT count(*) = 502 AND count(code) = 501 FROM indexed;
+INSERT INTO indexed VALUES (503, 'code 247', 7)
+ON CONFLICT (code) DO UPDATE SET category = excluded.category RETURNING id = 247;

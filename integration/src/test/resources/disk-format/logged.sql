@@ -6,3 +6,5 @@ INSERT INTO wide (name, id, label, body) SELECT * FROM expected_wide WHERE id > 
 CREATE TABLE logged (id bigint PRIMARY KEY);
 INSERT INTO logged SELECT n FROM generate_series(1, 6000) AS n;
 DELETE FROM logged WHERE id > 3000;
+INSERT INTO indexed VALUES (501, 'code 501', 1), (502, NULL, 2);
+UPDATE indexed SET code = 'updated' WHERE id = 3;
