@@ -42,13 +42,7 @@ final class StringFunctions {
     functions.define("initcap(text) text", call -> capitalizeWords(call.getText(0)));
     functions.define(
         "reverse(text) text", call -> new StringBuilder(call.getText(0)).reverse().toString());
-    functions.define(
-        "repeat(text, int4) text",
-        call -> {
-          int count = Math.max(call.getInt(1), 0);
-          RowKernel.checkLength((long) call.getBytes(0).length * count);
-          return call.getText(0).repeat(count);
-        });
+    functions.defineWriter("repeat(text, int4) text", StringFunctions::writeRepetitions);
     functions.define(
         "ascii(text) int4", call -> call.getText(0).codePoints().findFirst().orElse(0));
     functions.define("chr(int4) text", call -> createCharacter(call.getInt(0)));
@@ -101,6 +95,20 @@ final class StringFunctions {
         result.setBytes(row, converted.getBytes(), 0, RowKernel.checkLength(converted.getLength()));
       }
     };
+  }
+
+  private static void writeRepetitions(Arguments call, ColumnVector output, int row) {
+    BytesVector result = (BytesVector) output;
+    int length = RowKernel.checkLength((long) call.getLength(0) * Math.max(call.getInt(1), 0));
+    int start = result.allocateValue(row, length);
+    byte[] data = result.getData();
+    int filledLength = Math.min(length, call.getLength(0));
+    System.arraycopy(call.readData(0), call.getStart(0), data, start, filledLength);
+    while (filledLength < length) {
+      int copyLength = Math.min(filledLength, length - filledLength);
+      System.arraycopy(data, start, data, start + filledLength, copyLength);
+      filledLength += copyLength;
+    }
   }
 
   static String convertToLowerCase(String text) {
