@@ -33,10 +33,9 @@ acknowledgement of that, and the answer to the terminal. With the second fragmen
 | --- | --- |
 | A prepared participant's commit record waits for the next record. | By construction, two packets and two syncs for most of the 12% of purchases on two fragments. The disks' flush counts, 130 to 142 a second before and after, did not show it. |
 | `ResponseAcknowledger` follows requests and responses, instead of taking any read within 80 ms of the last exchange for a request. | Not measured alone. With the row above, a node sent 370 to 440 packets a second. It had sent 478, on 16 nodes. |
-| Logs are written and pre-filled with `O_DIRECT`. | 4% of a sync's CPU time in the probe below. Filling the page cache also took an estimated 55 ms for each 16 MiB file. The first read of a wide value now goes to the device. |
 | The primary ships a group before it wakes the log's thread. | Not measured alone. |
 
-With all four, the median purchase before the report took 11.5 ms instead of 12.8, in one pair of nights. **The share of the core did not change measurably**: it
+With these and direct writes, the median purchase before the report took 11.5 ms instead of 12.8, in one pair of nights. **The share of the core did not change measurably**: it
 remains about a third, against a requirement of 23%.
 
 A C probe overwrote 8 KiB and synced it, 150 times for each variant, three times in turn. These are the means of five machines; two others were
@@ -80,6 +79,10 @@ maxima of 154 ms, before all these changes, and 208 ms.
 - **A wrong guess: that the second round of two-fragment purchases sets the p99.** Their median is 17 ms against 11. But the p99 of cash purchases alone was
   23 to 27 ms, against 27 to 29 for all, and during the report 70 against 78. Stalls of machines set it. Preparing both fragments in parallel
   could gain only that difference, and would hold a hot account's lock for a whole round.
+- **Direct writes for the log**, built in commit b7fe1a9f and removed again. They gain 4% of a sync on one core. With receipts on 8 cores they halved the
+  rate, from 19,500 and 21,600 purchases/s to 11,100 and 8,700, probably because those files grow. The runs with a stopped node had them.
+- **Three settings for a saturated node**, on two nodes with two cores each, in two rounds of three trials of pgbench purchases. The default gave means of 18,500 and 20,700 a second,
+  a socket thread for all clients 21,500 and 17,900, the compiler's default inlining 18,400 and 18,100, and groups at most 1 ms apart 18,700 and 19,500.
 - **Scheduling points in long work.** A thread that the tunnel preempts may wait for a query until the next timer tick. A probe at nice 10 used
   55% of each core, twice for 5 s in each variant. The median purchase took 16.4 and 14.9 ms without scheduling points, 12.4 and 15.1 ms with `sched_yield` every 250 µs,
   and 15.8 and 15.3 ms with a 200 µs slice and a read of the thread's CPU clock. At 76% and for 10 s each, it took 17.6 ms without, 14.8 with `sched_yield`, 17.9 under

@@ -26,15 +26,6 @@ public interface DiskFile extends AutoCloseable {
   /** Writes the remainder of {@code source}, extending the file if necessary. */
   void write(long position, ByteBuffer source, IoPriority priority);
 
-  /**
-   * Like {@link #write}, for a file that is written only through this method, in ascending order,
-   * and synced often. It bypasses the page cache if it can. It may then zero, or add, up to 4 KiB
-   * after {@code source}. Calls must not overlap.
-   */
-  default void appendUncached(long position, ByteBuffer source, IoPriority priority) {
-    write(position, source, priority);
-  }
-
   /** Makes earlier writes and the size durable. A failure must never be retried. */
   void sync();
 

@@ -10,7 +10,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.AbstractExecutorService;
@@ -51,9 +50,6 @@ final class LocalFile implements DiskFile {
 
   /** Only files that are scanned spend this one. */
   private volatile int directDescriptor = NOT_OPENED;
-
-  /** Only logs spend this one. */
-  private @Nullable DirectAppender appender;
 
   LocalFile(Path path, RateLimiter rateLimiter, Runnable fullListener, OpenOption... options) {
     this.fullListener = fullListener;
@@ -125,11 +121,6 @@ final class LocalFile implements DiskFile {
   }
 
   @Override
-  public void appendUncached(long position, ByteBuffer source, IoPriority priority) {
-    getOrOpenAppender().appendBytes(position, source, priority);
-  }
-
-  @Override
   public void sync() {
     forceChannel(false);
   }
@@ -165,9 +156,7 @@ final class LocalFile implements DiskFile {
     if (cacheReader != null) {
       cacheReader.close();
     }
-    if (appender != null) {
-      appender.close();
-    }
+
     try {
       channel.close();
     } catch (IOException failure) {
@@ -178,26 +167,6 @@ final class LocalFile implements DiskFile {
   private synchronized void openDirectDescriptor() {
     if (directDescriptor == NOT_OPENED) {
       directDescriptor = SystemCall.openFile(path, SystemCall.O_DIRECT);
-    }
-  }
-
-  private synchronized DirectAppender getOrOpenAppender() {
-    if (appender == null) {
-      appender = new DirectAppender(this, openForDirectWrites());
-    }
-    return appender;
-  }
-
-  private LocalFile openForDirectWrites() {
-    try {
-      return new LocalFile(
-          path,
-          rateLimiter,
-          fullListener,
-          StandardOpenOption.WRITE,
-          DirectAppender.findDirectOption());
-    } catch (DatabaseException | ReflectiveOperationException | UnsupportedOperationException _) {
-      return new LocalFile(path, rateLimiter, fullListener, StandardOpenOption.WRITE);
     }
   }
 

@@ -46,27 +46,6 @@ class LocalDiskTest {
   }
 
   @Test
-  void appendsUnalignedRangesWithoutPageCache(@TempDir Path directory) {
-    LocalDisk disk = new LocalDisk(directory, RateLimiter.UNLIMITED);
-    byte[] content = new byte[1_300_000];
-    new Random(1).nextBytes(content);
-    disk.createFile("log").close();
-    int position = 0;
-    for (int openCount = 0; openCount < 2; openCount++) {
-      try (DiskFile file = disk.openFile("log")) {
-        for (int length : new int[] {1, 4095, 4096, 7, 600_000, 5_000}) {
-          file.appendUncached(position, ByteBuffer.wrap(content, position, length), IoPriority.LOG);
-          position += length;
-          // This caches the last block, which the next append must invalidate.
-          ByteBuffer actual = ByteBuffer.allocate(position);
-          file.read(0, actual, IoPriority.LOG);
-          assertThat(actual.flip()).isEqualTo(ByteBuffer.wrap(content, 0, position));
-        }
-      }
-    }
-  }
-
-  @Test
   void writesListsAndDeletesFiles() {
     byte[] content = new byte[1_000_001];
     new Random(1).nextBytes(content);

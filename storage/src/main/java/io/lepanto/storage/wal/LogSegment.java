@@ -138,7 +138,7 @@ final class LogSegment {
         previousEpoch = entry.epoch();
       }
       DiskFile diskFile = file.getFile();
-      diskFile.appendUncached(start, buffer.rewind(), IoPriority.LOG);
+      diskFile.write(start, buffer.rewind(), IoPriority.LOG);
       LogWrites.syncFile(diskFile);
     };
   }

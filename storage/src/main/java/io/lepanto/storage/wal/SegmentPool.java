@@ -39,8 +39,10 @@ final class SegmentPool {
   /** Bounds the dirty data behind which a concurrent log sync may have to wait. */
   private static final int FILL_CHUNK_BYTES = 1 << 20;
 
-  /** Bounds the time for which a log write waits behind the filling in the device. */
-  private static final int FILL_WRITE_BYTES = 256 << 10;
+  /**
+   * The page cache sizes its folios by the write, and a later small write costs CPU for each page.
+   */
+  private static final int FILL_WRITE_BYTES = 32 << 10;
 
   /** The pause after a deletion, since freeing many blocks at once delays the log's syncs. */
   private static final long DELETION_NANOS_PER_BYTE = 8;
@@ -203,7 +205,7 @@ final class SegmentPool {
     byte[] zeros = new byte[Math.min(capacityBytes, FILL_WRITE_BYTES)];
     for (int offset = 0; offset < capacityBytes; offset += zeros.length) {
       int length = Math.min(zeros.length, capacityBytes - offset);
-      diskFile.appendUncached(offset, ByteBuffer.wrap(zeros, 0, length), IoPriority.BACKGROUND);
+      diskFile.write(offset, ByteBuffer.wrap(zeros, 0, length), IoPriority.BACKGROUND);
       if ((offset + length) % FILL_CHUNK_BYTES == 0 || offset + length == capacityBytes) {
         diskFile.sync();
       }
