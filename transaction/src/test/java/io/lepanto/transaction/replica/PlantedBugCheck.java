@@ -3,9 +3,12 @@ package io.lepanto.transaction.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.simulation.PlantedBug;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +22,9 @@ class PlantedBugCheck {
   private static final int MAX_SEED_COUNT = 4_096;
   private static final String CONFIRMATION = "term.log().confirmEpoch()";
   private static final String NO_CONFIRMATION = "CompletableFuture.allOf()";
+  private static final Pattern ASSERTING_CLASS =
+      Pattern.compile(
+          "IllegalStateException.*\\R  at \\[(?:io\\.lepanto\\.common\\S+ )*([a-z.]+[A-Z]\\w+)");
 
   @ParameterizedTest
   @MethodSource("listBugs")
@@ -33,7 +39,15 @@ class PlantedBugCheck {
 
     System.out.println(bug + ": " + failure.flatMap(text -> text.lines().findFirst()).orElse(""));
     assertThat(failure).as(bug.description()).isPresent();
-    assertThat(failure.orElseThrow()).contains(" violated").doesNotContain("LIVENESS");
+    assertThat(failure.orElseThrow()).matches(PlantedBugCheck::isSafetyViolation);
+  }
+
+  /** Accepts the checker's invariants and those that the module asserts, but no harness error. */
+  private static boolean isSafetyViolation(String failure) {
+    Matcher assertion = ASSERTING_CLASS.matcher(failure);
+    return assertion.find()
+        ? Files.exists(Path.of("src/main/java", assertion.group(1).replace('.', '/') + ".java"))
+        : failure.contains(" violated") && !failure.contains("LIVENESS");
   }
 
   static List<PlantedBug> listBugs() {

@@ -20,6 +20,9 @@ class ScalingTest {
   private static final int NODE_COUNT = Integer.getInteger("lepanto.nodeCount", 64);
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
+  /** Beyond 256 nodes, the rate of heartbeats to distant nodes grows, and varies by this much. */
+  private static final int HEARTBEAT_VARIATION = NODE_COUNT > 256 ? NODE_COUNT / 8 : 0;
+
   /** Messages sent during one {@link #PERIOD}. */
   private record Traffic(long median, long maximum) {}
 
@@ -28,7 +31,8 @@ class ScalingTest {
   @Test
   void sendsConstantNumberOfMessagesFromTypicalNode() {
     cluster.runFor(Duration.ofSeconds(3));
-    Traffic idle = measureTraffic("idle", () -> {});
+    Traffic sample = measureTraffic("idle", () -> {});
+    Traffic idle = new Traffic(sample.median(), sample.maximum() + HEARTBEAT_VARIATION);
     assertThat(idle.maximum()).isLessThan(400);
     System.out.println("idle: connections=" + cluster.getNetwork().countConnections(0));
 
