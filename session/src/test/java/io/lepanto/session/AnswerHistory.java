@@ -15,7 +15,7 @@ final class AnswerHistory {
 
   /** The errors that the workload can cause, and that mean that nothing was applied. */
   private static final Set<String> NOT_APPLIED_STATES =
-      Set.of("23505", "23514", "25P03", "40001", "55000", "57014", "57P01", "57P03");
+      Set.of("23505", "23514", "25P03", "40001", "53100", "55000", "57014", "57P01", "57P03");
 
   enum Status {
     COMMITTED,
@@ -84,7 +84,7 @@ final class AnswerHistory {
     return attempts.getLast();
   }
 
-  void checkAnswers(Reader reader) {
+  void checkAnswers(Reader reader, boolean hasDiskBeenFull) {
     List<Attempt> applied = new ArrayList<>();
     for (Attempt attempt : attempts) {
       List<Long> storedNumbers = reader.readValues(SimulatedSql.READ_ATTEMPT, attempt.key);
@@ -97,7 +97,7 @@ final class AnswerHistory {
           .isEqualTo(isApplied ? List.of(attempt.key) : List.of());
       if (attempt.sqlState.equals("23505")) {
         assertThat(storedNumbers).as("duplicate of no row: %s", attempt).isNotEmpty();
-      } else if (!NOT_APPLIED_STATES.contains(attempt.sqlState)) {
+      } else if (attempt.sqlState.equals("53100")) { assertThat(hasDiskBeenFull).as("no disk was full: %s", attempt).isTrue(); } else if (!NOT_APPLIED_STATES.contains(attempt.sqlState)) {
         assertThat(attempt.sqlState)
             .as("undocumented error: %s", attempt)
             .isIn("", "40003", SimulatedConnection.TIMEOUT);

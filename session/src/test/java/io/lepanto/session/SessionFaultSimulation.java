@@ -63,7 +63,7 @@ public final class SessionFaultSimulation implements LongConsumer {
     simulation.runUntil(
         () -> gateways.values().stream().allMatch(gateway -> gateway.isCurrent(cluster)),
         Duration.ofMinutes(1));
-    history.checkAnswers(runner);
+    history.checkAnswers(runner, simulation.hasDiskBeenFull());
     return simulation.getTaskCount();
   }
 

@@ -123,7 +123,7 @@ public final class SimulatedDisk implements Disk {
   }
 
   /** Returns whether the capacity has ever been 0. */
-  public synchronized boolean hasBeenFull() {
+  synchronized boolean hasBeenFull() {
     return hasBeenFull;
   }
 

@@ -43,7 +43,9 @@ public final class Simulation {
     return nodes;
   }
 
-  public SimulatedNode getNode(int nodeId) {
+  public boolean hasDiskBeenFull() { return getNodes().stream().anyMatch(node -> node.getDisk().hasBeenFull()); }
+
+public SimulatedNode getNode(int nodeId) {
     return nodes.get(nodeId);
   }
 

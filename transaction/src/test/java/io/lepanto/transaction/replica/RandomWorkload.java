@@ -190,7 +190,7 @@ final class RandomWorkload {
   private void checkError(DatabaseException error) {
     boolean isInjected =
         error.getSqlState() == SqlState.DISK_FULL
-            && simulation.getNodes().stream().anyMatch(node -> node.getDisk().hasBeenFull());
+            && simulation.hasDiskBeenFull();
     if (!isInjected && !EXPECTED_ERRORS.contains(error.getSqlState())) {
       // A future would swallow the error.
       simulation.schedule(
