@@ -97,7 +97,9 @@ final class AnswerHistory {
           .isEqualTo(isApplied ? List.of(attempt.key) : List.of());
       if (attempt.sqlState.equals("23505")) {
         assertThat(storedNumbers).as("duplicate of no row: %s", attempt).isNotEmpty();
-      } else if (attempt.sqlState.equals("53100")) { assertThat(hasDiskBeenFull).as("no disk was full: %s", attempt).isTrue(); } else if (!NOT_APPLIED_STATES.contains(attempt.sqlState)) {
+      } else if (attempt.sqlState.equals("53100")) {
+        assertThat(hasDiskBeenFull).as("no disk was full: %s", attempt).isTrue();
+      } else if (!NOT_APPLIED_STATES.contains(attempt.sqlState)) {
         assertThat(attempt.sqlState)
             .as("undocumented error: %s", attempt)
             .isIn("", "40003", SimulatedConnection.TIMEOUT);

@@ -43,9 +43,11 @@ public final class Simulation {
     return nodes;
   }
 
-  public boolean hasDiskBeenFull() { return getNodes().stream().anyMatch(node -> node.getDisk().hasBeenFull()); }
+  public boolean hasDiskBeenFull() {
+    return getNodes().stream().anyMatch(node -> node.getDisk().hasBeenFull());
+  }
 
-public SimulatedNode getNode(int nodeId) {
+  public SimulatedNode getNode(int nodeId) {
     return nodes.get(nodeId);
   }
 

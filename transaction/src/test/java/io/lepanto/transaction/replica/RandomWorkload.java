@@ -188,9 +188,7 @@ final class RandomWorkload {
   }
 
   private void checkError(DatabaseException error) {
-    boolean isInjected =
-        error.getSqlState() == SqlState.DISK_FULL
-            && simulation.hasDiskBeenFull();
+    boolean isInjected = error.getSqlState() == SqlState.DISK_FULL && simulation.hasDiskBeenFull();
     if (!isInjected && !EXPECTED_ERRORS.contains(error.getSqlState())) {
       // A future would swallow the error.
       simulation.schedule(

@@ -250,7 +250,7 @@ final class FragmentWorkload implements Workload {
 
   private Operation<Probe, Boolean> writeProbe(ClientSession session, String kind, int fragment)
       throws InterruptedException {
-    Probe probe = new Probe(fragment, session.createId());
+    Probe probe = new Probe(fragment, -session.createId()); // Matches WideWrite.BULK_LOAD.
     Operation<Probe, Boolean> write =
         session.runImplicit(
             kind, probe, connection -> buildInsert(probe).fetchLong(connection) == 1);

@@ -3,8 +3,11 @@ package io.lepanto.workload.promise;
 /** Statements whose locks, while in doubt, could block the probes of every fragment. */
 enum WideWrite {
   REPLICATED_UPDATE("UPDATE promise_games SET jackpot = %d WHERE game_id = 1", 0),
+  /** Its scan matches the probes of the fault schedule, and no concurrent write. */
   BULK_LOAD(
-      "INSERT INTO promise_probes SELECT 100000 * n, %d, 1 FROM generate_series(-10000, 9999) AS n",
+      """
+      INSERT INTO promise_probes SELECT 100000 * n, %d, 1 FROM generate_series(-10000, 9999) AS n
+      WHERE (SELECT count(*) FROM promise_probes WHERE probe_id < 0) >= 0""",
       20_000),
   DDL("ALTER TABLE promise_games ADD COLUMN column_%d integer", 0);
 
