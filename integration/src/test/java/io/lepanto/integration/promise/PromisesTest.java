@@ -6,6 +6,7 @@ import io.lepanto.cli.cluster.ClusterSettings;
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.cli.cluster.LocalFaultTarget;
 import io.lepanto.server.ResourceLimits;
+import io.lepanto.server.WarmUpScope;
 import io.lepanto.workload.promise.FaultKind;
 import io.lepanto.workload.promise.FaultSchedule;
 import io.lepanto.workload.promise.PromiseCheck;
@@ -24,8 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
  * which need libfaketime.
  */
 class PromisesTest {
-  private static final ResourceLimits LIMITS =
-      new ResourceLimits(512, 0, 0, ResourceLimits.DEFAULT_MAX_CONNECTIONS);
+  private WarmUpScope warmUpScope = WarmUpScope.ALL;
 
   @TempDir Path directory;
 
@@ -61,6 +61,8 @@ class PromisesTest {
 
   @Test
   void keepsPromisesWithSlowNodesAndDoubleFaults() throws Exception {
+    warmUpScope = WarmUpScope.NONE; // Its three restarts would otherwise take most of the time.
+
     checkPromises(
         5,
         5,
@@ -78,9 +80,12 @@ class PromisesTest {
   }
 
   private void checkPromises(int nodeCount, long seed, FaultKind... kinds) throws Exception {
+    ResourceLimits limits =
+        new ResourceLimits(
+            512, 0, 0, ResourceLimits.DEFAULT_MAX_CONNECTIONS, 0, 0, 0, 0, warmUpScope);
     try (LocalCluster cluster =
         LocalCluster.startTemporaryCluster(
-            directory, ClusterSettings.createOnFreePorts(nodeCount, LIMITS))) {
+            directory, ClusterSettings.createOnFreePorts(nodeCount, limits))) {
       List<String> faultLog = new ArrayList<>();
       PromiseReport report =
           new PromiseCheck(Dialect.LEPANTO, cluster.getEndpoints(), seed, faultLog::add)
