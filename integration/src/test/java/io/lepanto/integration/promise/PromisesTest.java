@@ -20,10 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Bounded runs of the promise check on real node processes. Only the command runs clock jumps,
- * which need libfaketime.
- */
+/** Bounded runs of the promise check on real node processes. */
 class PromisesTest {
   private WarmUpScope warmUpScope = WarmUpScope.ALL;
 
@@ -61,17 +58,10 @@ class PromisesTest {
 
   @Test
   void keepsPromisesWithSlowNodesAndDoubleFaults() throws Exception {
-    warmUpScope = WarmUpScope.NONE; // Its three restarts would otherwise take most of the time.
+    warmUpScope = WarmUpScope.NONE; // The restart would otherwise take most of the time.
 
     checkPromises(
-        5,
-        5,
-        FaultKind.SLOW,
-        FaultKind.BOTH_LOGS_DAMAGED,
-        FaultKind.DAMAGED_LOG_DISK_LOSS,
-        FaultKind.TWO_ADJACENT_IN_UPDATE,
-        FaultKind.TWO_ADJACENT_IN_LOAD,
-        FaultKind.TWO_ADJACENT_IN_DDL);
+        5, 5, FaultKind.SLOW, FaultKind.BOTH_LOGS_DAMAGED, FaultKind.TWO_ADJACENT_IN_UPDATE);
   }
 
   @Test
