@@ -29,6 +29,7 @@ public final class PlanStatistics {
       long peakMemoryBytes,
       long busyNanos,
       long[] activityNanos,
+      double spareCpuShare,
       boolean hasEnded) {
     List<NodeStatistics> statistics = nodes.stream().map(this::getStatistics).toList();
     List<Summary> summaries = statistics.stream().map(NodeStatistics::summarize).toList();
@@ -43,7 +44,8 @@ public final class PlanStatistics {
             sumCounter(summaries, Counter.SPILLED_BYTES),
             peakMemoryBytes,
             busyNanos,
-            activityNanos);
+            activityNanos,
+            spareCpuShare);
     return new TaskSummary(writtenRowCount, summaries, List.of(load));
   }
 

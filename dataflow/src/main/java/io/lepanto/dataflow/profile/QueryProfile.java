@@ -83,7 +83,11 @@ public final class QueryProfile {
                     "%s %.1f",
                     activity.name().toLowerCase(Locale.ROOT).replace('_', ' '),
                     (double) load.activityNanos()[activity.ordinal()] / NANOS_PER_MILLISECOND))
-        .collect(Collectors.joining(", ", "node " + load.nodeId() + ": ", " ms"));
+        .collect(
+            Collectors.joining(
+                ", ",
+                "node " + load.nodeId() + ": ",
+                " ms; spare cpu " + Math.round(100 * load.spareCpuShare()) + "%"));
   }
 
   private String formatCounter(Summary summary, Counter counter) {

@@ -46,7 +46,8 @@ enum TableUsage {
       int gatewayNodeId,
       Placement placement,
       @Nullable TransactionHandle handle,
-      QueryOptions options) {
+      QueryOptions options,
+      OverloadedNodes overloadedNodes) {
     int fragmentCount = placement.getNodeCount();
     List<List<Integer>> readers = new ArrayList<>(Collections.nCopies(fragmentCount, List.of()));
     if (handle == null) {
@@ -57,7 +58,11 @@ enum TableUsage {
             .mapToObj(fragmentId -> findReaders(fragmentId, placement, handle, options))
             .toList();
     if (this != READS_REPLICATED) {
-      return WorkAssignment.assignSlices(gatewayNodeId, candidates);
+      return WorkAssignment.assignSlices(
+          gatewayNodeId,
+          options.stragglerAvoidance() == QueryOptions.StragglerAvoidance.OFF || writesRows()
+              ? candidates
+              : overloadedNodes.removeFromReaders(candidates));
     }
     // The gateway's own fragment comes first, then the following ones.
     IntStream.range(0, fragmentCount)
