@@ -62,24 +62,25 @@ The third ran first on the machines, and moved a third of all slices. No policy 
 - The first version scanned a co-located build side twice, once for the join and once for its filter. Every answer was right, and the machines' noise hid it. `bytes read` on a local cluster showed it.
 - A thief that took two slices before it had timed one made a stage slower than no stealing, if its backup copy was six times slower to read.
 
-## Spare CPU
+## Spare CPU and excluded nodes: removed
 
 Stealing moves only scans. A node whose host steals time also holds an [idle reserve](admission-control.md#an-idle-reserve), and `EXPLAIN ANALYZE` showed the busiest nodes throttled for
-half of their time. The first signal for partitions missed that, and it existed only while a node ran queries. Spare CPU is measured all the time, so it also tells when an excluded node may return.
+half of their time. The signal for partitions misses that.
+Commit 39fbaf15 measured *spare CPU* instead (idle time plus long work, less stolen time and the reserve), and left up to one node in eight out of read-only queries while it had under half the median.
 
 Sixteen other one-core machines under the same load, warm, with the variants alternating every 22 s. Up to two nodes were excluded in each.
 
 | Variant | Report, s | Purchase p99, ms |
 | --- | --- | --- |
 | Spare CPU includes the reserve; partitions move below 75% of the median | 16.4, 16.1, 16.6, 15.1, 14.5 | 32, 32, 32, 29, 28 |
-| It excludes the reserve; partitions move below 90% (chosen) | 17.3, 15.8, 16.6, 13.8 | 28, 27, 31, 27 |
+| It excludes the reserve; partitions move below 90% | 17.3, 15.8, 16.6, 13.8 | 28, 27, 31, 27 |
 | Also, the reserve is eight times the recent stolen share: in each window, 0.95 of itself plus 0.4 of that share | 14.6, 13.5, 13.2, 11.6 | 32, 29, 35, 32 |
 
-Neither moving partitions nor excluding nodes has shown a gain in time on 16 machines: ten minutes earlier, with no node excluded, the report took 14.5 and 16.9 s. They are kept for large clusters, where a tenth of
-the nodes have a third of the median's spare CPU.
+Neither moving partitions nor excluding nodes has shown a gain in time on 16 machines: ten minutes earlier, with no node excluded, the report took 14.5 and 16.9 s. On 256 machines, one cold night took 94 s with the second variant
+and 75 s without it. It excluded 23 to 30 nodes, whose neighbours became the stragglers: they are then the only readers of a fragment, and slow machines were often adjacent. The commit was reverted as a whole; its signal was not measured without the exclusion.
 
 The last row is a sixth faster, for 4 ms of p99. The reserve of the other rows reaches its limit on any node that loses 1% of its time, because one 10 ms tick is a tenth of a window.
-A proportional reserve accepts about 2% of stolen time for good, and its effect on the slowest purchases of a large cluster is unknown.
+A proportional reserve accepts about 2% of stolen time for good, and its effect on the slowest purchases of a large cluster is unknown, so it was not adopted.
 
 ## The first design: estimates and reruns
 

@@ -41,7 +41,6 @@ public final class AdmissionController {
   private final LoadRate loadRate;
   private final CommitTimes commitTimes;
   private final IdleReserve idleReserve;
-  private final SpareCpu spareCpu;
   private volatile boolean hasRecentCommits;
   private volatile double cpuShare = 1;
 
@@ -57,7 +56,6 @@ public final class AdmissionController {
     loadRate = new LoadRate(clock);
     long nowNanos = clock.getNanos();
     idleReserve = new IdleReserve(cpuTimesReader, nowNanos);
-    spareCpu = new SpareCpu(cpuTimesReader, Runtime.getRuntime().availableProcessors(), nowNanos);
     commitTimes = new CommitTimes(nowNanos);
     periodStartNanos = new AtomicLong(nowNanos);
     failoverPauseEndNanos = nowNanos - FAILOVER_PAUSE_INTERVAL_NANOS;
@@ -100,16 +98,6 @@ public final class AdmissionController {
       limiter.scaleOrdinaryRate(chooseFactor(areCommitsLate));
     }
     loadRate.adjustLimit(commitCount, areCommitsLate);
-    spareCpu.takeSampleIfDue(nowNanos);
-  }
-
-  /** Returns the positive share of the machine that is left for queries. Any thread may call it. */
-  public double getSpareCpuShare() {
-    return spareCpu.getShare(hasRecentCommits ? idleReserve.estimateShare(clock.getNanos()) : 0);
-  }
-
-  void recordLongWork(long cpuNanos) {
-    spareCpu.addLongWork(cpuNanos);
   }
 
   /** Returns the share of time, up to 1, in which each thread of a query may run. */

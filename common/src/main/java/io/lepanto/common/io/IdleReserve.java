@@ -33,17 +33,15 @@ final class IdleReserve {
 
   private CpuTimes sample = CpuTimes.UNKNOWN;
   private long sampleNanos;
-  private volatile long adjustmentNanos;
   private long windowNanos;
   private long windowStolenNanos;
-  private volatile double share;
+  private double share;
   private long missingIdleNanos;
 
   IdleReserve(Supplier<CpuTimes> timesReader, long nowNanos) {
     this.timesReader = timesReader;
     nextSampleNanos = nowNanos;
     pauseEndNanos = nowNanos;
-    adjustmentNanos = nowNanos;
     sampleNanos = nowNanos - 2 * WINDOW_NANOS;
   }
 
@@ -57,13 +55,6 @@ final class IdleReserve {
       }
     }
     return Math.max(0, pauseEndNanos - nowNanos);
-  }
-
-  /** Returns the reserve, decayed as if no time had been stolen since throttled work last ran. */
-  double estimateShare(long nowNanos) {
-    return Math.max(
-        0,
-        share - DECAY_PER_WINDOW * (double) (nowNanos - adjustmentNanos) / (double) WINDOW_NANOS);
   }
 
   private void takeSample(long nowNanos) {
@@ -97,7 +88,6 @@ final class IdleReserve {
               share + (stolenShare >= MIN_STOLEN_SHARE ? stolenShare : -DECAY_PER_WINDOW),
               0,
               MAX_SHARE);
-      adjustmentNanos = sampleNanos;
       windowNanos = 0;
       windowStolenNanos = 0;
     }

@@ -38,6 +38,12 @@ public final class StatementThreads implements Executor {
   private static final ThreadPool LONG_WORK_CARRIERS =
       new ThreadPool("long-work", PROCESSOR_COUNT, ThreadPriority.BACKGROUND);
 
+  private static final CpuAvailability CPU_AVAILABILITY = new CpuAvailability(System.nanoTime());
+
+  /** When the current carrier finished its last continuation, in its only element. */
+  private static final ThreadLocal<long[]> CARRIER_IDLE_NANOS =
+      ThreadLocal.withInitial(() -> new long[] {Long.MIN_VALUE});
+
   private static final ScopedValue<ThreadState> CURRENT = ScopedValue.newInstance();
 
   /** Belongs to one virtual thread. */
@@ -87,9 +93,9 @@ public final class StatementThreads implements Executor {
     return nanosByActivity.get(activity.ordinal());
   }
 
-  /** See {@link AdmissionController#getSpareCpuShare}. */
-  public double getSpareCpuShare() {
-    return admission.getSpareCpuShare();
+  /** Returns the share of a core that runnable long work now gets, or 0 if none has run lately. */
+  public double getAvailableCpuShare() {
+    return CPU_AVAILABILITY.getShare(System.nanoTime()) * admission.getCpuShare();
   }
 
   /** Makes {@link #getNanos} include the time of the calling thread so far. */
@@ -163,9 +169,11 @@ public final class StatementThreads implements Executor {
               addNanos(Activity.RUNNING, cpuNanos);
               long endNanos = System.nanoTime();
               addNanos(Activity.WAITING_FOR_CPU, endNanos - readyNanos - cpuNanos);
+              long[] idleNanos = CARRIER_IDLE_NANOS.get();
               if (isLongWork()) {
-                admission.recordLongWork(cpuNanos);
+                CPU_AVAILABILITY.addSample(Math.max(readyNanos, idleNanos[0]), endNanos, cpuNanos);
               }
+              idleNanos[0] = endNanos;
             });
   }
 

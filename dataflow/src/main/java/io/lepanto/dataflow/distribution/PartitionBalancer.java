@@ -9,10 +9,10 @@ import java.util.function.IntToDoubleFunction;
 /** Moves hash partitions from slow nodes to the others. See journal/stragglers.md. */
 final class PartitionBalancer {
   /** A node is slow below this multiple of the median speed. */
-  private static final double SLOW_SPEED_RATIO = 0.9;
+  private static final double SLOW_SPEED_RATIO = 0.75;
 
   /** No node counts as faster than this multiple of the median, which bounds its memory. */
-  private static final double MAX_SPEED_RATIO = 2;
+  private static final double MAX_SPEED_RATIO = 1.25;
 
   private PartitionBalancer() {}
 

@@ -8,7 +8,6 @@ package io.lepanto.dataflow.profile;
  * @param peakMemoryBytes the most that the query's operators have reserved
  * @param busyNanos see {@link BusyTimer}
  * @param activityNanos the time of all its threads, by the ordinal of {@code Activity}
- * @param spareCpuShare the share of its machine that is now left for all queries
  */
 public record NodeLoad(
     int nodeId,
@@ -19,5 +18,4 @@ public record NodeLoad(
     long spilledBytes,
     long peakMemoryBytes,
     long busyNanos,
-    long[] activityNanos,
-    double spareCpuShare) {}
+    long[] activityNanos) {}

@@ -29,7 +29,6 @@ public final class PlanStatistics {
       long peakMemoryBytes,
       long busyNanos,
       long[] activityNanos,
-      double spareCpuShare,
       boolean hasEnded) {
     List<NodeStatistics> statistics = nodes.stream().map(this::getStatistics).toList();
     List<Summary> summaries = statistics.stream().map(NodeStatistics::summarize).toList();
@@ -44,8 +43,7 @@ public final class PlanStatistics {
             sumCounter(summaries, Counter.SPILLED_BYTES),
             peakMemoryBytes,
             busyNanos,
-            activityNanos,
-            spareCpuShare);
+            activityNanos);
     return new TaskSummary(writtenRowCount, summaries, List.of(load));
   }
 

@@ -83,11 +83,7 @@ public final class QueryProfile {
                     "%s %.1f",
                     activity.name().toLowerCase(Locale.ROOT).replace('_', ' '),
                     (double) load.activityNanos()[activity.ordinal()] / NANOS_PER_MILLISECOND))
-        .collect(
-            Collectors.joining(
-                ", ",
-                "node " + load.nodeId() + ": ",
-                " ms; spare cpu " + Math.round(100 * load.spareCpuShare()) + "%"));
+        .collect(Collectors.joining(", ", "node " + load.nodeId() + ": ", " ms"));
   }
 
   private String formatCounter(Summary summary, Counter counter) {

@@ -13,7 +13,6 @@ import io.lepanto.dataflow.profile.QueryProfile;
 import io.lepanto.dataflow.profile.TaskSummary;
 import io.lepanto.dataflow.scan.ScanAvailability;
 import io.lepanto.dataflow.task.GatewayLink;
-import io.lepanto.dataflow.task.TaskMessages;
 import io.lepanto.dataflow.task.TaskMessages.TaskDescriptor;
 import io.lepanto.operator.RowSource;
 import io.lepanto.operator.memory.MemoryPool;
@@ -58,7 +57,6 @@ public final class QueryCoordinator {
   private final PlacementMap placementMap;
   private final TaskManager taskManager;
   private final DeposedNodeWatch deposedNodes;
-  private final OverloadedNodes overloadedNodes;
 
   private QueryCoordinator(
       NodeEnvironment environment, Rpc rpc, PlacementMap placementMap, TaskManager taskManager) {
@@ -66,17 +64,6 @@ public final class QueryCoordinator {
     this.placementMap = placementMap;
     this.taskManager = taskManager;
 
-    overloadedNodes =
-        new OverloadedNodes(
-            environment.clock()::getNanos,
-            environment.nodeId(),
-            nodeId ->
-                rpc.sendRequest(
-                        nodeId,
-                        TaskMessages.SPARE_CPU,
-                        new TaskMessages.SpareCpuRequest(),
-                        Duration.ofMillis(PROGRESS_TIMEOUT_MILLIS))
-                    .thenApply(TaskMessages.SpareCpuResponse::share));
     deposedNodes = new DeposedNodeWatch(environment.clock(), rpc, placementMap);
   }
 
@@ -133,8 +120,7 @@ public final class QueryCoordinator {
     while (true) {
       Placement placement = placementMap.getPlacement();
       WorkAssignment assignment =
-          usage.assignWork(
-              environment.nodeId(), placement, handle, request.options(), overloadedNodes);
+          usage.assignWork(environment.nodeId(), placement, handle, request.options());
       long queryId = environment.random().nextLong();
       long attemptStartNanos = environment.clock().getNanos();
       GatewayLink link = new GatewayLink(origin, transaction, inputs, assignment.nodeIds());
@@ -150,9 +136,6 @@ public final class QueryCoordinator {
                   hasDeliveredRows.set(true);
                   results.accept(batch);
                 });
-        summary
-            .loads()
-            .forEach(load -> overloadedNodes.recordShare(load.nodeId(), load.spareCpuShare()));
         if (link.isFragmentLocal()) {
           repeatLostWrites(descriptor, link, initialPlacement);
         }
@@ -234,8 +217,7 @@ public final class QueryCoordinator {
     QueryRequest request = first.request().repeatOn(lostIds);
     TransactionHandle handle = await(transaction.getHandle());
     WorkAssignment assignment =
-        TableUsage.WRITES.assignWork(
-            environment.nodeId(), current, handle, request.options(), overloadedNodes);
+        TableUsage.WRITES.assignWork(environment.nodeId(), current, handle, request.options());
     runAttempt(
         new TaskDescriptor(
             environment.random().nextLong(), first.startMicros(), request, handle, assignment),

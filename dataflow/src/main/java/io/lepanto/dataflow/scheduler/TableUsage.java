@@ -46,8 +46,7 @@ enum TableUsage {
       int gatewayNodeId,
       Placement placement,
       @Nullable TransactionHandle handle,
-      QueryOptions options,
-      OverloadedNodes overloadedNodes) {
+      QueryOptions options) {
     int fragmentCount = placement.getNodeCount();
     List<List<Integer>> readers = new ArrayList<>(Collections.nCopies(fragmentCount, List.of()));
     if (handle == null) {
@@ -58,11 +57,7 @@ enum TableUsage {
             .mapToObj(fragmentId -> findReaders(fragmentId, placement, handle, options))
             .toList();
     if (this != READS_REPLICATED) {
-      return WorkAssignment.assignSlices(
-          gatewayNodeId,
-          options.stragglerAvoidance() == QueryOptions.StragglerAvoidance.OFF || writesRows()
-              ? candidates
-              : overloadedNodes.removeFromReaders(candidates));
+      return WorkAssignment.assignSlices(gatewayNodeId, candidates);
     }
     // The gateway's own fragment comes first, then the following ones.
     IntStream.range(0, fragmentCount)

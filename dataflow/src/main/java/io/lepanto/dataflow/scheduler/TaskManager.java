@@ -122,11 +122,6 @@ final class TaskManager {
                 findTask(request.queryId())
                     .map(task -> task.getState().getSliceScheduler().grantSlices(request))
                     .orElse(TaskMessages.StealResponse.REFUSAL)));
-    rpc.registerRequestHandler(
-        TaskMessages.SPARE_CPU,
-        (_, _) ->
-            CompletableFuture.completedFuture(
-                new TaskMessages.SpareCpuResponse(environment.admission().getSpareCpuShare())));
     watchdog.start();
   }
 

@@ -41,16 +41,7 @@ public final class TaskMessages {
   public static final RequestType<StealRequest, StealResponse> STEAL =
       new RequestType<>("task.steal", StealRequest.class, StealResponse.class, TrafficClass.QUERY);
 
-  /** Asks a node that takes part in no query for the share of its machine that one could use. */
-  public static final RequestType<SpareCpuRequest, SpareCpuResponse> SPARE_CPU =
-      new RequestType<>(
-          "task.spare_cpu", SpareCpuRequest.class, SpareCpuResponse.class, TrafficClass.QUERY);
-
   private TaskMessages() {}
-
-  public record SpareCpuRequest() {}
-
-  public record SpareCpuResponse(double share) {}
 
   /**
    * A thief's request for slices of one stage.

@@ -140,7 +140,9 @@ public final class TaskState {
     return switch (getOptions().stragglerAvoidance()) {
       case OFF -> 0;
       case ON ->
-          hasLargeScan ? (int) Math.ceil(FULL_SPEED * context.getThreads().getSpareCpuShare()) : 0;
+          hasLargeScan
+              ? (int) Math.ceil(FULL_SPEED * context.getThreads().getAvailableCpuShare())
+              : 0;
       case AGGRESSIVE ->
           Math.floorMod(descriptor.queryId() + nodeId, 3) == 0 ? FULL_SPEED / 3 : FULL_SPEED;
     };
@@ -196,7 +198,6 @@ public final class TaskState {
         context.getMemoryAccount().getPeakBytes(),
         context.getProfiler().getBusyNanos(),
         Arrays.stream(Activity.values()).mapToLong(context.getThreads()::getNanos).toArray(),
-        context.getThreads().getSpareCpuShare(),
         hasEnded);
   }
 }

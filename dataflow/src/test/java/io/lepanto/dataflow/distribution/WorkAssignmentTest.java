@@ -61,7 +61,7 @@ class WorkAssignmentTest {
             IntStream.range(0, 5)
                 .mapToLong(nodeId -> IntStream.of(owners).filter(owner -> owner == nodeId).count()))
         .containsExactly(19L, 4L, 19L, 19L, 19L);
-    assertThat(PartitionBalancer.assignPartitions(assignment, Map.of(0, 40, 1, 37, 2, 90)))
+    assertThat(PartitionBalancer.assignPartitions(assignment, Map.of(0, 40, 1, 32, 2, 90)))
         .isEqualTo(assignment.sliceOwners());
   }
 
