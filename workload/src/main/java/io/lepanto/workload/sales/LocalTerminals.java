@@ -136,6 +136,8 @@ final class LocalTerminals implements TerminalGroup {
       throw new IllegalStateException("a terminal failed", error);
     } finally {
       abortion.cancel(false);
+      // Closing thousands of connections any earlier would delay the last purchases.
+      close();
     }
     return Ledger.mergeLedgers(ledgers);
   }

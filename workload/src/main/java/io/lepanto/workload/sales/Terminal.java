@@ -106,26 +106,22 @@ final class Terminal {
     return isConnected;
   }
 
-  /** Serves requests up to {@link EndOfSales}, then disconnects and returns the record. */
+  /** Serves requests up to {@link EndOfSales}, and returns the record. It stays connected. */
   Ledger serveRequests() throws InterruptedException {
-    try {
-      while (true) {
-        long idleSinceMicros = Timestamps.getCurrentMicros();
-        switch (requests.take()) {
-          case EndOfSales _ -> {
-            awaitRequests();
-            return takeLedger();
-          }
-          case Request request when isAborted -> {
-            dropRequest(request);
-            finishRequest();
-          }
-          case PurchaseRequest request -> sellPurchase(request, idleSinceMicros);
-          case ClaimRequest request -> claimPrize(request);
+    while (true) {
+      long idleSinceMicros = Timestamps.getCurrentMicros();
+      switch (requests.take()) {
+        case EndOfSales _ -> {
+          awaitRequests();
+          return takeLedger();
         }
+        case Request request when isAborted -> {
+          dropRequest(request);
+          finishRequest();
+        }
+        case PurchaseRequest request -> sellPurchase(request, idleSinceMicros);
+        case ClaimRequest request -> claimPrize(request);
       }
-    } finally {
-      closeClient();
     }
   }
 

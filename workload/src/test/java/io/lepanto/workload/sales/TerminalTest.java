@@ -83,6 +83,8 @@ class TerminalTest {
               START_MICROS + 1000L * index, true, Purchase.NO_SERIAL_NUMBER));
     }
     terminal.submitRequest(new Request.EndOfSales());
-    return terminal.serveRequests();
+    Ledger ledger = terminal.serveRequests();
+    terminal.disconnect();
+    return ledger;
   }
 }
