@@ -131,13 +131,13 @@ public record IndexBackfill(
       }
     }
     List<ProcedureCall> inserts = new ArrayList<>();
-    entriesByFragment.forEach(
-        (id, entries) ->
-            inserts.add(
-                createCall(
-                    id,
-                    new CatalogRequest.InsertEntries(
-                        index.table().name(), schema, new CatalogRequest.Entries(entries)))));
+    for (Map.Entry<Integer, List<List<@Nullable Object>>> fragment : entriesByFragment.entrySet()) {
+      CatalogRequest.Entries entries = new CatalogRequest.Entries(fragment.getValue());
+      inserts.add(
+          createCall(
+              fragment.getKey(),
+              new CatalogRequest.InsertEntries(index.table().name(), schema, entries)));
+    }
     if (inserts.isEmpty()) {
       return;
     }
