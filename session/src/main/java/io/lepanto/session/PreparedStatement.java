@@ -6,9 +6,9 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.common.format.TypeCodec;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.SessionZone;
 import io.lepanto.common.type.TypeKind;
 import io.lepanto.sql.ast.DataStatement;
-import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ record PreparedStatement(ParsedStatement statement, StatementShape shape) {
 
   /** Returns the scalars of {@code bind} for the current plan {@code query}, or fails. */
   List<@Nullable Object> bindParameters(
-      Request.Bind bind, @Nullable CompiledQuery query, ZoneId timeZone) {
+      Request.Bind bind, @Nullable CompiledQuery query, SessionZone timeZone) {
     checkShape(query);
     checkCounts(bind);
     @Nullable Object[] parameters = new Object[bind.values().length];
@@ -79,7 +79,8 @@ record PreparedStatement(ParsedStatement statement, StatementShape shape) {
     throw new DatabaseException(SqlState.PROTOCOL_VIOLATION, "bind message " + mismatch);
   }
 
-  private static Object decodeValue(byte[] bytes, DataType type, boolean isBinary, ZoneId zone) {
+  private static Object decodeValue(
+      byte[] bytes, DataType type, boolean isBinary, SessionZone zone) {
     if (isBinary && type.kind() == TypeKind.BYTEA) {
       return ByteString.wrap(bytes);
     }

@@ -4,13 +4,13 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.SessionZone;
 import io.lepanto.session.backup.BackupProcedure;
 import io.lepanto.session.response.Response;
 import io.lepanto.session.setting.Setting;
 import io.lepanto.sql.ast.SessionStatement;
 import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.ast.TransactionStatement;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +96,7 @@ final class StatementBinder {
         .thenCompose(
             query -> {
               state.checkAdmission(query);
-              ZoneId timeZone = state.getSettings().getTimeZone();
+              SessionZone timeZone = state.getSettings().getTimeZone();
               return state.registerCancellable(
                   Worker.runInlineOrStart(
                       state.services.environment(),
@@ -113,7 +113,7 @@ final class StatementBinder {
       PreparedStatement prepared,
       Request.Bind bind,
       @Nullable CompiledQuery query,
-      ZoneId timeZone) {
+      SessionZone timeZone) {
     WorkMeter.addWork(bind.getPayloadBytes());
     return new Portal(
         prepared,

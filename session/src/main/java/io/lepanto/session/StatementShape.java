@@ -3,13 +3,13 @@ package io.lepanto.session;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.format.TypeCodec;
 import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.SessionZone;
 import io.lepanto.common.type.TypeOids;
 import io.lepanto.session.copy.TupleEncoder;
 import io.lepanto.session.response.Response;
 import io.lepanto.session.response.RowChunk;
 import io.lepanto.session.response.RowChunkBuilder;
 import io.lepanto.sql.analyzer.result.ColumnOrigin;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -62,7 +62,7 @@ record StatementShape(
   }
 
   /** Returns a builder that passes the statement's rows to {@code sink} as DataRow messages. */
-  RowChunkBuilder createRowBuilder(Formats formats, ZoneId timeZone, Consumer<Response> sink) {
+  RowChunkBuilder createRowBuilder(Formats formats, SessionZone timeZone, Consumer<Response> sink) {
     return new RowChunkBuilder(
         createEncoder(formats, timeZone), rows -> sink.accept(new Response.DataRows(rows)));
   }
@@ -71,7 +71,7 @@ record StatementShape(
   void encodeRows(
       List<List<@Nullable Object>> rows,
       Formats formats,
-      ZoneId timeZone,
+      SessionZone timeZone,
       Consumer<Response> sink) {
     if (rows.isEmpty()) {
       return;
@@ -86,7 +86,7 @@ record StatementShape(
     sink.accept(new Response.DataRows(new RowChunk(writer.getBuffer(), offsets, 0, rows.size())));
   }
 
-  private TupleEncoder createEncoder(Formats formats, ZoneId timeZone) {
+  private TupleEncoder createEncoder(Formats formats, SessionZone timeZone) {
     List<TypeCodec> codecs = new ArrayList<>(columnTypes.size());
     for (DataType type : columnTypes) {
       codecs.add(TypeCodec.of(type, timeZone));

@@ -8,9 +8,9 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.SessionZone;
 import io.lepanto.common.type.TypeOids;
 import java.nio.ByteBuffer;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -32,7 +32,7 @@ final class ArrayCodec extends TypeCodec {
   private final DataType elementType;
   private final TypeCodec elementCodec;
 
-  ArrayCodec(DataType type, ZoneId timeZone) {
+  ArrayCodec(DataType type, SessionZone timeZone) {
     super(type);
     elementType = Objects.requireNonNullElse(type.elementType(), DataType.UNKNOWN);
     elementCodec = TypeCodec.of(elementType, timeZone);

@@ -4,6 +4,7 @@ import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.DateTimes;
 import io.lepanto.common.type.Numerics;
+import io.lepanto.common.type.SessionZone;
 import io.lepanto.common.type.TimeZones;
 import io.lepanto.common.type.TypeKind;
 import java.time.DateTimeException;
@@ -20,11 +21,11 @@ final class DateTimeCodec extends LongCodec {
 
   private static final int FRACTION_DIGITS = 6;
 
-  private final ZoneId timeZone;
+  private final SessionZone timeZone;
   private final boolean isDate;
   private final long infinity;
 
-  DateTimeCodec(DataType type, ZoneId timeZone) {
+  DateTimeCodec(DataType type, SessionZone timeZone) {
     super(type);
     this.timeZone = timeZone;
     isDate = type.kind() == TypeKind.DATE;
@@ -36,7 +37,7 @@ final class DateTimeCodec extends LongCodec {
     int localLength = length - measureOffset(source, offset, length);
     ZoneId zone =
         localLength == length
-            ? timeZone
+            ? timeZone.id()
             : parseOffset(source, offset + localLength, length - localLength);
     long local = parseIso(source, offset, localLength);
     if (local != NOT_ISO && zone != null) {
@@ -152,7 +153,7 @@ final class DateTimeCodec extends LongCodec {
       return;
     }
     boolean hasZone = type.kind() == TypeKind.TIMESTAMPTZ;
-    int offsetSeconds = hasZone ? DateTimes.getOffsetSeconds(value, timeZone) : 0;
+    int offsetSeconds = hasZone ? DateTimes.getOffsetSeconds(value, timeZone.id()) : 0;
     long local = value + offsetSeconds * DateTimes.MICROS_PER_SECOND;
     LocalDate date = DateTimes.decodeDate(isDate ? value : DateTimes.convertTimestampToDate(local));
     Formats.writeDigits(date.getYear() > 0 ? date.getYear() : 1L - date.getYear(), 4, output);

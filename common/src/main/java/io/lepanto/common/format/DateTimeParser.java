@@ -6,6 +6,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DateTimes;
+import io.lepanto.common.type.SessionZone;
 import io.lepanto.common.type.TimeZones;
 import io.lepanto.common.type.ZoneReference;
 import java.time.DateTimeException;
@@ -45,7 +46,7 @@ public final class DateTimeParser {
   private static final Pattern OFFSET = Pattern.compile("([+-])(\\d+)(?::(\\d*)(?::(\\d*))?)?");
   private static final Pattern ABBREVIATION = Pattern.compile("[a-z]{2,4}t|wi(b|ta)");
 
-  private final ZoneId sessionZone;
+  private final SessionZone sessionZone;
   private final Set<Part> parts = EnumSet.noneOf(Part.class);
   private int year;
   private int month;
@@ -67,9 +68,9 @@ public final class DateTimeParser {
    * Parses {@code text}. This and the getters throw {@link DateTimeSyntaxException}, and {@link
    * ArithmeticException} or {@link DateTimeException} for a field that is out of range.
    */
-  DateTimeParser(String text, ZoneId sessionZone) {
+  DateTimeParser(String text, SessionZone sessionZone) {
     this.sessionZone = sessionZone;
-    zone = ZoneReference.of(sessionZone);
+    zone = ZoneReference.of(sessionZone.id());
     for (DateTimeToken token : DateTimeToken.splitText(text)) {
       switch (token.kind()) {
         case TIME -> readTime(token.text());
@@ -364,7 +365,8 @@ public final class DateTimeParser {
     // The session that evaluates a literal may have an abbreviation that others lack.
     checkSyntax(
         region != null
-            || (sessionZone.equals(TimeZones.UNKNOWN) && ABBREVIATION.matcher(text).matches()));
-    setZone(ZoneReference.of(Objects.requireNonNullElse(region, sessionZone)));
+            || (sessionZone.id().equals(TimeZones.UNKNOWN)
+                && ABBREVIATION.matcher(text).matches()));
+    setZone(ZoneReference.of(Objects.requireNonNullElse(region, sessionZone.id())));
   }
 }

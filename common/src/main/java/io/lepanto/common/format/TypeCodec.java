@@ -7,6 +7,7 @@ import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.SessionZone;
 import io.lepanto.common.type.TypeKind;
 import io.lepanto.common.vector.ColumnVector;
 import java.time.ZoneId;
@@ -25,8 +26,13 @@ public abstract class TypeCodec {
     this.type = type;
   }
 
+  /** Returns the codec of {@code type} in a {@code zone} that is not a session's setting. */
+  public static TypeCodec of(DataType type, ZoneId zone) {
+    return of(type, SessionZone.of(zone));
+  }
+
   /** Returns the codec of {@code type}. Only timestamptz depends on {@code timeZone}. */
-  public static TypeCodec of(DataType type, ZoneId timeZone) {
+  public static TypeCodec of(DataType type, SessionZone timeZone) {
     return switch (type.kind()) {
       case BOOLEAN -> new BooleanCodec(type);
       case SMALLINT, INTEGER, BIGINT -> new IntegerCodec(type);

@@ -137,6 +137,19 @@ public final class TimeZones {
     if (region != null) {
       return ZoneAbbreviations.getAbbreviation(ZoneId.of(region, Regions.LINKS), instant);
     }
+    return extractPosixAbbreviation(name);
+  }
+
+  /** Returns the abbreviation in a valid {@code name} that is a POSIX specification, or null. */
+  static @Nullable String findPosixAbbreviation(String name) {
+    if (name.equalsIgnoreCase("UTC") || findRegionName(name) != null) {
+      return null;
+    }
+    String abbreviation = extractPosixAbbreviation(name);
+    return abbreviation.isEmpty() ? null : abbreviation;
+  }
+
+  private static String extractPosixAbbreviation(String name) {
     return POSIX_ZONE.matcher(name).replaceFirst("${quoted}${plain}");
   }
 

@@ -20,14 +20,16 @@ public record ZoneReference(ZoneId zone, NavigableMap<Long, ZoneOffset> offsets)
   }
 
   /** Resolves an abbreviation, or else the name of a zone. Fails with 22023 for anything else. */
-  public static ZoneReference parseName(String name, ZoneId sessionZone) {
+  public static ZoneReference parseName(String name, SessionZone sessionZone) {
     ZoneReference abbreviation = findAbbreviation(name, sessionZone);
     return abbreviation == null ? of(TimeZones.parseZone(name)) : abbreviation;
   }
 
   /** Returns the meaning of an abbreviation in {@code sessionZone}, its usual one, or null. */
-  public static @Nullable ZoneReference findAbbreviation(String name, ZoneId sessionZone) {
-    return ZoneAbbreviations.findMeaning(name.toUpperCase(Locale.ROOT), sessionZone);
+  public static @Nullable ZoneReference findAbbreviation(String name, SessionZone sessionZone) {
+    return name.equalsIgnoreCase(sessionZone.abbreviation())
+        ? of(sessionZone.id())
+        : ZoneAbbreviations.findMeaning(name.toUpperCase(Locale.ROOT), sessionZone.id());
   }
 
   /** Converts a timestamptz to the timestamp that clocks in this zone show. */

@@ -6,6 +6,7 @@ import static io.lepanto.integration.Jdbc.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lepanto.common.type.SessionZone;
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.integration.Jdbc;
 import io.lepanto.integration.SharedServers;
@@ -29,6 +30,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(SharedServers.class)
@@ -37,6 +39,33 @@ final class JdbcTest {
 
   JdbcTest(LocalCluster cluster) {
     this.cluster = cluster;
+  }
+
+  /** PostgreSQL 15, which checks the SQL scripts, lacks this rule of version 18. */
+  @ParameterizedTest
+  @CsvSource({
+    "ist-5:30, IST, 06:30",
+    "UTC+3, utc, 15:00",
+    "<CET>-2, CET, 10:00",
+    "UTC+3, GMT, 12:00"
+  })
+  void resolvesAbbreviationOfPosixSessionZone(
+      String zone, String abbreviation, String expectedUtcTime) throws Exception {
+    String sql =
+        """
+        SELECT DISTINCT to_char(instant AT TIME ZONE 'Etc/UTC', 'HH24:MI')
+        FROM (VALUES (timestamptz '2024-01-01 12:00 %1$s'), (?::timestamptz),
+          (timestamp '2024-01-01 12:00' AT TIME ZONE '%1$s'),
+          (make_timestamptz(2024, 1, 1, 12, 0, 0, '%1$s')),
+          (to_timestamp('2024-01-01 12 %1$s', 'YYYY-MM-DD HH24 TZ'))) input (instant)
+        """
+            .formatted(abbreviation);
+    try (Connection connection = openConnection("stringtype=unspecified");
+        PreparedStatement query = connection.prepareStatement(sql)) {
+      executeSql(connection, "SET TIME ZONE '" + zone + "'");
+      query.setString(1, "2024-01-01 12:00 " + abbreviation);
+      assertThat(readRows(query.executeQuery(), "to_char")).containsExactly(expectedUtcTime);
+    }
   }
 
   @ParameterizedTest

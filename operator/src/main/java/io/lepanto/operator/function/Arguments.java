@@ -10,7 +10,7 @@ import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.Interval;
-import io.lepanto.common.type.TimeZones;
+import io.lepanto.common.type.SessionZone;
 import io.lepanto.common.type.Values;
 import io.lepanto.common.type.ZoneReference;
 import io.lepanto.common.vector.BytesVector;
@@ -20,7 +20,6 @@ import io.lepanto.common.vector.LongVector;
 import io.lepanto.sql.plan.Expression;
 import java.math.BigDecimal;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -52,7 +51,7 @@ final class Arguments {
 
   private ColumnVector[] vectors = new ColumnVector[0];
   private StatementContext context = StatementContext.DEFAULT;
-  private ZoneId timeZone = ZoneOffset.UTC;
+  private SessionZone timeZone = SessionZone.UTC;
   private int row;
   private long unreportedWorkUnits;
 
@@ -74,7 +73,7 @@ final class Arguments {
 
   void bindVectors(ColumnVector[] newVectors, StatementContext newContext) {
     if (!newContext.timeZone().equals(context.timeZone())) {
-      timeZone = TimeZones.parseZone(newContext.timeZone());
+      timeZone = SessionZone.parseName(newContext.timeZone());
       Arrays.fill(codecs, null);
       Arrays.fill(parsedTexts, null);
     }
@@ -107,6 +106,10 @@ final class Arguments {
   }
 
   ZoneId getTimeZone() {
+    return timeZone.id();
+  }
+
+  SessionZone getSessionZone() {
     return timeZone;
   }
 

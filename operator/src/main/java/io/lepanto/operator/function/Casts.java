@@ -75,7 +75,7 @@ public final class Casts {
     } else if (isString(source)) {
       return new RowKernel(
           List.of(source),
-          call -> TypeCodec.of(target, call.getTimeZone()).parseText(call.formatText(0)));
+          call -> TypeCodec.of(target, call.getSessionZone()).parseText(call.formatText(0)));
     } else if (source.elementType() != null && target.elementType() != null) {
       return createArrayKernel(source.elementType(), target.elementType(), isExplicit);
     } else if (isInteger(source) && target.kind() == TypeKind.BOOLEAN) {

@@ -7,13 +7,13 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.common.format.DateTimeParser;
 import io.lepanto.common.type.DateTimes;
 import io.lepanto.common.type.Interval;
+import io.lepanto.common.type.SessionZone;
 import io.lepanto.common.type.TimeField;
 import io.lepanto.common.type.TimeZones;
 import io.lepanto.common.type.ZoneReference;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.util.ArrayList;
@@ -74,7 +74,7 @@ final class DateTimeFunctions {
   }
 
   /** Resolves the zone of {@code make_timestamptz}, where an offset counts east of Greenwich. */
-  private static ZoneReference parseOffsetOrName(String text, ZoneId sessionZone) {
+  private static ZoneReference parseOffsetOrName(String text, SessionZone sessionZone) {
     if (!text.isEmpty() && Character.isDigit(text.charAt(0))) {
       throw new DatabaseException(
           SqlState.INVALID_PARAMETER_VALUE,
@@ -95,7 +95,7 @@ final class DateTimeFunctions {
         "make_timestamptz" + fields + ", text) timestamptz stable",
         call -> {
           long local = createTimestamp(call);
-          return call.getParsed(6, text -> parseOffsetOrName(text, call.getTimeZone()))
+          return call.getParsed(6, text -> parseOffsetOrName(text, call.getSessionZone()))
               .convertToInstant(local);
         });
     for (int count = 1; count <= 7; count++) {

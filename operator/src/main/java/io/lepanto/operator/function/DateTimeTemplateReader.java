@@ -4,12 +4,12 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DateTimes;
 import io.lepanto.common.type.Numerics;
+import io.lepanto.common.type.SessionZone;
 import io.lepanto.common.type.ZoneReference;
 import io.lepanto.operator.function.DateTimeParts.Part;
 import io.lepanto.operator.function.DateTimeTemplate.Field;
 import io.lepanto.operator.function.DateTimeTemplate.Literal;
 import io.lepanto.operator.function.DateTimeTemplate.Token;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,7 +24,7 @@ final class DateTimeTemplateReader {
   private static final int MAX_ABBREVIATION_LENGTH = 6;
 
   private final String text;
-  private final ZoneId sessionZone;
+  private final SessionZone sessionZone;
   private final DateTimeParts parts;
   private int index;
   private boolean isFixedFormat;
@@ -33,14 +33,14 @@ final class DateTimeTemplateReader {
   /** The characters skipped since the last field, minus the template's characters since then. */
   private int surplusCount;
 
-  private DateTimeTemplateReader(String text, ZoneId sessionZone) {
+  private DateTimeTemplateReader(String text, SessionZone sessionZone) {
     this.text = text;
     this.sessionZone = sessionZone;
-    parts = new DateTimeParts(text, sessionZone);
+    parts = new DateTimeParts(text, sessionZone.id());
   }
 
   /** Reads until either the text or the template ends. */
-  static DateTimeParts readParts(DateTimeTemplate template, String text, ZoneId sessionZone) {
+  static DateTimeParts readParts(DateTimeTemplate template, String text, SessionZone sessionZone) {
     DateTimeTemplateReader reader = new DateTimeTemplateReader(text, sessionZone);
     List<Token> tokens = template.tokens();
     for (int tokenIndex = 0;

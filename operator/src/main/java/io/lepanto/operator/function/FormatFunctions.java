@@ -78,7 +78,8 @@ final class FormatFunctions {
   }
 
   private static DateTimeParts readParts(Arguments call) {
-    return DateTimeTemplateReader.readParts(getTemplate(call), call.getText(0), call.getTimeZone());
+    return DateTimeTemplateReader.readParts(
+        getTemplate(call), call.getText(0), call.getSessionZone());
   }
 
   private static String formatFloat(Arguments call, MathContext digits) {

@@ -9,6 +9,7 @@ import io.lepanto.common.io.FileModes;
 import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.table.ScanConstraint;
 import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.SessionZone;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.session.copy.CopyFormat;
 import io.lepanto.session.copy.CopyOptions;
@@ -28,7 +29,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -67,7 +67,7 @@ final class TableExporter {
     List<String> names = columns.stream().map(ColumnDescriptor::name).toList();
     List<DataType> types = columns.stream().map(ColumnDescriptor::type).toList();
     CopyOptions options = CopyOptions.parseOptions(createCopy(table.name()), names);
-    encoder = new CopyFormat(options, names, types, ZoneOffset.UTC).createEncoder();
+    encoder = new CopyFormat(options, names, types, SessionZone.UTC).createEncoder();
     batch = RowBatch.create(types.stream().map(DataType::getRepresentation).toList());
   }
 

@@ -2,12 +2,15 @@ package io.lepanto.session.copy;
 
 import io.lepanto.common.format.TypeCodec;
 import io.lepanto.common.type.DataType;
-import java.time.ZoneId;
+import io.lepanto.common.type.SessionZone;
 import java.util.List;
 
 /** Everything that determines how the rows of one COPY look as bytes. */
 public record CopyFormat(
-    CopyOptions options, List<String> columnNames, List<DataType> columnTypes, ZoneId timeZone) {
+    CopyOptions options,
+    List<String> columnNames,
+    List<DataType> columnTypes,
+    SessionZone timeZone) {
   public RowEncoder createEncoder() {
     return options.isBinary()
         ? new BinaryEncoder(createCodecs())

@@ -3,12 +3,11 @@ package io.lepanto.session.setting;
 import io.lepanto.catalog.security.SessionRole;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.common.type.TimeZones;
+import io.lepanto.common.type.SessionZone;
 import io.lepanto.dataflow.QueryOptions;
 import io.lepanto.session.response.Response;
 import io.lepanto.sql.ast.AccessStatement.ChangeRoleSetting;
 import java.time.Duration;
-import java.time.ZoneId;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -33,7 +32,7 @@ public final class Settings {
   private final EnumMap<Setting, String> changedValues;
   private final SessionRole role;
   private final String timeZoneName;
-  private final ZoneId timeZone;
+  private final SessionZone timeZone;
   private final Duration statementTimeout;
   private final Duration idleTimeout;
   private final Duration preemptionTimeout;
@@ -43,7 +42,7 @@ public final class Settings {
     this.role = role;
     this.changedValues = changedValues;
     timeZoneName = getValue(Setting.TIMEZONE);
-    timeZone = TimeZones.parseZone(timeZoneName);
+    timeZone = SessionZone.parseName(timeZoneName);
     statementTimeout = parseDuration(Setting.STATEMENT_TIMEOUT);
     preemptionTimeout = parseDuration(Setting.LOCK_PREEMPTION_TIMEOUT);
     clientWaitTimeout = parseDuration(Setting.CLIENT_WAIT_TIMEOUT);
@@ -97,7 +96,7 @@ public final class Settings {
     return timeZoneName;
   }
 
-  public ZoneId getTimeZone() {
+  public SessionZone getTimeZone() {
     return timeZone;
   }
 

@@ -9,13 +9,13 @@ import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.SessionZone;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.operator.BatchConsumer;
 import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.parser.Parser;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -120,7 +120,7 @@ final class CopyFormatTest {
   private static CopyFormat createFormat(String options) {
     Statement.Copy copy =
         (Statement.Copy) Parser.parseStatements("COPY t FROM STDIN " + options).getFirst();
-    return new CopyFormat(CopyOptions.parseOptions(copy, NAMES), NAMES, TYPES, ZoneOffset.UTC);
+    return new CopyFormat(CopyOptions.parseOptions(copy, NAMES), NAMES, TYPES, SessionZone.UTC);
   }
 
   private static RowBatch generateRows(int rowCount, Random random) {
