@@ -103,11 +103,12 @@ record DatabaseState(SystemContext context) {
       return listColumnIndexes().stream().map(key.table().columns()::get).toList();
     }
 
-    String formatDefinition() {
-      return "CREATE %sINDEX %s ON %s USING btree %s%s"
+    String formatDefinition(boolean isSchemaQualified) {
+      return "CREATE %sINDEX %s ON %s%s USING btree %s%s"
           .formatted(
               isUnique ? "UNIQUE " : "",
               Identifiers.quoteIdentifier(key.name()),
+              isSchemaQualified ? Catalog.USER_SCHEMA + "." : "",
               Identifiers.quoteIdentifier(key.table().name()),
               formatColumns(key.table(), key.columnIndexes()),
               includedColumns.isEmpty()

@@ -55,7 +55,8 @@ public final class ObjectDescriptions {
 
   private void addIndex(DatabaseState.IndexEntry index) {
     long oid = index.key().oid();
-    addText("indexdef", oid + ".0", index.formatDefinition());
+    addText("indexdef", oid + ".0", index.formatDefinition(true));
+    addText("indexdef", oid + ".pretty", index.formatDefinition(false));
     int position = 1;
     for (var column : index.getColumns()) {
       addText("indexdef", oid + "." + position++, Identifiers.quoteIdentifier(column.name()));

@@ -238,7 +238,7 @@ final class PgCatalogTables {
             .addText("schemaname", _ -> Catalog.USER_SCHEMA)
             .addText("tablename", index -> index.key().table().name())
             .addText("indexname", index -> index.key().name())
-            .addText("indexdef", DatabaseState.IndexEntry::formatDefinition),
+            .addText("indexdef", index -> index.formatDefinition(true)),
         defineTable("lepanto_tables", DatabaseState::listTables)
             .addText("tablename", TableDescriptor::name)
             .addBoolean("is_replicated", table -> table.schema().isReplicated())

@@ -57,8 +57,7 @@ public final class CatalogFunctions {
         "pg_get_indexdef(int8) text stable",
         call -> findText(call, "indexdef." + call.getLong(0) + ".0"));
     functions.define(
-        "pg_get_indexdef(int8, int4, bool) text stable",
-        call -> findText(call, "indexdef." + call.getLong(0) + "." + call.getInt(1)));
+        "pg_get_indexdef(int8, int4, bool) text stable", CatalogFunctions::findIndexDefinition);
     for (String prettyArgument : new String[] {"", ", bool"}) {
       // Defaults and constraints are stored as SQL text.
       functions.define(
@@ -76,6 +75,13 @@ public final class CatalogFunctions {
     functions.define("obj_description shobj_description(int8, text) text", _ -> null);
     functions.define("obj_description pg_get_statisticsobjdef_columns(int8) text", _ -> null);
     functions.define("col_description(int8, int4) text", _ -> null);
+  }
+
+  /** Column 0 selects the whole definition, whose pretty form omits the table's schema. */
+  private static @Nullable String findIndexDefinition(Arguments call) {
+    int columnNumber = call.getInt(1);
+    String suffix = columnNumber == 0 && call.getLong(2) != 0 ? ".pretty" : "." + columnNumber;
+    return findText(call, "indexdef." + call.getLong(0) + suffix);
   }
 
   private static @Nullable String formatType(Arguments call) {
