@@ -181,7 +181,9 @@ final class PgCatalogTables {
         .addOid("conindid", constraint -> constraint.isKey() ? constraint.oid() : 0)
         .addOid("confrelid conparentid", _ -> 0)
         .addBoolean("condeferrable condeferred", _ -> false)
-        .addBoolean("convalidated", _ -> true)
+        .addBoolean("convalidated conislocal", _ -> true)
+        .addBoolean("connoinherit", Constraint::isKey)
+        .addColumns(DataType.SMALLINT, "coninhcount", _ -> 0L)
         .addText("confupdtype confdeltype", _ -> " ")
         .addColumns(SMALLINT_ARRAY, "conkey", key -> key.isKey() ? key.getColumnNumbers() : null)
         .addColumns(SMALLINT_ARRAY, "confkey", _ -> null);

@@ -6,7 +6,6 @@ import static io.lepanto.integration.Jdbc.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lepanto.common.type.SessionZone;
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.integration.Jdbc;
 import io.lepanto.integration.SharedServers;
