@@ -9,6 +9,11 @@
   <artifactId>lepanto-integration</artifactId>
   <description>Tests that drive whole clusters through real clients.</description>
 
+  <properties>
+    <!-- One JVM for every five cores, since these tests often wait for their nodes. -->
+    <test.forkCount>0.2C</test.forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>
