@@ -183,7 +183,7 @@ final class PgCatalogTables {
         .addBoolean("condeferrable condeferred", _ -> false)
         .addBoolean("convalidated conislocal", _ -> true)
         .addBoolean("connoinherit", Constraint::isKey)
-        .addColumns(DataType.SMALLINT, "coninhcount", _ -> 0L)
+        .addSmallint("coninhcount", _ -> 0)
         .addText("confupdtype confdeltype", _ -> " ")
         .addColumns(SMALLINT_ARRAY, "conkey", key -> key.isKey() ? key.getColumnNumbers() : null)
         .addColumns(SMALLINT_ARRAY, "confkey", _ -> null);
