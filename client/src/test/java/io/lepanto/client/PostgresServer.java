@@ -44,7 +44,9 @@ public final class PostgresServer {
     this.port = port;
   }
 
-  public static PostgresServer startServer() throws IOException, InterruptedException {
+  /** Starts a server with the additional {@code settings}, each as {@code name=value}. */
+  public static PostgresServer startServer(String... settings)
+      throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory("lepanto-postgresql-");
     if (IS_ROOT) {
       Files.setOwner(
@@ -59,6 +61,9 @@ public final class PostgresServer {
     String options =
         "-p %d -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c fsync=off -c jit=off"
             .formatted(server.port);
+    for (String setting : settings) {
+      options += " -c " + setting;
+    }
     try {
       runProgram(directory, "pg_ctl", "start", "-Ddata", "-llog", "-o", options);
     } catch (IOException error) {

@@ -22,7 +22,11 @@ class PromiseCheckTest {
 
   @BeforeAll
   static void startServer() throws IOException, InterruptedException {
-    server = PostgresServer.startServer();
+    // PostgreSQL 15 tracks ten serializable transactions for each connection or prepared one. It
+    // summarizes any more, and then misses write skew. The second setting saves shared memory.
+    server =
+        PostgresServer.startServer(
+            "max_prepared_transactions=10000", "max_locks_per_transaction=10");
   }
 
   @AfterAll
