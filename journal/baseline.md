@@ -1,6 +1,6 @@
 # The baseline
 
-Later versions are measured against the tag `baseline`, commit bd5254b6dc4f. It is the first measured commit on which
+Later versions are measured against commit bd5254b. It is the first measured commit on which
 draw night holds its rate:
 
 ```sh
@@ -25,10 +25,23 @@ An earlier commit, 36720e1cc322, already passed the demo and gave exact answers,
 ## Alternating runs
 
 The baseline and b59424b ran alternately on a fresh machine of the same kind, three times each without a warm-up run, with `--memory 3g
---tickets 100000000`. [Benchmarks](../docs/benchmarks.md#draw-night-at-full-rate) has every run. The median result time fell from 3.40 to 1.81 s, and the
+--tickets 100000000`. The median result time fell from 3.40 to 1.81 s, and the
 median p99 from 547 to 19.9 ms.
 
-| Median, ms | `baseline` | b59424b |
+| | bd5254b | b59424b |
+| --- | --- | --- |
+| Load | 21.7, 12.4, 11.4 s | 7.5, 6.7, 6.6 s |
+| Seal | 0.19, 0.31, 0.28 s | 0.10, 0.10, 0.08 s |
+| Settlement | 0.25, 0.25, 0.24 s | 0.17, 0.12, 0.11 s |
+| Result time | 3.40, 3.41, 2.85 s | 2.85, 1.81, 1.64 s |
+| Achieved purchases/s | 14,134; 14,902; 15,644 | 14,973; 14,983; 14,981 |
+| Purchase p50 | 41, 48, 33 ms | 8.3, 6.0, 5.5 ms |
+| p99 | 371, 566, 547 ms | **27.3**, 19.9, 19.4 ms |
+| Maximum | 626, 895, 1,235 ms | 51, 37, 33 ms |
+| Over 200 ms | 10%, 18%, 12% | 0 of 44,340; 28,757; 25,766 |
+| Wait for the host | 91, 22, 1 s | 32, 2, 1 s |
+
+| Median, ms | bd5254b | b59424b |
 | --- | --- | --- |
 | `prize_tiers` | 166 | 70 |
 | `top_winners` | 186 | 82 |
@@ -61,7 +74,7 @@ Commit 2ff7050, with 100 million tickets and nothing else on the machine:
 A first comparison, with 200 million tickets, did not alternate. In the first run of f7adeb4 the virtual cores waited 112 s for the host, and in the others
 5 and 3 s. Its result time was longer than the baseline's in two of three runs, and those waits do not explain the second. That size has not been run again.
 
-| | `baseline` | f7adeb4 |
+| | bd5254b | f7adeb4 |
 | --- | --- | --- |
 | Result time | 4.6, 5.2, 3.7 s | 6.3, 5.6, 2.6 s |
 | Purchase p50 | 49, 51, 30 ms | 8.3, 7.3, 5.5 ms |

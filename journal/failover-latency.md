@@ -62,7 +62,7 @@ run, so the evidence for a change is that its own symptom left the trace.
 ## Result
 
 All sixteen runs met the limit, with maxima of 106 to 180 ms and rejoins of at most 64 ms
-([table](../docs/benchmarks.md#with-a-failure)). The floor is 90 to 120 ms. On the busy machine a kill still reached 222 to 275 ms,
+([table](#runs-with-a-fault)). The floor is 90 to 120 ms. On the busy machine a kill still reached 222 to 275 ms,
 because the backlog took 150 ms to drain. The next step there is to save the commit that aborts an attempt in flight: a request
 could carry its epoch, and a later primary could then answer from its outcome table alone.
 
