@@ -121,3 +121,34 @@ Two nodes with two processors each shared three cores of a busy machine, with 30
 | Start, s | 25, 25, 25 | 20, 20, 22 |
 | CPU time of the first report, s | 3.8, 5.0, 5.0 | 4.5, 4.8, 4.7 |
 | Median of reports 7 to 12, s | 1.18, 1.31, 1.43 | 1.33, 1.19, 1.36 |
+
+## Four cores
+
+[Draw night at full rate](../docs/benchmarks.md#draw-night-at-full-rate), on eight nodes that share 32 cores, had a median result time of 2.46 s at bcebc82
+and 1.81 s at a870af9. Three suspects were each changed alone in 4b1f905. The four variants ran in this order, for three rounds, and every night was verified.
+The longer warm-up has 210,000 rows instead of 70,000, up to 33 rounds instead of 11, and a compiler timeout of 3 s instead of 1 s. Its queries are the same.
+
+| | 4b1f905 | Longer warm-up (**kept**) | No work stealing | No exchange compression |
+| --- | --- | --- | --- | --- |
+| Start-up, s | 24, 16, 15 | 21, 22, 21 | 15, 15, 15 | 15, 16, 15 |
+| Result time, s | 4.59, 2.55, 2.60 | 2.53, 2.20, 2.37 | 3.24, 3.26, 2.66 | 2.53, 2.85, 2.53 |
+| Purchase p99, ms | 87.7, 27.7, 22.0 | 25.6, 24.1, 25.1 | 38.1, 29.6, 25.7 | 26.7, 27.0, 26.6 |
+| Maximum, ms | **287**, 64, 50 | 49, 55, 52 | 82, 70, 46 | 56, 58, 64 |
+| `prize_tiers`, ms | 259, 104, 134 | 112, 93, 89 | 84, 129, 119 | 117, 121, 120 |
+| `top_winners`, ms | 333, 105, 122 | 142, 109, 117 | 85, 115, 105 | 116, 132, 96 |
+| `retailer_sales`, ms | 209, 147, 135 | 150, 128, 121 | 170, 160, 143 | 147, 159, 155 |
+| `watched_purchases`, ms | 466, 297, 327 | 326, 271, 352 | 447, 309, 259 | 305, 335, 320 |
+| `replayed_winning_combinations`, ms | 87, 51, 58 | 70, 33, 44 | 95, 43, 44 | 53, 72, 53 |
+| `returning_players`, ms | 189, 108, 107 | 122, 81, 66 | 230, 96, 162 | 95, 112, 87 |
+| `popular_combinations`, ms | 556, 297, 357 | 374, 274, 302 | 481, 395, 428 | 357, 372, 306 |
+| `repeated_combinations`, ms | 702, 407, 314 | 295, 280, 299 | 407, 394, 315 | 279, 350, 261 |
+| `frequent_winners`, ms | 989, 606, 567 | 486, 577, 539 | 793, 934, 603 | 658, 680, 642 |
+| `top_spenders`, ms | 291, 233, 284 | 277, 196, 285 | 191, 334, 287 | 202, 277, 244 |
+
+**The first round is weak evidence.** The virtual cores waited 65 s for the host in its first night, in which 60 purchases took over 200 ms, and 71 s in the
+other three together. The later rounds waited 21 and 20 s in all.
+
+- The longer warm-up beat 4b1f905 in each round, by 14% and 9% in the two quiet ones. It did not clearly change the p99, and its three parts were not measured alone.
+  It adds 6 s to a start, and so to the time that fragments have one copy after a crash. Only nodes of at least the measured size use it: four processors and 3 GiB.
+- Work stealing and compression were wrong guesses. Without stealing the quiet rounds were slower, and without compression one was slower and one faster.
+- Most of the difference from a870af9 remains unexplained. That commit, whose warm-up resembled the report, did not run in these rounds.

@@ -18,13 +18,23 @@ final class WarmUp {
   private static final Duration QUERIES_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration COMPILER_TIMEOUT = Duration.ofSeconds(1);
 
+  // A large node multiplies the queries' row count, their round count and COMPILER_TIMEOUT.
+  private static final int LARGE_NODE_SCALE_FACTOR = 3;
+  private static final int LARGE_NODE_PROCESSOR_COUNT = 4;
+  private static final int LARGE_NODE_HEAP_MEGABYTES = 3072;
+
   private final Path dataDirectory;
   private final WarmUpScope scope;
+  private final int scaleFactor;
 
   WarmUp(NodeConfiguration configuration) {
     dataDirectory = configuration.dataDirectory();
-    scope =
-        configuration.limits().warmUpScope().limitToHeap(Runtime.getRuntime().maxMemory() >> 20);
+    long heapMegabytes = Runtime.getRuntime().maxMemory() >> 20;
+    scope = configuration.limits().warmUpScope().limitToHeap(heapMegabytes);
+    boolean isLargeNode =
+        Runtime.getRuntime().availableProcessors() >= LARGE_NODE_PROCESSOR_COUNT
+            && heapMegabytes >= LARGE_NODE_HEAP_MEGABYTES;
+    scaleFactor = isLargeNode ? LARGE_NODE_SCALE_FACTOR : 1;
   }
 
   /** Hides the scratch clusters' log, which would read like that of the real one. */
@@ -40,7 +50,8 @@ final class WarmUp {
       // They go first, because a failure skips the remainder.
       outcome.add("transactionCount=" + WarmUpTransactions.runTransactions(dataDirectory));
       if (scope == WarmUpScope.ALL) {
-        outcome.add("queryCount=" + WarmUpQueries.runQueries(dataDirectory, QUERIES_TIMEOUT));
+        outcome.add(
+            "queryCount=" + WarmUpQueries.runQueries(dataDirectory, scaleFactor, QUERIES_TIMEOUT));
       }
     } catch (IOException | RuntimeException e) {
       outcome.add("failure=" + e);
@@ -60,7 +71,7 @@ final class WarmUp {
     System.gc();
     System.gc();
     if (scope == WarmUpScope.ALL) {
-      CompilerThreads.awaitIdle(COMPILER_TIMEOUT);
+      CompilerThreads.awaitIdle(COMPILER_TIMEOUT.multipliedBy(scaleFactor));
     }
   }
 }

@@ -78,17 +78,24 @@ final class WarmUpQueries {
 
   private WarmUpQueries() {}
 
-  /** Returns the number of queries that succeeded. */
-  static int runQueries(Path parentDirectory, Duration timeout) throws IOException {
+  /**
+   * Returns the number of queries that succeeded.
+   *
+   * @param scaleFactor multiplies the row count and the round count
+   */
+  static int runQueries(Path parentDirectory, int scaleFactor, Duration timeout)
+      throws IOException {
     WarmUpTimer timer = new WarmUpTimer();
     int successCount = 0;
     try (ScratchCluster cluster = new ScratchCluster(parentDirectory)) {
       cluster.startNodes(NODE_COUNT, NODE_LIMITS);
       try (LoopbackClient client = cluster.connectClient(0, SessionManager.USER_NAME)) {
-        for (String statement : listSetupStatements()) {
+        for (String statement : listSetupStatements(scaleFactor * ROW_COUNT)) {
           client.runQuery(statement);
         }
-        for (int round = 0; round < ROUND_COUNT && !timer.hasElapsed(timeout); round++) {
+        for (int round = 0;
+            round < scaleFactor * ROUND_COUNT && !timer.hasElapsed(timeout);
+            round++) {
           for (String query : listQueries(round)) {
             successCount += client.runQuery(query) ? 1 : 0;
           }
@@ -99,7 +106,7 @@ final class WarmUpQueries {
   }
 
   /** Returns statements that leave rows in segments, rows in memtables and deleted rows. */
-  private static List<String> listSetupStatements() {
+  private static List<String> listSetupStatements(int rowCount) {
     String definition =
         "(%s, PRIMARY KEY (sorted))".formatted(joinColumns(c -> c.name() + " " + c.type()));
     String rows = "SELECT " + joinColumns(Column::expression) + " FROM generate_series(0::bigint, ";
@@ -107,9 +114,9 @@ final class WarmUpQueries {
         "CREATE TABLE large " + definition,
         "CREATE TABLE small " + definition,
         "CREATE TABLE tiny " + definition + " DISTRIBUTED REPLICATED",
-        "INSERT INTO large " + rows + ROW_COUNT + ") AS n",
-        "INSERT INTO small " + rows + ROW_COUNT + ", 11) AS n",
-        "INSERT INTO tiny " + rows + ROW_COUNT + ", 30001) AS n",
+        "INSERT INTO large " + rows + rowCount + ") AS n",
+        "INSERT INTO small " + rows + rowCount + ", 11) AS n",
+        "INSERT INTO tiny " + rows + rowCount + ", 30001) AS n",
         "UPDATE large SET dense = 7 WHERE sorted BETWEEN 0 AND 900");
   }
 

@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WarmUpTest {
   @TempDir Path directory;
@@ -17,9 +19,11 @@ class WarmUpTest {
     assertThat(directory).isEmptyDirectory();
   }
 
-  @Test
-  void runsEveryTemplateOnEveryColumn() throws IOException {
-    assertThat(WarmUpQueries.runQueries(directory, Duration.ofHours(1))).isEqualTo(13 * 11);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void runsEveryTemplateOnEveryColumn(int scaleFactor) throws IOException {
+    assertThat(WarmUpQueries.runQueries(directory, scaleFactor, Duration.ofHours(1)))
+        .isEqualTo(13 * 11 * scaleFactor);
     assertThat(directory).isEmptyDirectory();
   }
 
