@@ -129,10 +129,11 @@ final class FragmentWorkload implements Workload {
             PROBE_PREFIX + "with wide locks",
             new RowBatch(probeId, (long) fragmentKeys.length + write.getInsertedRowCount()),
             connection -> {
+              write.buildCall(probeId).fetchLong(connection);
+              // The fragment of the last statement decides.
               for (int fragment = 0; fragment < fragmentKeys.length; fragment++) {
                 buildInsert(new Probe(fragment, probeId)).fetchLong(connection);
               }
-              write.buildCall(probeId).fetchLong(connection);
               return beforeCommit.runStatements(connection);
             }));
   }
