@@ -275,6 +275,65 @@ and "pauses" is `--faults short_pauses,two_adjacent_paused --rounds 2`. These ar
 The slow refusals came from the scans' tasks, after a snapshot and at the priority of queries, on nodes whose code was still cold.
 The gateway now refuses a scan of a fragment that it knows to be unavailable before it takes a snapshot (bf476a2).
 
+## Aborted transactions, outcomes and double faults
+
+The check had passed at a870af9, which broke the promises in six ways. It ignored what aborted transactions saw, took 57P01 for unknown, and never damaged
+both copies. A model that wrote none of the fixes extended it, and compiled the new check into a870af9, whose own terminal client it then used.
+
+| Addition | Violations at a870af9 |
+| --- | --- |
+| Locking reads | 15 to 183 mixed states in each of 11 runs. |
+| Divided pipelines | 12 to 102 partial orders in each run. |
+| A voucher after each rejection | 7 whole orders were rejected and stored, in a run with four pauses and no terminations. |
+| Termination during a commit | Orders that got 57P01 were stored. |
+| `clock_jumps` | 18 of 90 snapshots held a later commit. The probes run with the load suspended. |
+| `both_logs_damaged`, `damaged_log_disk_loss` | 1 and 10 violations of durability. |
+| `two_adjacent_in_update`, `_load`, `_ddl` | A healthy fragment refused sales in 2 of 2, 2 of 3 and 1 of 2 faults. |
+
+`two_adjacent_in_load` found nothing in five runs. Other delays did not help: the load's catalog lock had made another fragment the decider.
+Only the last row below has the corrected fault.
+
+Each run had one eight-core machine and heaps of 768 MiB. "Seven" and "pauses" are as in the previous section.
+
+| Engine | Nodes | Seed and faults | Transactions | Result |
+| --- | --- | --- | --- | --- |
+| Before backdated commits | 6 | 1, `pause` and the new kinds | 227,920 | Passed. |
+| The same | 5 | 51, all | 983,141 | Passed. |
+| The same | 10 | 44, seven | 276,570 | Passed. |
+| The same | 3 | 52, all | | Stopped unchecked, to free the machine. |
+| About 32f6d03 | 3 | 53, all | 705,519 | Passed. |
+| The same | 5 | 54, all | 974,517 | Passed. |
+| fa28400 | 3, no warm-up | 56, all | 420,697 | Passed. |
+| fa28400 | 5, no warm-up | 55, all | 421,137 | Passed. |
+| fa28400 | 10, no warm-up | 44, seven | 184,048 | Passed. |
+| fa28400 | 10, no warm-up | 44, pauses | 74,120 | Passed. |
+| fa28400 | 10, no warm-up | 57, all | | Abandoned unchecked after 14 of 23 faults, at a load average of 45. |
+| 4c11e16 | 5, no warm-up | 58, all | 603,004 | Passed. |
+| 4c11e16 | 5, no warm-up | 59, the three kinds of wide commit, three times | 474,423 | Passed. Nodes that were paused repeatedly took up to 46 s to be in sync. |
+
+| Simulator | Engine | First seed | Seeds | Result |
+| --- | --- | --- | --- | --- |
+| Transactions | 940610e | 20,000,000 | 100,000 | Passed. |
+| Adjacent failures; replication; several disk faults | 940610e | 20,000,000 | 2,000; 5,000; 5,000 | Passed. |
+| Four variants of transactions | About 32f6d03 | 21,000,000 | 2,000 each | **Failed:** duplicate keys at 21,000,747, 21,000,859 and 21,001,707. |
+| The same, after the fix of backdated loads in e98313a | d34ef31 | 21,000,000 | 2,000 each | Passed. |
+| Transactions; adjacent failures; several disk faults | d34ef31 | 21,000,000 | 32,000; 3,000; 10,000 | Passed. |
+| Sessions | d34ef31 | 21,000,000 | 2,000 | **Failed** at 21,001,262: the checker did not know 53100. |
+| Sessions | fa28400 | 21,001,000 | 3,000 | Passed. |
+| Transactions; replication | fa28400 | 22,000,000 | 100,000; 10,000 | Passed. |
+
+The same model reviewed the tests that the fixes had changed.
+
+| Test | Finding |
+| --- | --- |
+| The replication checker after an accepted loss | Too weak: it allowed the loss of everything. Records before the first damaged one must now remain. |
+| 53100 in the transaction simulator | Too weak. It now needs a disk that was full, in the session simulator too. |
+| `ExpensiveStatementTest` | It retried a wrong value, but not its last queries after a failover. Both are corrected. |
+| `PlantedBugCheck` | Six bugs now fail an assertion of the engine first, which did not count. It does now, and all 43 and 13 bugs are caught. Removing only the proposer's fence is left to Spin. |
+| `ScalingTest` | Stricter than before. With 1,000 nodes it did not start in nine minutes, because each publication of the placement searched all fragments for refusals. It now takes five to eight. The idle maximum there varies from 81 to over 120 messages, so the limits beyond 256 nodes have a margin for that. |
+| `FailureDetectorTest` | Follows a deliberate change of policy: three stalls of 100 ms no longer prevent a failover. Both sides of the new limit are tested. |
+| `keepsRolesWhenAllDisksStallTogether`, `CommitPointTest`, `refusesSnapshotFromTheFuture`, `OverloadTest`, `ResourceLimitsTest`, the terminal client's tests | As strict or stricter. |
+
 ## What falls short
 
 - **Latency.** Writes over 200 ms were common, with and without faults. The mix saturates one-core nodes (97% CPU on five
@@ -283,5 +342,4 @@ The gateway now refuses a scan of a fragment that it knows to be unavailable bef
 - **Restart time.** After a power loss of all 16 machines, sales resumed after 16 to 29 s, and at 8e4f008 after 55 to 79 s. Most of that is the JVM's start
   and the warm-up.
 - **Small data.** No table exceeds half a million rows, so rebuilds take seconds, and long rebuilds and spills are untested.
-- **Clock jumps.** The design allows a query to see the later of two unrelated transactions but not the earlier, just after
-  a forward jump. The check would report that as a cycle, and did not, but its few scans make that a weak result.
+- **Wide commits.** The decider is paused before the commit, so those faults exercise aborts. Only the simulator fails it after the register has chosen a commit.
