@@ -44,8 +44,9 @@ record MemoryBudget(
   }
 
   MemoryPool createMemoryPool() {
-    return new MemoryPool(
-        new HeapBudget(statementBytes), queryBytes, computeWorkingBytes(driverCount));
+    // With many drivers in a small heap, query_memory_limit must still protect other statements.
+    long workingBytes = Math.min(computeWorkingBytes(driverCount), statementBytes * 3 / 4);
+    return new MemoryPool(new HeapBudget(statementBytes), queryBytes, workingBytes);
   }
 
   private static long computeWorkingBytes(int driverCount) {
