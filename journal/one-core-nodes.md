@@ -94,7 +94,23 @@ own gain was not isolated, and they would change the figures of larger nodes.
 That first night had a result time of 175 s, a second report of 126 s, a p99 of 95 ms and a maximum of 667 ms; the report took 37 s without sales. Since then,
 nodes send [fewer packets](failure-detection.md#packets-and-wake-ups), [throttle only for delays that queries cause](admission-control.md#the-usual-commit-time) and
 send [larger chunks](exchange.md#chunk-size-on-one-core). The data also moved off the loop devices, except on machines that lose power. The
-[result](../docs/benchmarks.md#one-core-machines) of all four together, on other machines, was 129 s. What broke next:
+result of all four together, on other machines, was 129 s. These machines were the fastest 272 of 300 in a short probe.
+
+| Nodes | Commit | Fault | Seal | Result time | Second report | p50 | p99 | Maximum | Over 200 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 16 | 924ec20 | | 0.6 s | 42 s | 22 s | 15 ms | 65 ms | 186 ms | 0 of 39,991 |
+| 16 | b59424b | | 0.8 s | 41 s | 21 s | 14 ms | 63 ms | 205 ms | 1 of 38,882 |
+| 16 | b59424b | | 0.9 s | 41 s | 27 s | 12 ms | 61 ms | 210 ms | 2 of 38,929 |
+| 64 | dba35eb | | 0.9 s | 79 s | 43 s | 13 ms | 132 ms | 930 ms | 1,398 of 299,466 |
+| 64 | dba35eb | | 1.0 s | 67 s | 31 s | 14 ms | 71 ms | 536 ms | 41 of 253,276 |
+| 256 | 924ec20 | | 1.9 s | 129 s | 119 s | 15 ms | 97 ms | 796 ms | 1,548 of 1,964,680 |
+| 256 | b59424b | | 2.9 s | 107 s | 76 s | 17 ms | 166 ms | 1,069 ms | 8,546 of 1,644,919 |
+| 256 | b59424b | | 2.1 s | 121 s | 58 s | 16 ms | 197 ms | 760 ms | 17,171 of 1,848,288 |
+| 256 | b59424b | Power loss | | **Failed** with 08006 | | | | | |
+| 256 | 2cb64bf | Power loss | 2.7 s | 92 s | 107 s | 16 ms | 203 ms | 1,073 ms | 15,020 of 1,424,107 |
+| 256 | 2cb64bf | Power loss | 3.9 s | 127 s | 62 s | 17 ms | 133 ms | 629 ms | 3,595 of 1,970,593 |
+
+What broke next:
 
 | Symptom | Cause | Change, and its own gain |
 | --- | --- | --- |
