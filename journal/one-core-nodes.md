@@ -126,9 +126,33 @@ for five to ten machines. If those are 1.7 times as slow, sales take 75% of thei
 Choosing machines beforehand hardly works. The worst of 64 in a night, with a third of its time lost to its host, had ranked second in a probe of computing speed ten minutes earlier. A probe with packets and syncs found
 that machine, but said little about the others.
 
+## With work stealing
+
+[Direct reads](direct-reads.md), [work stealing](stragglers.md#work-stealing), [relays](fan-out.md), [compression](exchange-cost.md) and [less compilation](compilation.md) ran together on 256 unselected machines.
+Each row is one cold, verified night, in this order. The slow machines differed from night to night.
+
+| Variant | Result time | p99 | Maximum | Over 200 ms |
+| --- | --- | --- | --- | --- |
+| An [idle reserve](admission-control.md#an-idle-reserve) of up to 30% (**kept**) | 75 s | 66 ms | 537 ms | 76 |
+| Of up to 15%; one node alone took 12 s of this night | 80 s | 70 ms | 456 ms | 199 |
+| 30%, and [overloaded nodes are excluded](stragglers.md#spare-cpu-and-excluded-nodes-removed) | 94 s | 60 ms | 389 ms | 165 |
+| No reserve | 52 s | 87 ms | 449 ms | 365 |
+
+The reserve trades report time for latency. It stays because purchases come first, and because two of three nights on 16 machines count with it. On 256 neither choice gives a night that counts.
+
+Samples of each thread's CPU time, once a second on every node, show where the first night went:
+
+- The median node ran queries for 6% of the time, its compilers for 4%, and was idle for 46%. The night cost it 11 s of CPU time, against 15 s before.
+- The eight busiest nodes lost 5 to 11% of their time to their hosts, and were still idle for 15 to 30% of it. Nine of the 21 slow purchases that we traced were on their fragments.
+- Slow machines are often adjacent, four in a row in the second night. A slice has only two readers, so stealing cannot get past such a run.
+- Without sales and warm, `watched_purchases` took 2.9 s instead of 12, and `repeated_combinations` 3.8 s instead of 9 to 18.
+
+On two-core machines, three nights had two to five purchases over 200 ms, none of them during the report. In the one that we traced, they were the last purchases of the run: the load
+generator's two cores were already closing the other terminals' TLS connections. It now closes them after the last purchase.
+
 ## What should be tried next
 
-1. Let a node take single slices from its neighbour during a query, instead of running the query again.
-2. Give slow nodes smaller exchange partitions without moving their scans, which would leave every cache warm.
-3. Throttle a node only for its own delays. A slow backup still throttles its primary.
-4. Let a terminal give up at once on a fragment that is known to be down. Today its later purchases wait behind the refused one.
+1. Place ring neighbours on different hosts, or give a slice more than two possible readers.
+2. Cut the work that stealing cannot move: compilation, broadcast tables and shared filters.
+3. Cut the cost of sales, which still take a third of a core. The tunnel and its interrupts are a third of that.
+4. Throttle a node only for its own delays. A slow backup still throttles its primary.

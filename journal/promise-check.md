@@ -65,6 +65,8 @@ at 10 operations a second. The check ran with `--url`, so it did not judge avail
 | 5b657ea | 16 | 350 s of random faults about 3 s apart: power loss, partitions (also odd from even nodes, one way), pauses, stalled and full disks, 20% packet loss, clock jumps of up to 30 s on every node | 252,260 | Passed. |
 | a145137 | 16 | Node i off for 170 s, then node i + 1's disk erased; a disk full for 130 s, with a power loss meanwhile; three power losses of all, one during the recovery from the last and one with a disk erased | 208,365 | Passed. |
 | 9fb3b70 | 16 | The faults of the second row, with one power loss of all | 200,630 | Passed. |
+| e29aeb6 | 16, two cores | The faults of the next row | 265,031 | **Incomplete:** a machine was lost, and our script restarted no node after the last power loss. Nothing was violated before that. |
+| 4b1f905 | 16, two cores, no warm-up | Power loss of two adjacent nodes, and twice of all; node i off, then node i + 1's disk erased; a partition of one node, and of two halves one way | 189,311 | Passed. |
 
 None of these runs of unmodified code, here or above, lost a write or gave a wrong answer.
 

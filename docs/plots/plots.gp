@@ -22,9 +22,7 @@ set xlabel 'One-core machines, with 78 million tickets each'
 set ylabel 'Seconds'
 plot 'scaling.csv' using 'nodes':'cold_seconds' linetype 1 title 'Result time, cold', \
      '' using 'nodes':'cold_seconds' smooth unique linetype 1 notitle, \
-     '' using 'nodes':'warm_seconds' linetype 2 title 'Report, warm', \
-     '' using 'nodes':'warm_seconds' smooth unique linetype 2 notitle, \
-     60 linetype 3 title 'Target: 60 s'
+     40 linetype 3 title 'Target on 256: 40 s'
 unset logscale x
 
 # One row for each run.
