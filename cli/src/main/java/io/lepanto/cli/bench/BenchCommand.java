@@ -16,6 +16,7 @@ import picocli.CommandLine.Option;
     description = "Run the reference workload or TPC-H, or export data.",
     subcommands = {
       DrawNightCommand.class,
+      ScriptedNightCommand.class,
       CapacityCommand.class,
       TerminalsCommand.class,
       LoadCommand.class,

@@ -6,7 +6,7 @@ package io.lepanto.workload.data;
  * stands for all later ranks, which come from the inverse of the continuous distribution. {@link
  * StrictMath} keeps the samples equal on all platforms. Thread-safe.
  */
-final class ZipfSampler {
+public final class ZipfSampler {
   private static final int MAX_TABLE_RANKS = 32_768;
 
   private final int count;
@@ -17,7 +17,7 @@ final class ZipfSampler {
   private final double[] thresholds;
   private final int[] aliases;
 
-  ZipfSampler(int count, double exponent) {
+  public ZipfSampler(int count, double exponent) {
     this.count = count;
     this.exponent = exponent;
     tableRanks = Math.min(count, MAX_TABLE_RANKS);
@@ -30,7 +30,7 @@ final class ZipfSampler {
     aliases = buildAliases(thresholds);
   }
 
-  int sampleRank(SeededRandom random) {
+  public int sampleRank(SeededRandom random) {
     double position = random.nextDouble() * thresholds.length;
     int entry = (int) position;
     int rank = position - entry < thresholds[entry] ? entry : aliases[entry];

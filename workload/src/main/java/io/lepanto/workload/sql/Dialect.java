@@ -109,7 +109,7 @@ public enum Dialect {
     };
   }
 
-  String getBeginReportStatement() {
+  public String getBeginReportStatement() {
     return switch (this) {
       case LEPANTO, DUCKDB -> "BEGIN";
       case POSTGRESQL -> "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY DEFERRABLE";
