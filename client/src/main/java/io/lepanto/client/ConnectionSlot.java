@@ -53,6 +53,10 @@ final class ConnectionSlot {
     return isAcquired.compareAndSet(false, true);
   }
 
+  boolean isAcquired() {
+    return isAcquired.get();
+  }
+
   void recordActivity() {
     lastActivityNanos = System.nanoTime();
   }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,17 @@ public final class TerminalClient implements AutoCloseable {
       throw error;
     }
     return new TerminalClient(connections, policy.transactionTimeout());
+  }
+
+  /**
+   * Returns a test for the integer distribution keys whose fragment is at home on the node that
+   * will get the next transaction. A client that is free to choose a new key saves a round trip
+   * between nodes with one that passes. Any other key is still correct.
+   */
+  public LongPredicate createLocalKeyFilter() {
+    connections.returnToHomeNodeIfDue(System.nanoTime());
+    int nodeIndex = connections.getNextNodeIndex();
+    return key -> Fragments.computeFragment(key, connections.getNodeCount()) == nodeIndex;
   }
 
   /** Blocks until the outcome is definite or the policy's transaction timeout has passed. */

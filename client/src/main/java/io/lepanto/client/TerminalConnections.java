@@ -27,7 +27,12 @@ final class TerminalConnections {
   /** Spreads the logins of all terminals that lost the same node. */
   private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(3);
 
+  /** The mean time after which a connection that has moved tries its home node again. */
+  static final Duration RETURN_DELAY = Duration.ofMinutes(2);
+
   private final ClusterEndpoints endpoints;
+  private final int homeNodeIndex;
+  private volatile long nextReturnNanos = System.nanoTime();
   private final List<ConnectionSlot> slots = new ArrayList<>(2);
   private final AtomicBoolean isReconnecting = new AtomicBoolean();
   private final Semaphore loginPermits = new Semaphore(MAX_PENDING_LOGINS);
@@ -45,6 +50,7 @@ final class TerminalConnections {
     int nodeCount = endpoints.getNodeCount();
     boolean hasStandby = policy.hasStandby() && nodeCount > 1;
     this.endpoints = hasStandby ? endpoints.withProgressMessages() : endpoints;
+    homeNodeIndex = nodeIndex;
     minHedgeDelay = policy.hedgeDelay();
     slots.add(new ConnectionSlot(this.endpoints, nodeIndex, policy.attemptTimeout()));
     if (hasStandby) {
@@ -77,6 +83,24 @@ final class TerminalConnections {
 
   int getNodeCount() {
     return endpoints.getNodeCount();
+  }
+
+  /** Returns the node of the slot that {@link #acquireSlot} would choose for a new call. */
+  int getNextNodeIndex() {
+    for (ConnectionSlot slot : slots) {
+      if (slot.isConnected() && !slot.isAcquired()) {
+        return slot.getNodeIndex();
+      }
+    }
+    return slots.getFirst().getNodeIndex();
+  }
+
+  /** Without this, a node that has once failed would get no local keys, and so no new rows. */
+  void returnToHomeNodeIfDue(long nowNanos) {
+    if (slots.getFirst().getNodeIndex() != homeNodeIndex && nowNanos - nextReturnNanos >= 0) {
+      postponeReturn();
+      Thread.startVirtualThread(this::returnToHomeNode);
+    }
   }
 
   /** One slow answer shows a stall and no overload, so it must not delay the next hedge. */
@@ -194,7 +218,22 @@ final class TerminalConnections {
 
   private void moveSlot(ConnectionSlot slot) {
     ConnectionSlot otherSlot = slot.equals(slots.getFirst()) ? slots.getLast() : slots.getFirst();
+    postponeReturn();
     slot.moveToOtherNode(otherSlot.getNodeIndex());
+  }
+
+  private void postponeReturn() {
+    long meanNanos = RETURN_DELAY.toNanos();
+    nextReturnNanos =
+        System.nanoTime() + meanNanos / 2 + ThreadLocalRandom.current().nextLong(meanNanos);
+  }
+
+  private void returnToHomeNode() {
+    int previousNodeIndex = slots.getFirst().getNodeIndex();
+    slots.getFirst().switchToNode(homeNodeIndex);
+    if (slots.size() > 1 && slots.getLast().getNodeIndex() == slots.getFirst().getNodeIndex()) {
+      slots.getLast().switchToNode(previousNodeIndex);
+    }
   }
 
   private void replaceConnection(ConnectionSlot slot) {

@@ -17,6 +17,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,6 +82,46 @@ class TerminalClientTest extends ProxiedServerTest {
       assertThat(client.runTransaction(new Order(_ -> VALID_INSERT)))
           .isEqualTo(new Outcome(Status.COMMITTED, null, 1));
     }
+  }
+
+  @Test
+  void choosesKeysOfStandbyWhileFirstNodeIsPaused() throws Exception {
+    try (TerminalClient client = TerminalClient.openClient(endpoints, 0, HEDGING)) {
+      assertThat(listLocalFragments(client)).containsExactly(0);
+      firstNode.pauseTraffic();
+      client.runTransaction(new Order(_ -> VALID_INSERT));
+      assertThat(listLocalFragments(client)).hasSize(1).doesNotContain(0);
+    }
+  }
+
+  @Test
+  void returnsToHomeNodeAfterFailure() throws Exception {
+    TerminalConnections connections =
+        new TerminalConnections(endpoints, 0, RetryPolicy.createUnhedged(LONG_TIME));
+    try {
+      connections.openConnections();
+      connections.runAttempt(
+          new Attempt(connections.acquireSlot(0)),
+          _ -> {
+            throw new SQLException("connection failed", "08006");
+          });
+      assertThat(connections.getNextNodeIndex()).isNotZero();
+      connections.returnToHomeNodeIfDue(
+          System.nanoTime() + 2 * TerminalConnections.RETURN_DELAY.toNanos());
+      while (connections.getNextNodeIndex() != 0) {
+        Thread.sleep(SHORT_TIME);
+      }
+    } finally {
+      connections.closeConnections();
+    }
+  }
+
+  private int[] listLocalFragments(TerminalClient client) {
+    return LongStream.range(0, 100)
+        .filter(client.createLocalKeyFilter())
+        .mapToInt(key -> Fragments.computeFragment(key, endpoints.getNodeCount()))
+        .distinct()
+        .toArray();
   }
 
   @Test

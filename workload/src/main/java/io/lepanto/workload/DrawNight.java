@@ -60,6 +60,7 @@ public final class DrawNight {
     settings.put("hot_share", parameters.hotShare());
     settings.put("history_receipt_bytes", parameters.historyReceiptBytes());
     settings.put("receipt_bytes", plan.sales().receiptBytes());
+    settings.put("key_affinity", plan.sales().hasKeyAffinity());
     settings.put("terminals", plan.sales().terminalCount());
   }
 

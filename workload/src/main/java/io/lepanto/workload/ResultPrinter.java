@@ -56,6 +56,7 @@ public record ResultPrinter(PrintWriter output) {
           figures,
           "  lateness of the load generator, included above: p99 %.1f ms, max %.1f",
           "generator_lateness_p99_ms generator_lateness_max_ms");
+      printLine(figures, "  key affinity: %s", "key_affinity");
       printLine(figures, "  purchases %s%n  claims %s", "purchase_results claim_results");
       result.getErrors().forEach(error -> output.println("  error: " + error));
     }

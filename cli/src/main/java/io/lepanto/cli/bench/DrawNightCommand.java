@@ -62,6 +62,7 @@ final class DrawNightCommand implements Callable<Integer> {
   int terminalCount = 64;
 
   @Mixin ReceiptOption receipt = new ReceiptOption();
+  @Mixin KeyAffinityOption keyAffinity = new KeyAffinityOption();
 
   @Option(
       names = "--warm-up-seconds",
@@ -265,7 +266,8 @@ final class DrawNightCommand implements Callable<Integer> {
             terminalCount,
             receipt.byteCount,
             Duration.ofSeconds(warmUpSeconds),
-            retryPolicy),
+            retryPolicy,
+            !keyAffinity.isDisabled),
         Duration.ofSeconds(salesSeconds),
         gatewayNode,
         reportRepeatCount,

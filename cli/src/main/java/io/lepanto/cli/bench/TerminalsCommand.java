@@ -63,6 +63,7 @@ final class TerminalsCommand implements Callable<Integer> {
   int rate = 15_000;
 
   @Mixin ReceiptOption receipt = new ReceiptOption();
+  @Mixin KeyAffinityOption keyAffinity = new KeyAffinityOption();
 
   @Option(
       names = "--warm-up-seconds",
@@ -120,7 +121,8 @@ final class TerminalsCommand implements Callable<Integer> {
             hasStandby,
             defaults.hedgeDelay(),
             defaults.attemptTimeout(),
-            defaults.transactionTimeout()));
+            defaults.transactionTimeout()),
+        !keyAffinity.isDisabled);
   }
 
   /** The logins have processes of their own, so that their garbage pauses no measured terminal. */

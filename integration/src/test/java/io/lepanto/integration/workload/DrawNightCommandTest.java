@@ -23,7 +23,7 @@ class DrawNightCommandTest {
     String arguments =
         """
         bench draw-night --nodes 3 --memory 512m --tickets 200000 --rate 100 --terminals 8 \
-        --warm-up-seconds 2 --fault %s --fault-node 0 --work-dir %s --json %s"""
+        --warm-up-seconds 2 --no-key-affinity --fault %s --fault-node 0 --work-dir %s --json %s"""
             .formatted(fault, directory, jsonFile);
     assertThat(LepantoCommand.createCommandLine().execute(arguments.split(" ", 0))).isZero();
     JsonObject figures = Json.readFile(jsonFile, JsonObject.class);

@@ -1,6 +1,7 @@
 package io.lepanto.workload.data;
 
 import java.time.Instant;
+import java.util.function.LongPredicate;
 
 /**
  * The ids that terminals build: 41 bits of milliseconds since 2020, 18 bits of terminal id and a
@@ -29,6 +30,18 @@ public final class PurchaseIds {
     return ((lastTick >> COUNTER_BITS) << TIME_SHIFT)
         | ((long) terminalId << COUNTER_BITS)
         | (lastTick & COUNTER_MASK);
+  }
+
+  /**
+   * Skips the ids that {@code filter} rejects. The counter carries into the time, so a filter that
+   * passes one id in 256 advances that by 16 ms on average.
+   */
+  public long allocateId(long epochMillis, LongPredicate filter) {
+    long id = allocateId(epochMillis);
+    while (!filter.test(id)) {
+      id = allocateId(epochMillis);
+    }
+    return id;
   }
 
   static int getTerminalId(long purchaseId) {

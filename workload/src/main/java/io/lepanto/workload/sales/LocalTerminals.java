@@ -1,7 +1,6 @@
 package io.lepanto.workload.sales;
 
 import io.lepanto.client.ClusterEndpoints;
-import io.lepanto.client.RetryPolicy;
 import io.lepanto.client.TerminalClient;
 import io.lepanto.workload.data.Dataset;
 import io.lepanto.workload.data.Part;
@@ -37,7 +36,7 @@ final class LocalTerminals implements TerminalGroup {
   private static final int MAX_REDIRECT_COUNT = 1000;
 
   private final ClusterEndpoints endpoints;
-  private final RetryPolicy retryPolicy;
+  private final SalesOptions options;
   private final Part part;
   private final List<Terminal> terminals = new ArrayList<>();
   private final List<Future<Ledger>> terminalLedgers = new ArrayList<>();
@@ -50,7 +49,7 @@ final class LocalTerminals implements TerminalGroup {
             .withProperty("sslfactory", SharedTlsFactory.class.getName());
     KeyDerivationCache.installCache();
     this.part = part;
-    retryPolicy = options.retryPolicy();
+    this.options = options;
     SalesTransactions transactions =
         new SalesTransactions(database.getDialect(), dataset, options.receiptBytes());
     for (int index = part.index(); index < options.terminalCount(); index += part.count()) {
@@ -82,7 +81,9 @@ final class LocalTerminals implements TerminalGroup {
             try {
               if (failure.get() == null) {
                 terminal.connect(
-                    TerminalClient.openClient(endpoints, getClientIndex(terminal), retryPolicy));
+                    TerminalClient.openClient(
+                        endpoints, getClientIndex(terminal), options.retryPolicy()),
+                    options.hasKeyAffinity());
                 connectedCount.incrementAndGet();
               }
             } catch (SQLException error) {

@@ -20,6 +20,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
@@ -40,6 +41,7 @@ final class Terminal {
   private volatile boolean sellsClosingDraw;
   private volatile @Nullable TerminalClient client;
   private volatile boolean isAborted;
+  private volatile boolean hasKeyAffinity;
 
   // Guarded by this.
   private final List<Sale> sales = new ArrayList<>();
@@ -72,7 +74,8 @@ final class Terminal {
     return terminalId - 1;
   }
 
-  synchronized void connect(TerminalClient newClient) {
+  synchronized void connect(TerminalClient newClient, boolean usesKeyAffinity) {
+    hasKeyAffinity = usesKeyAffinity;
     client = newClient;
     isConnected = true;
   }
@@ -177,9 +180,12 @@ final class Terminal {
     // Two terminals compete for a serial number only if they ask for the same draw.
     boolean isForClosingDraw =
         sellsClosingDraw && request.serialNumber() == Purchase.NO_SERIAL_NUMBER;
+    LongPredicate idFilter =
+        hasKeyAffinity ? Objects.requireNonNull(client).createLocalKeyFilter() : _ -> true;
     Purchase purchase =
         new Purchase(
-            purchaseIds.allocateId(TimeUnit.MICROSECONDS.toMillis(request.scheduledMicros())),
+            purchaseIds.allocateId(
+                TimeUnit.MICROSECONDS.toMillis(request.scheduledMicros()), idFilter),
             isForClosingDraw ? Draws.CLOSING_DRAW : Draws.OPEN_DRAW,
             request.usesAccount(),
             request.serialNumber());

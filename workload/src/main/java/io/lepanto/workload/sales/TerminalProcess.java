@@ -45,6 +45,7 @@ final class TerminalProcess implements TerminalGroup {
       long hedgeDelayMillis,
       long attemptTimeoutMillis,
       long transactionTimeoutMillis,
+      boolean hasKeyAffinity,
       Part part) {
     LocalTerminals createTerminals() {
       RetryPolicy policy =
@@ -58,7 +59,12 @@ final class TerminalProcess implements TerminalGroup {
               dialect, new ClusterEndpoints(nodeUrls, properties), policy.transactionTimeout()),
           new Dataset(dataset),
           new SalesOptions(
-              rate, terminalCount, receiptBytes, Duration.ofMillis(warmUpMillis), policy),
+              rate,
+              terminalCount,
+              receiptBytes,
+              Duration.ofMillis(warmUpMillis),
+              policy,
+              hasKeyAffinity),
           part);
     }
   }
@@ -96,6 +102,7 @@ final class TerminalProcess implements TerminalGroup {
             policy.hedgeDelay().toMillis(),
             policy.attemptTimeout().toMillis(),
             policy.transactionTimeout().toMillis(),
+            options.hasKeyAffinity(),
             part);
     sendLine(new Gson().toJson(settings));
   }
