@@ -3,6 +3,7 @@ package io.lepanto.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.catalog.security.ScramVerifier;
+import io.lepanto.common.type.ByteString;
 import io.lepanto.operator.function.FunctionRegistry;
 import io.lepanto.sql.analyzer.AccessAnalyzer;
 import io.lepanto.sql.analyzer.Analyzer;
@@ -19,6 +20,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -86,16 +88,17 @@ final class AccessChangeTest {
   }
 
   @Test
-  void keepsStoredFormat() {
+  void readsPositionalFormat() {
     List<SecurityEntry> entries =
         List.of(
             new RoleDescriptor(1, "r", 2, false, true, "v", List.of(3L)),
             new AccessList("t", 4, 5, List.of(new AccessList.Grant(6, Privilege.CREATE, -1))));
     assertThat(
-            entries.stream()
+            Stream.of("01000201027204000101027601020106", "0102010274080a0102010c010e01")
                 .map(
-                    entry -> HexFormat.of().formatHex(RelationCodec.encodeEntry(entry).getBytes())))
-        .containsExactly("01000201027204000101027601020106", "0102010274080a0102010c010e01");
+                    text ->
+                        RelationCodec.decodeEntry(ByteString.wrap(HexFormat.of().parseHex(text)))))
+        .isEqualTo(entries);
   }
 
   private static List<String> formatPolicy(CatalogSnapshot catalog) {

@@ -65,6 +65,32 @@ public final class BinaryReader {
     return (int) BinaryWriter.INT.get(buffer, skipBytes(Integer.BYTES));
   }
 
+  /** Returns the next tag of {@link WireType}, or 0 for the byte that ends a record. */
+  int readTag() {
+    int tag = peekTag();
+    skipBytes(tag == 0 ? 1 : BinaryWriter.TAG_BYTES);
+    return tag;
+  }
+
+  int peekTag() {
+    if (limit - position >= Integer.BYTES) {
+      int bytes = (int) BinaryWriter.INT.get(buffer, position);
+      return (bytes & 0xff) == 0 ? 0 : bytes & 0xffffff;
+    }
+    int start = position;
+    int first = readByte();
+    int tag = first == 0 ? 0 : first | (readByte() << 8) | (readByte() << 16);
+    position = start;
+    return tag;
+  }
+
+  /** Consumes the next tag if it is {@code tag}, which is not 0. */
+  boolean acceptTag(int tag) {
+    boolean isMatch = peekTag() == tag;
+    position += isMatch ? BinaryWriter.TAG_BYTES : 0;
+    return isMatch;
+  }
+
   public long readLong() {
     return (long) BinaryWriter.LONG.get(buffer, skipBytes(Long.BYTES));
   }

@@ -26,6 +26,8 @@ public final class BinaryWriter {
   public static final int DECIMAL_TAG = 2;
   public static final int BYTES_TAG = 3;
 
+  static final int TAG_BYTES = 3;
+
   private static final int MAX_VAR_LONG_BYTES = 10;
   private static final int DEFAULT_CAPACITY = 128;
   private static final int MAX_RETAINED_CAPACITY = 4 << 20;
@@ -106,6 +108,12 @@ public final class BinaryWriter {
   public void writeInt(int value) {
     int offset = reserveBytes(Integer.BYTES);
     INT.set(buffer, offset, value);
+  }
+
+  /** Writes a tag of {@link WireType}. */
+  void writeTag(int tag) {
+    writeInt(tag);
+    size -= Integer.BYTES - TAG_BYTES;
   }
 
   /** Overwrites four bytes that were written or reserved at {@code offset}. */

@@ -3,6 +3,7 @@ package io.lepanto.common.codec;
 import io.lepanto.common.type.ByteString;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,20 +21,26 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives a {@link Codec} from a type's declaration, for messages and plans.
+ * Derives a {@link Codec} from a type's declaration, for messages, plans and the catalog.
  *
  * <p>It supports records, sealed interfaces, enums, {@code List}, {@code Set}, {@code Map}, {@code
  * boolean}, {@code int}, {@code long}, {@code double}, {@code String}, {@code byte[]}, {@code
  * int[]}, {@code long[]}, {@link ByteString}, and {@code Object} for a SQL scalar. Any reference
  * may be null.
  *
- * <p>The encoding follows declaration order and carries no version, so it suits peers that run the
- * same protocol version and never a file.
+ * <p>Components, enum constants and subtypes are {@linkplain WireType tagged} by their names, so
+ * builds whose declarations differ understand each other. A component that is zero, false, null or
+ * an empty collection is omitted, and an absent one is read as that. An unknown component is
+ * skipped, and an unknown constant or subtype is an error; {@link Since} keeps them from being
+ * written too early. Components must keep their relative order.
  */
 public final class RecordCodec {
   private static final Map<Class<?>, Codec<Object>> BASIC_CODECS =
       Map.ofEntries(
-          defineBasic(Boolean.class, BinaryWriter::writeBoolean, BinaryReader::readBoolean),
+          defineBasic(
+              Boolean.class,
+              (writer, value) -> writer.writeVarInt(value ? 1 : 0),
+              BinaryReader::readBoolean),
           defineBasic(Integer.class, BinaryWriter::writeVarInt, BinaryReader::readVarInt),
           defineBasic(Long.class, BinaryWriter::writeVarLong, BinaryReader::readVarLong),
           defineBasic(String.class, BinaryWriter::writeString, BinaryReader::readString),
@@ -44,7 +51,10 @@ public final class RecordCodec {
               (writer, values) ->
                   writer.writeLongArray(Arrays.stream(values).asLongStream().toArray()),
               reader -> Arrays.stream(reader.readLongArray()).mapToInt(Math::toIntExact).toArray()),
-          defineBasic(Double.class, BinaryWriter::writeDouble, BinaryReader::readDouble),
+          defineBasic(
+              Double.class,
+              (writer, value) -> writer.writeVarLong(Double.doubleToRawLongBits(value)),
+              reader -> Double.longBitsToDouble(reader.readVarLong())),
           defineBasic(
               ByteString.class,
               (writer, value) -> writer.writeBytes(value.getBytes()),
@@ -70,34 +80,34 @@ public final class RecordCodec {
     return (Codec<T>) CODECS.get(type);
   }
 
+  /** Returns a record with {@code valuesByName}, whose other components are as if omitted. */
+  public static <T> T createRecord(Class<T> type, Map<String, @Nullable Object> valuesByName) {
+    BinaryWriter writer = new BinaryWriter();
+    for (RecordComponent component : type.getRecordComponents()) {
+      Object value = valuesByName.get(component.getName());
+      if (value != null) {
+        writer.writeTag(WireType.of(component.getType()).createTag(component.getName()));
+        new Field(component.getGenericType()).getCodec().write(writer, value);
+      }
+    }
+    writer.writeByte(WireType.END.ordinal());
+    return of(type).decode(writer.toByteArray());
+  }
+
+  static Codec<Object> getCodec(Class<?> type) {
+    return CODECS.get(type);
+  }
+
   private static Codec<Object> createCodec(Class<?> type) {
     Codec<Object> basicCodec = BASIC_CODECS.get(MethodType.methodType(type).wrap().returnType());
     if (basicCodec != null) {
       return basicCodec;
     } else if (type.isRecord()) {
       return new ComponentsCodec(type);
-    } else if (type.isEnum()) {
-      Object[] constants = type.getEnumConstants();
-      return new LambdaCodec(
-          (writer, value) -> writer.writeVarInt(((Enum<?>) value).ordinal()),
-          reader -> constants[reader.readVarInt()]);
-    } else if (type.isSealed()) {
-      return createSealedCodec(List.of(type.getPermittedSubclasses()));
+    } else if (type.isEnum() || type.isSealed()) {
+      return new VariantCodec(type);
     }
     throw new IllegalArgumentException("RecordCodec does not support " + type);
-  }
-
-  private static Codec<Object> createSealedCodec(List<Class<?>> subtypes) {
-    return new LambdaCodec(
-        (writer, value) -> {
-          int tag = 0;
-          while (!subtypes.get(tag).isInstance(value)) {
-            tag++;
-          }
-          writer.writeVarInt(tag);
-          CODECS.get(subtypes.get(tag)).write(writer, value);
-        },
-        reader -> CODECS.get(subtypes.get(reader.readVarInt())).read(reader));
   }
 
   private static Codec<Object> createGenericCodec(ParameterizedType type) {
@@ -136,7 +146,7 @@ public final class RecordCodec {
     return new LambdaCodec(
         (writer, value) -> {
           Map<?, ?> map = (Map<?, ?>) value;
-          writer.writeVarInt(map.size());
+          writer.writeVarInt(2 * map.size());
           for (Map.Entry<?, ?> entry : map.entrySet()) {
             keyField.write(writer, entry.getKey());
             valueField.write(writer, entry.getValue());
@@ -144,7 +154,7 @@ public final class RecordCodec {
         },
         reader -> {
           Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
-          for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+          for (int remaining = reader.readVarInt(); remaining > 0; remaining -= 2) {
             map.put(keyField.read(reader), valueField.read(reader));
           }
           return Collections.unmodifiableMap(map);
@@ -173,33 +183,58 @@ public final class RecordCodec {
     }
   }
 
-  /** A record component or collection element of a reference type, behind a presence byte. */
+  /** A record component or a collection element of a reference type. */
   static final class Field {
-    private final Type type;
+    private final Class<?> type;
+    private final WireType wireType;
 
     /** Resolved on first use, because types may be recursive. Racing threads store equal codecs. */
     private volatile @Nullable Codec<Object> codec;
 
-    Field(Type type) {
-      this.type = type;
-      codec = type instanceof ParameterizedType generic ? createGenericCodec(generic) : null;
+    Field(Type genericType) {
+      if (genericType instanceof ParameterizedType generic) {
+        type = (Class<?>) generic.getRawType();
+        codec = createGenericCodec(generic);
+      } else {
+        type = (Class<?>) genericType;
+      }
+      wireType = WireType.of(type);
     }
 
-    void write(BinaryWriter writer, @Nullable Object value) {
-      writer.writeBoolean(value != null);
-      if (value != null) {
-        getCodec().write(writer, value);
+    boolean isOmitted(@Nullable Object value) {
+      if (wireType != WireType.LIST) {
+        return value == null;
+      }
+      return value != null
+          && (type == Map.class
+              ? ((Map<?, ?>) value).isEmpty()
+              : ((Collection<?>) value).isEmpty());
+    }
+
+    @Nullable Object createOmittedValue() {
+      if (wireType != WireType.LIST) {
+        return null;
+      } else if (type == Map.class) {
+        return Collections.emptyMap();
+      }
+      return type == List.class ? new ArrayList<>() : new LinkedHashSet<>();
+    }
+
+    void write(BinaryWriter writer, @Nullable Object element) {
+      writer.writeByte((element == null ? WireType.NULL : wireType).ordinal());
+      if (element != null) {
+        getCodec().write(writer, element);
       }
     }
 
     @Nullable Object read(BinaryReader reader) {
-      return reader.readBoolean() ? getCodec().read(reader) : null;
+      return reader.readByte() == WireType.NULL.ordinal() ? null : getCodec().read(reader);
     }
 
-    private Codec<Object> getCodec() {
+    Codec<Object> getCodec() {
       Codec<Object> resolved = codec;
       if (resolved == null) {
-        resolved = CODECS.get((Class<?>) type);
+        resolved = CODECS.get(type);
         codec = resolved;
       }
       return resolved;

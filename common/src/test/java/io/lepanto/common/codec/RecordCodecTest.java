@@ -26,6 +26,28 @@ class RecordCodecTest {
 
   record ArrayHolder(byte[] bytes, int[] ints, long[] longs) {}
 
+  enum OldColor {
+    RED
+  }
+
+  enum Color {
+    BLUE,
+    RED,
+    @Since(Integer.MAX_VALUE)
+    GREEN
+  }
+
+  record OldMessage(long id, List<String> names, OldColor color) {}
+
+  record NewMessage(
+      Tree tree,
+      long id,
+      ArrayHolder arrays,
+      List<String> names,
+      Color color,
+      double weight,
+      Map<Boolean, Double> factors) {}
+
   private static final Tree TREE =
       new Branch(
           new Scalars(
@@ -49,6 +71,56 @@ class RecordCodecTest {
             new long[] {Long.MAX_VALUE, Long.MIN_VALUE, 3});
     Codec<ArrayHolder> codec = RecordCodec.of(ArrayHolder.class);
     assertThat(codec.decode(codec.encode(expected))).usingRecursiveComparison().isEqualTo(expected);
+  }
+
+  @Test
+  void skipsUnknownComponentsOfEveryWireType() {
+    NewMessage message =
+        new NewMessage(
+            TREE,
+            7,
+            new ArrayHolder(new byte[3], new int[] {1, 900}, null),
+            List.of("a"),
+            Color.RED,
+            0.5,
+            Map.of(true, 1.5));
+    assertThat(convertValue(message, NewMessage.class, OldMessage.class))
+        .isEqualTo(new OldMessage(7, List.of("a"), OldColor.RED));
+  }
+
+  @Test
+  void readsAbsentComponentsAsZeroNullOrEmpty() {
+    assertThat(
+            convertValue(new OldMessage(0, null, OldColor.RED), OldMessage.class, NewMessage.class))
+        .isEqualTo(new NewMessage(null, 0, null, null, Color.RED, 0, Map.of()));
+  }
+
+  @Test
+  void rejectsUnknownConstantsAndReorderedComponents() {
+    record Reordered(List<String> names, long id) {}
+    assertThatThrownBy(() -> convertValue(Color.BLUE, Color.class, OldColor.class))
+        .hasMessageContaining("unknown to this build");
+    assertThatThrownBy(
+            () -> convertValue(new Reordered(List.of("a"), 1), Reordered.class, OldMessage.class))
+        .hasMessageContaining("another order");
+  }
+
+  @Test
+  void refusesToWriteWhatNeedsAnInactiveClusterVersion() {
+    record Gated(long id, @Since(Integer.MAX_VALUE) boolean isFinal) {}
+    assertThat(convertValue(new Gated(1, false), Gated.class, Gated.class))
+        .isEqualTo(new Gated(1, false));
+    assertThatThrownBy(() -> RecordCodec.of(Gated.class).encode(new Gated(1, true)))
+        .hasMessageContaining("isFinal needs a newer cluster version");
+    assertThatThrownBy(() -> RecordCodec.of(Color.class).encode(Color.GREEN))
+        .hasMessageContaining("GREEN needs a newer cluster version");
+  }
+
+  private static <S, T> T convertValue(S value, Class<S> sourceType, Class<T> targetType) {
+    BinaryReader reader = new BinaryReader(RecordCodec.of(sourceType).encode(value));
+    T result = RecordCodec.of(targetType).read(reader);
+    assertThat(reader.getRemainingBytes()).isZero();
+    return result;
   }
 
   @Test
