@@ -9,6 +9,7 @@ import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.security.Principal;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -64,7 +65,9 @@ public final class RestoreGuard {
             relation ->
                 relationsByName.put(
                     relation.name(),
-                    relation instanceof TableDescriptor table ? table.withoutChecks() : relation));
+                    relation instanceof TableDescriptor table
+                        ? table.withChecks(List.of())
+                        : relation));
     relationsByName.remove(PROGRESS_TABLE_NAME);
     return new CatalogSnapshot(relationsByName, catalog.getPolicy());
   }

@@ -125,9 +125,12 @@ final class PortalRunner {
             state.getTransaction().getState() == SessionTransaction.State.IMPLICIT
                 && !state.getTransaction().hasStatement()
                 && !(state.steps.peek() instanceof Step.BindSimple);
+        boolean isFirstWrite = !state.getTransaction().hasWritten();
         state.getTransaction().beginStatement("DDL", true);
         yield startWorker(
-            portal, true, statement -> statement.runDefinition(definition, isOnlyStatement));
+            portal,
+            true,
+            statement -> statement.runDefinition(definition, isOnlyStatement, isFirstWrite));
       }
       case AccessStatement access -> {
         state.getTransaction().beginStatement("DDL", true);

@@ -19,6 +19,7 @@ import io.lepanto.dataflow.QueryRequest;
 import io.lepanto.dataflow.QueryRequest.TargetFragment;
 import io.lepanto.dataflow.scheduler.QueryResult;
 import io.lepanto.operator.RowSource;
+import io.lepanto.operator.expression.ExpressionEvaluator;
 import io.lepanto.operator.function.SignalFunctions;
 import io.lepanto.operator.function.StatementContext;
 import io.lepanto.session.backup.BackupService;
@@ -42,6 +43,7 @@ import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.explain.PlanPrinter;
+import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Plan;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.security.Principal;
@@ -62,7 +64,7 @@ import org.jspecify.annotations.Nullable;
  * One statement that runs on a worker thread in blocking style. Each entry method emits the
  * statement's responses and returns its command tag.
  */
-final class WorkerStatement {
+final class WorkerStatement implements OnlineAlteration.Runner {
   /** The names under which functions find these values among the settings. */
   private static final String EXPORTED_SNAPSHOT_KEY = "lepanto.exported_snapshot";
 
@@ -215,8 +217,14 @@ final class WorkerStatement {
     return applyDefinition(change, catalog);
   }
 
-  /** {@code isOnlyStatement} is false if the transaction is known to have another statement. */
-  String runDefinition(DefinitionStatement statement, boolean isOnlyStatement) {
+  /**
+   * Runs DDL, if possible as an {@link OnlineAlteration}.
+   *
+   * @param isOnlyStatement false if the transaction is known to have another statement
+   * @param isFirstWrite whether another transaction can see all the rows that this one does
+   */
+  String runDefinition(
+      DefinitionStatement statement, boolean isOnlyStatement, boolean isFirstWrite) {
     if (!isOnlyStatement
         && statement instanceof DefinitionStatement.IndexBuild build
         && build.isConcurrent()) {
@@ -227,29 +235,45 @@ final class WorkerStatement {
     CatalogWriter writer = services.catalogWriter();
     CatalogSnapshot catalog = readCatalog();
     AnalyzedDefinition definition =
-        compiler.getAnalyzer().analyzeDefinition(statement, catalog, writer::allocateId);
+        compiler
+            .getAnalyzer()
+            .analyzeDefinition(statement, catalog, writer::allocateId, this::evaluateDefault);
     RestoreGuard.checkDefinition(definition, catalog.getPolicy().resolvePrincipal(getRoleId()));
     AnalyzedDefinition authorized =
         createAccessAnalyzer(catalog).authorizeDefinition(statement, definition);
-    return isOnlyStatement
-            && statement instanceof DefinitionStatement.IndexBuild
-            && authorized.load() != null
-        ? new OnlineIndexBuild(services, authorized)
-            .buildIndexes(catalog, this::countRows, transaction, this::applyDefinition)
+    OnlineAlteration online = new OnlineAlteration(services, authorized, this);
+    return !authorized.stagedTables().isEmpty()
+            && (isOnlyStatement || (isFirstWrite && online.listStagingChanges().isEmpty()))
+        ? online.alterTables(catalog, transaction)
         : applyDefinition(authorized, catalog);
   }
 
-  private long countRows(Transaction reader, Plan plan) {
+  private Expression evaluateDefault(Expression value) {
+    return new Expression.Constant(
+        value.type(),
+        ExpressionEvaluator.evaluateConstant(value, createContext(collectSettings())));
+  }
+
+  @Override
+  public void runValidation(Transaction reader, AnalyzedDefinition.Validation validation) {
+    if (queryNumber(reader, compiler.optimizeStatement(validation.violations(), List.of()).plan())
+        != 0) {
+      throw new DatabaseException(validation.error());
+    }
+  }
+
+  @Override
+  public long queryNumber(Transaction reader, Plan plan) {
     QueryRequest request =
         new QueryRequest(
             plan,
-            inputs.context(),
+            createContext(collectSettings()),
             List.of(),
             inputs.settings().createQueryOptions(false),
             true,
             null,
             null);
-    AtomicLong rowCount = new AtomicLong();
+    AtomicLong number = new AtomicLong();
     services
         .coordinator()
         .executeQuery(
@@ -257,8 +281,8 @@ final class WorkerStatement {
             describeOrigin(),
             reader,
             Map.of(),
-            batch -> rowCount.set((Long) requireNonNull(batch.getRow(0).getFirst())));
-    return rowCount.get();
+            batch -> number.set((Long) requireNonNull(batch.getRow(0).getFirst())));
+    return number.get();
   }
 
   private QueryOrigin describeOrigin() {
@@ -270,7 +294,8 @@ final class WorkerStatement {
         catalog, catalog.getPolicy(), getRoleId(), services.catalogWriter()::allocateId);
   }
 
-  private String applyDefinition(AnalyzedDefinition definition, CatalogSnapshot catalog) {
+  @Override
+  public String applyDefinition(AnalyzedDefinition definition, CatalogSnapshot catalog) {
     CatalogWriter writer = services.catalogWriter();
     for (String notice : definition.notices()) {
       ErrorReport report = new ErrorReport(SqlState.SUCCESSFUL_COMPLETION, notice, Map.of());
@@ -285,6 +310,7 @@ final class WorkerStatement {
     AnalyzedStatement load = definition.load();
     // The load needs no version check: its relations are locked, and some already replaced.
     long rowCount = load == null ? 0 : runWrite(load, List.of(), Map.of());
+    definition.validations().forEach(validation -> runValidation(transaction, validation));
     writer.finishDefinition(transaction, definition);
     String tag = definition.commandTag();
     return tag.equals("SELECT") ? tag + " " + rowCount : tag;
@@ -358,12 +384,17 @@ final class WorkerStatement {
     return services.monitor().signalSession(readPrincipal(), processId, terminates);
   }
 
+  private Map<String, String> collectSettings() {
+    Map<String, String> settings = inputs.settings().collectValues();
+    settings.put(PROCESS_ID_KEY, Integer.toString(inputs.processId()));
+    return settings;
+  }
+
   private Map<String, String> collectSettings(PlanFeatures features) {
     if (!features.readsSettings()) {
       return Map.of();
     }
-    Map<String, String> settings = inputs.settings().collectValues();
-    settings.put(PROCESS_ID_KEY, Integer.toString(inputs.processId()));
+    Map<String, String> settings = collectSettings();
     if (features.exportsSnapshot()) {
       settings.put(EXPORTED_SNAPSHOT_KEY, Futures.awaitResult(transaction.exportSnapshot()));
     }

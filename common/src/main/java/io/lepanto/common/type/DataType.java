@@ -66,6 +66,11 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
     return kind.getRepresentation();
   }
 
+  /** Returns SQL that parses to this type. A bare {@code character} would have the length 1. */
+  public String formatDeclaration() {
+    return toString().replaceFirst("^character(?=\\[|$)", "bpchar");
+  }
+
   /** Returns the SQL spelling, such as {@code numeric(12,2)}. */
   @Override
   public String toString() {

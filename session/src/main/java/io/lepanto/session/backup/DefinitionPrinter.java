@@ -11,6 +11,7 @@ import io.lepanto.sql.catalog.SystemTable;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor.CheckConstraint;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
+import io.lepanto.sql.catalog.Validity;
 import io.lepanto.sql.catalog.ViewDescriptor;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -128,7 +129,7 @@ final class DefinitionPrinter {
       List<ColumnDescriptor> columns = relation.columns().subList(0, columnCount);
       String values =
           columns.stream()
-              .map(column -> "CAST(NULL AS %s)".formatted(formatType(column.type())))
+              .map(column -> "CAST(NULL AS %s)".formatted(column.type().formatDeclaration()))
               .collect(Collectors.joining(", "));
       addView(relation.name(), columns, "SELECT " + values);
     } else if (definedCount == 0) {
@@ -177,7 +178,11 @@ final class DefinitionPrinter {
       }
       indexes.stream().filter(IndexDescriptor::isValid).forEach(index -> addIndex(table, index));
       for (CheckConstraint check : checks) {
-        addConstraint(table, check.name(), "CHECK (%s)".formatted(check.conditionSql()));
+        if (check.validity() != Validity.PENDING) {
+          String suffix = check.validity() == Validity.VALID ? "" : " NOT VALID";
+          addConstraint(
+              table, check.name(), "CHECK (%s)%s".formatted(check.conditionSql(), suffix));
+        }
       }
     }
   }
@@ -230,13 +235,9 @@ final class DefinitionPrinter {
     return switch (column) {
       case ColumnDescriptor(String name, DataType type, boolean isNullable, _, _) ->
           "%s %s%s"
-              .formatted(quoteIdentifier(name), formatType(type), isNullable ? "" : " NOT NULL");
+              .formatted(
+                  quoteIdentifier(name), type.formatDeclaration(), isNullable ? "" : " NOT NULL");
     };
-  }
-
-  /** Without a length, {@code character} would mean {@code character(1)}. */
-  private static String formatType(DataType type) {
-    return type.toString().replaceFirst("^character(?=\\[|$)", "bpchar");
   }
 
   private static String formatPrimaryKey(TableDescriptor table) {

@@ -71,13 +71,16 @@ public final class AccessAnalyzer {
         if (!policy.hasPrivilege(principal, AccessList.SCHEMA, Privilege.CREATE)) {
           throw createError(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for schema public");
         }
-        if (principal.id() != RoleDescriptor.ADMINISTRATOR.id()) {
+        if (statement instanceof DefinitionStatement.Rename rename) {
+          AccessList list = policy.getAccessList(rename.relation().name());
+          editor.putAccessList(change.name(), list.ownerId(), list.grants());
+        } else if (principal.id() != RoleDescriptor.ADMINISTRATOR.id()) {
           editor.putAccessList(change.name(), principal.id(), List.of());
         }
       } else if (statement instanceof DefinitionStatement.Truncate) {
         policy.checkRequirements(
             principal.id(), List.of(new Requirement(before, Privilege.TRUNCATE, Set.of(), null)));
-      } else if (change.after() != null || isNamed(statement, change.name())) {
+      } else if (!(before instanceof ViewDescriptor) || isNamed(statement, change.name())) {
         editor.checkOwnership(before);
       }
       if (change.after() == null) {
@@ -93,15 +96,18 @@ public final class AccessAnalyzer {
         definition.load(),
         definition.dependencies(),
         definition.notices(),
-        editor.listChanges());
+        editor.listChanges(),
+        definition.validations(),
+        definition.stagedTables());
   }
 
-  /** Returns whether {@code statement} drops a relation by name, and not through CASCADE. */
+  /** Returns whether {@code statement} changes a view by name, and not as a dependent. */
   private static boolean isNamed(DefinitionStatement statement, String relationName) {
     return switch (statement) {
       case DefinitionStatement.Drop drop ->
           drop.names().stream().anyMatch(name -> name.name().equals(relationName));
       case DefinitionStatement.AlterTable alter -> alter.name().name().equals(relationName);
+      case DefinitionStatement.Rename rename -> rename.relation().name().equals(relationName);
       default -> true;
     };
   }

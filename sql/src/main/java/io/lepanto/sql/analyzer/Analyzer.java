@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Resolves the names and types of a syntax tree by PostgreSQL's rules, and builds its logical plan.
@@ -144,11 +145,22 @@ public final class Analyzer {
    * Analyzes DDL.
    *
    * @param idGenerator yields ids that the cluster has never used, for tables and versions
+   * @param defaultEvaluator turns the default of an added column, unless that is volatile, into the
+   *     constant for existing rows. Any other result makes the statement copy the table.
    */
   public AnalyzedDefinition analyzeDefinition(
-      DefinitionStatement statement, Catalog catalog, LongSupplier idGenerator) {
-    return new DefinitionAnalyzer(createUtilityContext(catalog), idGenerator)
+      DefinitionStatement statement,
+      Catalog catalog,
+      LongSupplier idGenerator,
+      UnaryOperator<Expression> defaultEvaluator) {
+    return new DefinitionAnalyzer(createUtilityContext(catalog), idGenerator, defaultEvaluator)
         .analyzeDefinition(statement);
+  }
+
+  /** Analyzes DDL without evaluating defaults. */
+  public AnalyzedDefinition analyzeDefinition(
+      DefinitionStatement statement, Catalog catalog, LongSupplier idGenerator) {
+    return analyzeDefinition(statement, catalog, idGenerator, UnaryOperator.identity());
   }
 
   private AnalysisContext createUtilityContext(Catalog catalog) {

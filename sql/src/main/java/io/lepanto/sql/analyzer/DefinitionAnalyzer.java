@@ -11,8 +11,10 @@ import io.lepanto.sql.analyzer.query.QueryAnalyzer;
 import io.lepanto.sql.analyzer.result.AnalysisErrors;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition.CatalogChange;
+import io.lepanto.sql.analyzer.result.AnalyzedDefinition.Validation;
 import io.lepanto.sql.analyzer.result.AnalyzedStatement;
 import io.lepanto.sql.analyzer.scope.AnalysisContext;
+import io.lepanto.sql.analyzer.scope.Output;
 import io.lepanto.sql.analyzer.scope.QueryResult;
 import io.lepanto.sql.analyzer.scope.Scope;
 import io.lepanto.sql.analyzer.typing.TypeRules;
@@ -35,10 +37,13 @@ import io.lepanto.sql.ast.Identifier;
 import io.lepanto.sql.ast.Query;
 import io.lepanto.sql.ast.RelationName;
 import io.lepanto.sql.catalog.Catalog;
+import io.lepanto.sql.catalog.IndexDescriptor;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.SystemTable;
 import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.catalog.TableDescriptor.CheckConstraint;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
+import io.lepanto.sql.catalog.Validity;
 import io.lepanto.sql.catalog.ViewDescriptor;
 import io.lepanto.sql.catalog.ViewDescriptor.Dependency;
 import io.lepanto.sql.plan.Column;
@@ -46,6 +51,7 @@ import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.PlanNode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -54,6 +60,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one DDL statement into catalog changes. */
@@ -62,9 +69,16 @@ final class DefinitionAnalyzer {
   private final LongSupplier idGenerator;
   private final Map<String, CatalogChange> changes = new LinkedHashMap<>();
   private final List<String> notices = new ArrayList<>();
+  private final List<Validation> validations = new ArrayList<>();
+  private final List<TableDescriptor> stagedTables = new ArrayList<>();
+  private final UnaryOperator<Expression> defaultEvaluator;
   private @Nullable AnalyzedStatement load;
 
-  DefinitionAnalyzer(AnalysisContext context, LongSupplier idGenerator) {
+  DefinitionAnalyzer(
+      AnalysisContext context,
+      LongSupplier idGenerator,
+      UnaryOperator<Expression> defaultEvaluator) {
+    this.defaultEvaluator = defaultEvaluator;
     this.context = context;
     this.idGenerator = idGenerator;
   }
@@ -78,7 +92,9 @@ final class DefinitionAnalyzer {
           case CreateView create -> createView(create);
           case Drop drop -> dropRelations(drop);
           case Truncate truncate -> truncateTables(truncate);
-          case AlterTable alter -> alterTable(alter);
+          case AlterTable alter -> alterTable(alter, indexes);
+          case DefinitionStatement.Rename rename ->
+              new RenameAnalyzer(context, idGenerator, this, indexes, rename).renameObject();
           case DefinitionStatement.CreateIndex create -> indexes.createIndex(create);
           case DefinitionStatement.Reindex reindex -> indexes.rebuildIndexes(reindex);
           case DefinitionStatement.DropIndex drop -> indexes.dropIndexes(drop);
@@ -89,7 +105,38 @@ final class DefinitionAnalyzer {
         load,
         context.getRelations(),
         List.copyOf(notices),
-        List.of());
+        List.of(),
+        List.copyOf(validations),
+        List.copyOf(stagedTables));
+  }
+
+  /** Makes the statement fail with {@code error} if {@code violations} has a row. */
+  void addValidation(PlanNode violations, DatabaseException error) {
+    Expression one = new Expression.Constant(DataType.BIGINT, 1L);
+    QueryResult result =
+        new QueryResult(
+            new PlanNode.Limit(violations, one, null),
+            List.of(new Output("violation", one, AnalysisErrors.NO_POSITION)));
+    validations.add(
+        new Validation(
+            context.createStatement(AnalyzedStatement.Command.SELECT, result), error.getReport()));
+  }
+
+  /** See {@link AnalyzedDefinition#stagedTables}. */
+  void addStagedTable(TableDescriptor before, TableDescriptor staged) {
+    stagedTables.add(staged.equals(before) ? before : staged.withVersion(idGenerator.getAsLong()));
+  }
+
+  /** Adapts the views that read {@code before} to the names and columns of {@code after}. */
+  void rewriteDependentViews(Relation before, Relation after) {
+    for (Relation relation : context.getCatalog().listUserRelations()) {
+      if (relation instanceof ViewDescriptor view && !changes.containsKey(view.name())) {
+        ViewDescriptor rewritten = new ViewRewriter(context, before, after).rewriteView(view);
+        if (!rewritten.equals(view)) {
+          addChange(view.name(), view, rewritten.withVersion(idGenerator.getAsLong()));
+        }
+      }
+    }
   }
 
   void setLoad(AnalyzedStatement newLoad) {
@@ -327,7 +374,7 @@ final class DefinitionAnalyzer {
     return "TRUNCATE TABLE";
   }
 
-  private String alterTable(AlterTable alter) {
+  private String alterTable(AlterTable alter, IndexAnalyzer indexes) {
     Relation relation = context.findRelation(alter.name());
     if (relation == null) {
       skipOrFail(
@@ -349,11 +396,16 @@ final class DefinitionAnalyzer {
       switch (pending.get(index)) {
         case AddColumn add -> {
           if (addColumn(builder, before, add)) {
-            add.constraints().forEach(constraint -> pending.add(new AddConstraint(constraint)));
+            add.constraints()
+                .forEach(constraint -> pending.add(new AddConstraint(constraint, false)));
           }
         }
         case DropColumn drop -> dropColumn(builder, before, drop);
-        case AddConstraint add -> builder.addConstraint(add.constraint());
+        case AddConstraint add ->
+            builder.addConstraint(
+                add.constraint(), add.isNotValid() ? Validity.NOT_VALID : Validity.VALID);
+        case DefinitionStatement.ValidateConstraint(String name) ->
+            builder.validateConstraint(name);
         case DropConstraint drop -> dropConstraint(builder, before, drop);
         case AlterDefault change ->
             builder.setDefault(
@@ -366,9 +418,37 @@ final class DefinitionAnalyzer {
     TableDescriptor after = builder.buildTable(idGenerator);
     addChange(before.name(), before, after);
     if (builder.needsNewStorage()) {
-      planLoad(after, context.createScan(before), builder.getInitialValues());
+      List<CheckConstraint> validChecks =
+          after.checks().stream().filter(check -> check.validity() == Validity.VALID).toList();
+      planLoad(
+          after.withChecks(validChecks), context.createScan(before), builder.getInitialValues());
+    } else {
+      planAlterationInPlace(before, after, indexes);
+    }
+    if (pending.stream().anyMatch(DropColumn.class::isInstance)) {
+      rewriteDependentViews(before, after);
     }
     return "ALTER TABLE";
+  }
+
+  /** Plans the validation of the new constraints of a table that keeps its storage. */
+  private void planAlterationInPlace(
+      TableDescriptor before, TableDescriptor after, IndexAnalyzer indexes) {
+    TableDescriptor staged = before.withoutPendingParts(before);
+    List<CheckConstraint> checks = new ArrayList<>(staged.checks());
+    checks.addAll(new CheckPlanner(context, this, before, after).planValidations());
+    staged = staged.withChecks(checks);
+    List<IndexDescriptor> newIndexes =
+        after.indexes().stream()
+            .filter(index -> !before.indexes().contains(index))
+            .filter(index -> Collections.max(index.columns()) < before.columns().size())
+            .toList();
+    if (!newIndexes.isEmpty()) {
+      staged = indexes.planBuild(staged, newIndexes);
+    }
+    if (load != null || !validations.isEmpty()) {
+      addStagedTable(before, staged);
+    }
   }
 
   /** As in PostgreSQL, all removals come first, then the new columns, and then everything else. */
@@ -414,7 +494,7 @@ final class DefinitionAnalyzer {
           describeColumn(name, table) + " already exists");
       return false;
     }
-    builder.addColumn(add.column());
+    builder.addColumn(add.column(), defaultEvaluator);
     return true;
   }
 

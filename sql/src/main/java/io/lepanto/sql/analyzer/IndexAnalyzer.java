@@ -18,6 +18,7 @@ import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.KeyTypes;
 import io.lepanto.sql.plan.PlanNode;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -138,14 +139,14 @@ final class IndexAnalyzer {
         .anyMatch(relation -> relation.name().equals(name) || hasIndex(relation, name));
   }
 
-  private static boolean hasIndex(Relation relation, String name) {
+  static boolean hasIndex(Relation relation, String name) {
     return relation instanceof TableDescriptor table
         && ((table.hasPrimaryKey() && table.primaryKeyName().equals(name))
             || table.indexes().stream().anyMatch(index -> index.getName().equals(name)));
   }
 
   /** Returns the table that has the index or key {@code name}, or null. */
-  private @Nullable TableDescriptor findParent(RelationName name) {
+  @Nullable TableDescriptor findParent(RelationName name) {
     if (context.findRelation(name) != null) {
       throw createError(SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is not an index");
     }
@@ -165,16 +166,25 @@ final class IndexAnalyzer {
             .toList();
     replaceIndexes(table, declared.stream().map(IndexDefinition::name).toList(), indexes);
     if (!indexes.isEmpty()) {
-      PlanNode.Scan scan = context.createScan(table);
-      PlanNode plan = scan;
-      for (IndexDescriptor index : indexes) {
-        List<Column> entry = WritePlanner.selectByIndex(scan.columns(), index.storedColumns());
-        plan = new PlanNode.Write(plan, index.table(), List.of(), entry, List.of(), null);
-      }
-      definitions.setLoad(
-          context.createStatement(
-              AnalyzedStatement.Command.INSERT, new QueryResult(plan, List.of())));
+      definitions.addStagedTable(table, planBuild(table, indexes));
     }
+  }
+
+  /** Plans the load of {@code indexes}, and returns {@code table} with them as invalid ones. */
+  TableDescriptor planBuild(TableDescriptor table, List<IndexDescriptor> indexes) {
+    List<IndexDescriptor> staged = new ArrayList<>(table.indexes());
+    PlanNode.Scan scan = context.createScan(table);
+    PlanNode plan = scan;
+    for (IndexDescriptor index : indexes) {
+      List<Column> entry = WritePlanner.selectByIndex(scan.columns(), index.storedColumns());
+      plan = new PlanNode.Write(plan, index.table(), List.of(), entry, List.of(), null);
+      staged.removeIf(other -> !other.isValid() && other.getName().equals(index.getName()));
+      staged.add(index.withValidity(false));
+    }
+    definitions.setLoad(
+        context.createStatement(
+            AnalyzedStatement.Command.INSERT, new QueryResult(plan, List.of())));
+    return table.withIndexes(staged, table.version());
   }
 
   private void replaceIndexes(

@@ -172,7 +172,6 @@ final class PolicyEditor {
     return new AnalyzedDefinition(
         commandTag,
         List.copyOf(relationChanges.values()),
-        null,
         List.copyOf(dependencies),
         List.copyOf(notices),
         listChanges());

@@ -25,6 +25,7 @@ import io.lepanto.sql.catalog.IndexDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor.CheckConstraint;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
+import io.lepanto.sql.catalog.Validity;
 import io.lepanto.sql.parser.Identifiers;
 import io.lepanto.sql.parser.Parser;
 import io.lepanto.sql.parser.SyntaxLimits;
@@ -41,6 +42,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +64,7 @@ final class TableBuilder {
   private final List<ColumnSchema> storedColumns = new ArrayList<>();
   private final List<CheckConstraint> checks = new ArrayList<>();
   private final Map<String, IndexDefinition> indexesByName = new LinkedHashMap<>();
+  private final Map<String, IndexDescriptor> builtIndexes = new HashMap<>();
   private final Map<Integer, Expression> initialValues = new HashMap<>();
   private String primaryKeyName = "";
   private List<Integer> primaryKey = List.of();
@@ -86,11 +89,12 @@ final class TableBuilder {
     original = table;
     columns.addAll(table.columns());
     storedColumns.addAll(table.schema().columns());
-    checks.addAll(table.checks());
-    table
-        .listValidIndexes()
-        .forEach(
-            index -> indexesByName.put(index.getName(), IndexDefinition.fromDescriptor(index)));
+    checks.addAll(table.withoutPendingParts(table).checks());
+    // An unfinished index is dropped, which makes its build start again.
+    for (IndexDescriptor index : table.listValidIndexes()) {
+      indexesByName.put(index.getName(), IndexDefinition.fromDescriptor(index));
+      builtIndexes.put(index.getName(), index);
+    }
     if (table.hasPrimaryKey()) {
       primaryKeyName = table.primaryKeyName();
       primaryKey = table.schema().keyColumns();
@@ -121,6 +125,11 @@ final class TableBuilder {
   }
 
   void addColumn(ColumnDefinition definition) {
+    addColumn(definition, UnaryOperator.identity());
+  }
+
+  /** {@code evaluator} may replace a default that is not volatile by its current value. */
+  void addColumn(ColumnDefinition definition, UnaryOperator<Expression> evaluator) {
     SourceExpression defaultValue = definition.defaultValue();
     ColumnDescriptor column =
         new ColumnDescriptor(
@@ -133,11 +142,11 @@ final class TableBuilder {
         defaultValue == null
             ? new Constant(column.type(), null)
             : WritePlanner.analyzeDefault(context, defaultValue.expression(), column);
+    value = Trees.isVolatile(value) ? value : evaluator.apply(value);
     // Existing rows take a constant default from the schema, so they need no rewrite.
     Object missingValue =
         !needsNewStorage && value instanceof Constant constant ? constant.value() : null;
-    needsNewStorage |=
-        !(value instanceof Constant) || (missingValue == null && definition.isNotNull());
+    needsNewStorage |= !(value instanceof Constant);
     initialValues.put(columns.size(), value);
     addColumn(column, missingValue);
   }
@@ -193,7 +202,6 @@ final class TableBuilder {
           SqlState.INVALID_TABLE_DEFINITION,
           "column \"%s\" is in a %s key".formatted(column.name(), key));
     }
-    needsNewStorage |= column.isNullable() && !isNullable;
     columns.set(
         index,
         new ColumnDescriptor(column.name(), column.type(), isNullable, column.defaultSql(), false));
@@ -205,16 +213,40 @@ final class TableBuilder {
       throw DatabaseException.createUnsupported("dropping a primary key");
     }
     return (hasUniqueConstraint(constraintName) && indexesByName.remove(constraintName) != null)
-        || checks.removeIf(check -> check.name().equals(constraintName));
+        || checks.removeIf(check -> check.name().equals(constraintName))
+        || (original != null
+            && original.checks().stream()
+                .anyMatch(
+                    check ->
+                        check.validity() == Validity.PENDING
+                            && check.name().equals(constraintName)));
+  }
+
+  void validateConstraint(String constraintName) {
+    for (int index = 0; index < checks.size(); index++) {
+      CheckConstraint check = checks.get(index);
+      if (check.name().equals(constraintName)) {
+        checks.set(index, new CheckConstraint(check.name(), check.conditionSql(), Validity.VALID));
+        return;
+      }
+    }
+    String subject = "constraint \"%s\" of relation \"%s\"".formatted(constraintName, name);
+    throw hasConstraint(constraintName)
+        ? createError(
+            SqlState.WRONG_OBJECT_TYPE, subject + " is not a foreign key or check constraint")
+        : createError(SqlState.UNDEFINED_OBJECT, subject + " does not exist");
   }
 
   void addConstraint(Constraint constraint) {
+    addConstraint(constraint, Validity.VALID);
+  }
+
+  void addConstraint(Constraint constraint, Validity validity) {
     if (constraint instanceof KeyConstraint key
         && key.name() != null
         && IndexAnalyzer.isIndexName(context.getCatalog(), key.name())) {
       throw createError(SqlState.DUPLICATE_TABLE, "relation \"" + key.name() + "\" already exists");
     }
-    needsNewStorage = true; // Copying the rows validates them.
     switch (constraint) {
       case KeyConstraint key when key.isPrimary() -> addPrimaryKey(key);
       case KeyConstraint key -> addUniqueKey(key);
@@ -223,7 +255,7 @@ final class TableBuilder {
         String checkName =
             chooseConstraintName(
                 check.name(), usedColumns.size() == 1 ? usedColumns : List.of(), "check");
-        checks.add(new CheckConstraint(checkName, check.condition().text()));
+        checks.add(new CheckConstraint(checkName, check.condition().text(), validity));
       }
     }
   }
@@ -248,6 +280,7 @@ final class TableBuilder {
           "multiple primary keys for table \"" + name + "\" are not allowed",
           key.position());
     }
+    needsNewStorage = true;
     primaryKey = resolveKeyColumns(key.columns(), "key", key.position());
     primaryKeyName = chooseConstraintName(key.name(), List.of(), "pkey");
     primaryKey.forEach(index -> setNullable(index, false));
@@ -258,12 +291,18 @@ final class TableBuilder {
 
   private void addUniqueKey(KeyConstraint key) {
     List<Integer> keyColumns = resolveKeyColumns(key.columns(), "key", key.position());
+    // Only a copy gives entries for an added column. If its rows are all NULL, there are none.
+    needsNewStorage |=
+        keyColumns.stream()
+            .filter(initialValues::containsKey)
+            .anyMatch(index -> storedColumns.get(index).missingValue() != null);
     if (key.name() != null
         || original != null
         || !(keyColumns.equals(primaryKey)
             || indexesByName.values().stream()
                 .anyMatch(index -> index.columns().equals(keyColumns)))) {
       String keyName = chooseConstraintName(key.name(), keyColumns, "key");
+      builtIndexes.remove(keyName);
       indexesByName.put(
           keyName,
           new IndexDefinition(keyName, IndexDescriptor.Kind.CONSTRAINT, keyColumns, List.of()));
@@ -298,7 +337,7 @@ final class TableBuilder {
     return index != null && index.kind() == IndexDescriptor.Kind.CONSTRAINT;
   }
 
-  private boolean hasConstraint(String constraintName) {
+  boolean hasConstraint(String constraintName) {
     return primaryKeyName.equals(constraintName)
         || hasUniqueConstraint(constraintName)
         || checks.stream().anyMatch(check -> check.name().equals(constraintName));
@@ -392,15 +431,11 @@ final class TableBuilder {
     long tableId = original == null || needsNewStorage ? version : original.schema().tableId();
     TableDescriptor table =
         createDescriptor(version, new TableSchema(tableId, storedColumns, key, distribution));
-    // An unfinished index is dropped, which makes its build start again.
-    List<IndexDescriptor> indexes =
-        original == null || needsNewStorage
-            ? indexesByName.values().stream()
-                .map(index -> index.createDescriptor(table, idGenerator.getAsLong()))
-                .toList()
-            : original.listValidIndexes().stream()
-                .filter(index -> indexesByName.containsKey(index.getName()))
-                .toList();
+    List<IndexDescriptor> indexes = new ArrayList<>();
+    for (IndexDefinition index : indexesByName.values()) {
+      IndexDescriptor built = needsNewStorage ? null : builtIndexes.get(index.name());
+      indexes.add(built == null ? index.createDescriptor(table, idGenerator.getAsLong()) : built);
+    }
     return table.withIndexes(indexes, version);
   }
 

@@ -62,6 +62,23 @@ public sealed interface DefinitionStatement extends Statement {
   record AlterTable(RelationName name, boolean ifExists, List<Alteration> alterations)
       implements DefinitionStatement {}
 
+  /** {@code RENAME} of {@code column} or {@code constraint}, or else of {@code relation} itself. */
+  record Rename(
+      Command command,
+      RelationName relation,
+      boolean ifExists,
+      @Nullable Identifier column,
+      @Nullable String constraint,
+      String newName)
+      implements DefinitionStatement {
+    /** The keyword after {@code ALTER}. */
+    public enum Command {
+      TABLE,
+      VIEW,
+      INDEX
+    }
+  }
+
   /** One action of {@code ALTER TABLE}. */
   sealed interface Alteration {}
 
@@ -73,10 +90,13 @@ public sealed interface DefinitionStatement extends Statement {
   record DropColumn(Identifier column, boolean ifExists, boolean isCascade) implements Alteration {}
 
   /** {@code ADD} with a table constraint. */
-  record AddConstraint(Constraint constraint) implements Alteration {}
+  record AddConstraint(Constraint constraint, boolean isNotValid) implements Alteration {}
 
   /** {@code DROP CONSTRAINT}. */
   record DropConstraint(String name, boolean ifExists) implements Alteration {}
+
+  /** {@code VALIDATE CONSTRAINT}. */
+  record ValidateConstraint(String name) implements Alteration {}
 
   /** {@code SET DEFAULT}, or {@code DROP DEFAULT} if {@code defaultValue} is null. */
   record AlterDefault(Identifier column, @Nullable SourceExpression defaultValue)

@@ -44,6 +44,10 @@ public record IndexDescriptor(
     return storedColumns.subList(0, table.schema().keyColumns().size());
   }
 
+  public IndexDescriptor withTable(TableDescriptor newTable) {
+    return new IndexDescriptor(kind, columns, includedColumns, storedColumns, isValid, newTable);
+  }
+
   public IndexDescriptor withValidity(boolean newIsValid) {
     return new IndexDescriptor(kind, columns, includedColumns, storedColumns, newIsValid, table);
   }

@@ -46,9 +46,29 @@ public record TableDescriptor(
     return indexes.stream().filter(IndexDescriptor::isValid).toList();
   }
 
-  public TableDescriptor withoutChecks() {
+  public TableDescriptor withChecks(List<CheckConstraint> newChecks) {
     return new TableDescriptor(
-        name, version, schema, columns, primaryKeyName, List.of(), indexes, isIndex);
+        name, version, schema, columns, primaryKeyName, List.copyOf(newChecks), indexes, isIndex);
+  }
+
+  public TableDescriptor withNames(
+      String newName, List<ColumnDescriptor> newColumns, String newPrimaryKeyName) {
+    return new TableDescriptor(
+        newName, version, schema, newColumns, newPrimaryKeyName, checks, indexes, isIndex);
+  }
+
+  /** Returns this table without the invalid indexes and pending constraints of {@code staged}. */
+  public TableDescriptor withoutPendingParts(TableDescriptor staged) {
+    return withChecks(
+            checks.stream()
+                .filter(
+                    check -> check.validity() != Validity.PENDING || !staged.checks.contains(check))
+                .toList())
+        .withIndexes(
+            indexes.stream()
+                .filter(index -> index.isValid() || !staged.indexes.contains(index))
+                .toList(),
+            version);
   }
 
   /** Returns whether the key was declared, and is not completed by a hidden row id. */
@@ -80,8 +100,12 @@ public record TableDescriptor(
       DataType type,
       boolean isNullable,
       @Nullable String defaultSql,
-      boolean isHidden) {}
+      boolean isHidden) {
+    public ColumnDescriptor withName(String newName) {
+      return new ColumnDescriptor(newName, type, isNullable, defaultSql, isHidden);
+    }
+  }
 
   /** A CHECK constraint. */
-  public record CheckConstraint(String name, String conditionSql) {}
+  public record CheckConstraint(String name, String conditionSql, Validity validity) {}
 }

@@ -78,6 +78,9 @@ final class DefinitionParser {
       parseCascade();
       return new DefinitionStatement.Truncate(names);
     }
+    if (verb.equals("alter") && (tokens.isAt("view") || tokens.isAt("index"))) {
+      return new RenameParser(tokens).parseAlteration();
+    }
     boolean orReplace = verb.equals("create") && tokens.acceptTokens("or", "replace");
     boolean isView = !verb.equals("alter") && tokens.acceptTokens("view");
     if (!isView && (orReplace || !tokens.acceptTokens("table"))) {
@@ -142,7 +145,7 @@ final class DefinitionParser {
     List<Constraint> constraints = new ArrayList<>();
     do {
       if (isAtTableConstraint()) {
-        constraints.add(parseTableConstraint());
+        constraints.add(parseTableConstraint().constraint());
       } else {
         columns.add(parseColumn(name, constraints));
       }
@@ -194,11 +197,13 @@ final class DefinitionParser {
         || tokens.isAt("exclude", "(");
   }
 
-  private Constraint parseTableConstraint() {
+  private AddConstraint parseTableConstraint() {
     int position = tokens.getPosition();
     Constraint constraint = parseConstraint(parseConstraintName(), this::parseKeyColumns, position);
+    boolean isNotValid =
+        !(constraint instanceof KeyConstraint) && tokens.acceptTokens("not", "valid");
     refuseOtherTableClauses();
-    return constraint;
+    return new AddConstraint(constraint, isNotValid);
   }
 
   private List<Identifier> parseKeyColumns() {
@@ -272,6 +277,10 @@ final class DefinitionParser {
     boolean ifExists = tokens.acceptTokens("if", "exists");
     tokens.refuseAnyKeyword("ALTER TABLE", "all");
     RelationName name = tokens.readTableReference();
+    if (tokens.isAt("rename")) {
+      return new RenameParser(tokens)
+          .parseRename(DefinitionStatement.Rename.Command.TABLE, name, ifExists);
+    }
     return new DefinitionStatement.AlterTable(
         name, ifExists, tokens.parseList(() -> parseAlteration(name)));
   }
@@ -293,13 +302,16 @@ final class DefinitionParser {
   private Alteration parseAlteration(RelationName table) {
     if (tokens.acceptTokens("add")) {
       if (isAtTableConstraint()) {
-        return new AddConstraint(parseTableConstraint());
+        return parseTableConstraint();
       }
       tokens.acceptTokens("column");
       boolean ifNotExists = tokens.acceptTokens("if", "not", "exists");
       List<Constraint> constraints = new ArrayList<>();
       ColumnDefinition column = parseColumn(table, constraints);
       return new AddColumn(column, List.copyOf(constraints), ifNotExists);
+    }
+    if (tokens.acceptTokens("validate", "constraint")) {
+      return new DefinitionStatement.ValidateConstraint(tokens.readIdentifier().name());
     }
     if (tokens.acceptTokens("drop", "constraint")) {
       boolean ifExists = tokens.acceptTokens("if", "exists");

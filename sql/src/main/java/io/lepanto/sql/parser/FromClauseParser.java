@@ -84,10 +84,11 @@ final class FromClauseParser {
       FunctionCall call = functions.parseFunctionCall();
       boolean hasOrdinality = tokens.acceptTokens("with", "ordinality");
       tokens.refuseFeature(isAtColumnDefinitions(), "a column definition list");
-      return new FromItem.TableFunction(call, hasOrdinality, parseAlias());
+      return new FromItem.TableFunction(call, hasOrdinality, parseAlias(tokens));
     }
     if (isLateral || tokens.isAtParenthesizedQuery()) {
-      return new FromItem.Subquery(queries.parseParenthesizedQuery(), isLateral, parseAlias());
+      return new FromItem.Subquery(
+          queries.parseParenthesizedQuery(), isLateral, parseAlias(tokens));
     }
     if (tokens.acceptTokens("(")) {
       FromItem join = parseJoins();
@@ -95,10 +96,10 @@ final class FromClauseParser {
         throw tokens.createSyntaxError();
       }
       tokens.expectTokens(")");
-      Alias alias = parseAlias();
+      Alias alias = parseAlias(tokens);
       return alias == null ? join : new FromItem.AliasedJoin(join, alias);
     }
-    FromItem table = new FromItem.Table(tokens.readTableReference(), parseAlias());
+    FromItem table = new FromItem.Table(tokens.readTableReference(), parseAlias(tokens));
     tokens.refuseKeywords("tablesample");
     return table;
   }
@@ -111,7 +112,7 @@ final class FromClauseParser {
         && tokens.peekToken(distance + 2).kind() == Token.Kind.WORD;
   }
 
-  private @Nullable Alias parseAlias() {
+  static @Nullable Alias parseAlias(TokenStream tokens) {
     boolean hasAlias =
         tokens.acceptTokens("as")
             || (tokens.isAtIdentifier() && !DefinitionParser.isAtDistribution(tokens));

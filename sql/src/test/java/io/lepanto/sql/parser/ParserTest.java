@@ -118,7 +118,7 @@ class ParserTest {
         "CREATE INDEX ON t (a text_pattern_ops)",
         "CREATE INDEX ON t USING gin (a)",
         "CREATE INDEX ON t (a) WITH (fillfactor = 70)",
-        "ALTER INDEX i RENAME TO j",
+        "ALTER INDEX i SET TABLESPACE s",
         "REINDEX DATABASE d",
         "CREATE TABLE t (a int GENERATED ALWAYS AS IDENTITY)",
         "CREATE TABLE t (a int, FOREIGN KEY (a) REFERENCES u)",

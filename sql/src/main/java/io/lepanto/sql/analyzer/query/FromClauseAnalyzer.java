@@ -154,7 +154,9 @@ public final class FromClauseAnalyzer {
         };
     List<Column> columns = plan.getOutputs().subList(0, countVisibleColumns(relation));
     context.getOrigins().addRelation(relation, columns);
-    if (scope.view() == null && !(relation instanceof SystemTable)) {
+    if (scope.view() != null) {
+      context.getDependencies().addViewRead(scope.view(), relation, name.position());
+    } else if (!(relation instanceof SystemTable)) {
       context.getDependencies().addRead(relation, columns);
     }
     RangeVariable variable = RangeVariable.createForRelation(name.name(), relation, columns);

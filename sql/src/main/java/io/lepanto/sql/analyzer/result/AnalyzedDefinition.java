@@ -1,6 +1,8 @@
 package io.lepanto.sql.analyzer.result;
 
+import io.lepanto.common.error.ErrorReport;
 import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.security.SecurityEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>It writes the catalog row of each change, and creates or alters the {@linkplain
  *       Relation#getStoredSchemas stored schemas} of {@code after}, matched by table id.
- *   <li>It runs {@code load}.
+ *   <li>It runs {@code load}, and then {@code validations}.
  *   <li>It drops the stored schemas that only {@code before} has.
  * </ol>
  *
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param dependencies the relations that must still be as they were analyzed when this commits
  * @param notices messages for the client, such as that IF EXISTS skipped a table
  * @param securityChanges the roles and access lists that are written together with {@code changes}
+ * @param stagedTables if not empty, the change can be made while others write: these are changed
+ *     tables as they were before, with their new indexes invalid and their new constraints pending.
+ *     {@code load} then only fills those indexes.
  */
 public record AnalyzedDefinition(
     String commandTag,
@@ -27,7 +32,22 @@ public record AnalyzedDefinition(
     @Nullable AnalyzedStatement load,
     List<Relation> dependencies,
     List<String> notices,
-    List<SecurityEntry.Change> securityChanges) {
+    List<SecurityEntry.Change> securityChanges,
+    List<Validation> validations,
+    List<TableDescriptor> stagedTables) {
+
+  /** Creates a change of the catalog alone. */
+  public AnalyzedDefinition(
+      String commandTag,
+      List<CatalogChange> changes,
+      List<Relation> dependencies,
+      List<String> notices,
+      List<SecurityEntry.Change> securityChanges) {
+    this(commandTag, changes, null, dependencies, notices, securityChanges, List.of(), List.of());
+  }
+
+  /** Fails the statement with {@code error} if the query {@code violations} returns a row. */
+  public record Validation(AnalyzedStatement violations, ErrorReport error) {}
 
   /** The old and new content of one catalog row. Null means that the row is absent. */
   public record CatalogChange(String name, @Nullable Relation before, @Nullable Relation after) {}

@@ -51,6 +51,11 @@ public final class AnalysisContext {
     this.coercer = coercer;
   }
 
+  /** Returns a context for stored text, whose analysis leaves no trace in this one. */
+  public AnalysisContext createSibling() {
+    return new AnalysisContext(catalog, overloads, coercer);
+  }
+
   public Catalog getCatalog() {
     return catalog;
   }

@@ -173,6 +173,9 @@ public record Scope(
   private ColumnReference createReference(Field field, int position) {
     getContext().getDependencies().addReference(field.column());
     getContext().getPrivileges().addReference(field);
+    if (clause == Clause.CHECK) {
+      getContext().getDependencies().addCheckReference(field.column(), position);
+    }
     return level.createInputReference(field.column(), position);
   }
 
