@@ -150,6 +150,22 @@ final class InMemoryCluster implements TransactionManager {
     public void rollback() {}
 
     @Override
+    public void setLockTimeout(int timeoutMillis) {}
+
+    @Override
+    public void abortStatement() {}
+
+    @Override
+    public CompletableFuture<Integer> createSavepoint() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> rollbackToSavepoint(int savepointId) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void allowPreemption() {}
 
     @Override

@@ -51,6 +51,12 @@ final class ControlStatements {
         state.rollbackTransaction();
         yield CompletableFuture.completedFuture("ROLLBACK");
       }
+      case TransactionStatement.CreateSavepoint(String name) ->
+          new SavepointStatements(state).createSavepoint(name);
+      case TransactionStatement.ReleaseSavepoint(String name) ->
+          new SavepointStatements(state).releaseSavepoint(name);
+      case TransactionStatement.RollbackToSavepoint(String name) ->
+          new SavepointStatements(state).rollbackToSavepoint(name);
       case TransactionStatement.SetTransaction set -> setAccessMode(set.isReadOnly(), "SET");
       case TransactionStatement.SetSessionCharacteristics set -> {
         Boolean isReadOnly = set.isReadOnly();
@@ -89,9 +95,16 @@ final class ControlStatements {
         }
         state.getTransaction().replaceSettings(state.startupSettings);
         state.statements.removeNamedStatements();
+        state.portals.closeAllPortals();
         yield "DISCARD ALL";
       }
     };
+  }
+
+  static DatabaseException createNoBlockError(String commandName) {
+    return new DatabaseException(
+        SqlState.NO_ACTIVE_SQL_TRANSACTION,
+        commandName + " can only be used in transaction blocks");
   }
 
   static boolean isFence(Statement.Call call) {

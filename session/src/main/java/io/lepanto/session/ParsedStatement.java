@@ -1,6 +1,7 @@
 package io.lepanto.session;
 
 import io.lepanto.common.type.DataType;
+import io.lepanto.sql.ast.CursorStatement;
 import io.lepanto.sql.ast.DataStatement;
 import io.lepanto.sql.ast.Statement;
 import java.util.List;
@@ -53,6 +54,7 @@ final class ParsedStatement {
   @Nullable DataStatement findDataStatement() {
     return switch (syntax) {
       case DataStatement statement -> statement;
+      case CursorStatement.Declare declare -> declare.query();
       case Statement.Explain explain -> explain.statement();
       case null, default -> null;
     };

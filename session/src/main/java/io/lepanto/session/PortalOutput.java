@@ -2,26 +2,22 @@ package io.lepanto.session;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.io.EventLoop;
 import io.lepanto.session.response.Response;
 import io.lepanto.session.response.RowChunk;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The responses of a portal's statement that no Execute has fetched yet. Confined to the event
- * loop. A worker's responses pass through a window of a few chunks, so a slow client or a suspended
- * portal pauses the query.
+ * loop. A worker's responses arrive through a {@link ResponseWindow}.
  */
 final class PortalOutput {
-  private static final int WINDOW_SIZE = 4;
-  private static final long MAX_MATERIALIZED_BYTES = 64 << 20;
-
   private final boolean returnsRows;
   private final boolean countsRows;
   private final Deque<Response> queue = new ArrayDeque<>(1);
@@ -32,12 +28,25 @@ final class PortalOutput {
   private long rowLimit;
   private long fetchedRowCount;
 
-  private @Nullable CompletableFuture<Void> worker;
-  private @Nullable Semaphore window;
+  private @Nullable CompletableFuture<String> worker;
+  private @Nullable ResponseWindow window;
   private @Nullable CompletableFuture<Void> nextChange;
   private boolean readsOwnWrites;
-  private boolean isMaterializing;
-  private long materializedBytes;
+
+  /** Completes once the statement has failed or has produced all its responses. */
+  private CompletableFuture<Void> statementEnd = Session.DONE;
+
+  /** Completes, on the worker's thread, once that can no longer use the transaction. */
+  private CompletableFuture<Void> workerExit = Session.DONE;
+
+  /** The number of portals that its session had created earlier. */
+  private long sequenceNumber;
+
+  /** The rows that have left the queue. */
+  private long takenRowCount;
+
+  /** Whether an Execute or a FETCH is in progress, whose failure would lose rows. */
+  private boolean isFetching;
 
   /** If {@code countsRows}, each Execute appends the number of its rows to the command tag. */
   PortalOutput(boolean returnsRows, boolean countsRows) {
@@ -55,7 +64,37 @@ final class PortalOutput {
     fetchedRowCount = 0;
     boolean isFirst = !isStarted;
     isStarted = true;
+    isFetching = true;
     return isFirst;
+  }
+
+  void endFetch() {
+    isFetching = false;
+  }
+
+  boolean isFetching() {
+    return isFetching;
+  }
+
+  long getSequenceNumber() {
+    return sequenceNumber;
+  }
+
+  void setSequenceNumber(long newSequenceNumber) {
+    sequenceNumber = newSequenceNumber;
+  }
+
+  /** Returns the number of the current row: 0 before the first, and one more after the last. */
+  long getPosition() {
+    return isExhausted ? takenRowCount + 1 : takenRowCount;
+  }
+
+  boolean isOnRow() {
+    return takenRowCount > 0 && !isExhausted;
+  }
+
+  @Nullable DatabaseException getFailure() {
+    return failure;
   }
 
   boolean hasRowLimit() {
@@ -76,30 +115,42 @@ final class PortalOutput {
   }
 
   /** Runs {@code task} on a worker. It receives a blocking sink, and returns the command tag. */
-  void startWorker(NodeEnvironment environment, Function<Consumer<Response>, String> task) {
-    Semaphore permits = new Semaphore(WINDOW_SIZE);
-    Consumer<Response> sink =
-        response -> {
-          try {
-            permits.acquire();
-          } catch (InterruptedException _) {
-            throw Worker.createCancellation();
+  void startWorker(
+      SessionServices services, StatementMemory memory, Function<Consumer<Response>, String> task) {
+    EventLoop eventLoop = services.environment().eventLoop();
+    ResponseWindow newWindow =
+        new ResponseWindow(
+            () -> services.coordinator().createSpillSpace(),
+            response -> eventLoop.execute(() -> receiveResponse(response)));
+    Function<Consumer<Response>, String> producer =
+        sink -> {
+          String tag = task.apply(sink);
+          if (newWindow.hasOverflow()) {
+            eventLoop.execute(() -> statementEnd.complete(null));
           }
-          environment.eventLoop().execute(() -> receiveResponse(response));
+          return tag;
         };
-    CompletableFuture<String> result = Worker.startTask(environment, () -> task.apply(sink));
-    window = permits;
-    worker = new CompletableFuture<>();
-    worker.whenComplete((_, _) -> result.cancel(false));
-    result.whenComplete(
+    window = newWindow;
+    statementEnd = new CompletableFuture<>();
+    workerExit = new CompletableFuture<>();
+    worker =
+        Worker.startTask(
+            services.environment(),
+            () -> memory.callWithAccount(() -> newWindow.runProducer(producer)),
+            () -> workerExit.complete(null));
+    worker.whenComplete(
         (tag, cause) -> {
           if (cause == null) {
             finishOutput(tag);
-            endWorker();
-          } else {
+            statementEnd.complete(null);
+          } else if (failure == null) {
             failOutput(DatabaseException.fromThrowable(cause));
           }
         });
+  }
+
+  CompletableFuture<Void> getWorkerExit() {
+    return workerExit;
   }
 
   /** Stops the worker, if it still runs. Later fetches fail with the first {@code cause}. */
@@ -107,7 +158,10 @@ final class PortalOutput {
     if (failure == null) {
       failure = cause;
       queue.clear();
-      endWorker();
+      if (worker != null) {
+        worker.cancel(false);
+      }
+      statementEnd.complete(null);
       signalChange();
     }
   }
@@ -127,9 +181,28 @@ final class PortalOutput {
 
   /** Lets the worker run to its end whether or not rows are fetched. The future never fails. */
   CompletableFuture<Void> materializeRows() {
-    isMaterializing = true;
-    queue.forEach(_ -> releasePermit());
-    return worker == null ? Session.DONE : worker;
+    if (window != null) {
+      window.allowSpill();
+    }
+    return statementEnd;
+  }
+
+  /** Yields the next rows, at most {@code maxRowCount}, or nothing after the last one. */
+  CompletableFuture<Optional<RowChunk>> takeRows(long maxRowCount) {
+    rowLimit = maxRowCount;
+    fetchedRowCount = 0;
+    while (!queue.isEmpty()) {
+      if (takeResponse() instanceof Response.DataRows(RowChunk rows)) {
+        return CompletableFuture.completedFuture(Optional.of(rows));
+      }
+    }
+    if (failure != null) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    isExhausted = commandTag != null;
+    return isExhausted
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : awaitChange().thenCompose(_ -> takeRows(maxRowCount));
   }
 
   /**
@@ -155,7 +228,8 @@ final class PortalOutput {
           new Response.CommandComplete(
               countsRows ? commandTag + " " + fetchedRowCount : commandTag));
     }
-    return fetchedRowCount == rowLimit || commandTag != null;
+    isFetching = fetchedRowCount < rowLimit && commandTag == null;
+    return !isFetching;
   }
 
   /** Returns a future that completes once {@link #transferResponses} can make progress. */
@@ -163,6 +237,10 @@ final class PortalOutput {
     if (!queue.isEmpty() || !isRunning() || fetchedRowCount == rowLimit) {
       return Session.DONE;
     }
+    return awaitChange();
+  }
+
+  private CompletableFuture<Void> awaitChange() {
     nextChange = new CompletableFuture<>();
     return nextChange;
   }
@@ -172,43 +250,22 @@ final class PortalOutput {
     if (response instanceof Response.DataRows(RowChunk rows)) {
       int rowCount = (int) Math.min(rows.getRowCount(), rowLimit - fetchedRowCount);
       fetchedRowCount += rowCount;
+      takenRowCount += rowCount;
       if (rowCount < rows.getRowCount()) {
         queue.addFirst(new Response.DataRows(rows.skipRows(rowCount)));
         return new Response.DataRows(rows.takeRows(rowCount));
       }
     }
-    releasePermit();
+    if (window != null) {
+      window.releasePermit();
+    }
     return response;
   }
 
   private void receiveResponse(Response response) {
-    if (failure != null) {
-      return;
-    }
-    queue.add(response);
-    if (isMaterializing && response instanceof Response.DataRows(RowChunk rows)) {
-      releasePermit();
-      materializedBytes += rows.getByteCount();
-    }
-    if (materializedBytes > MAX_MATERIALIZED_BYTES) {
-      failOutput(
-          new DatabaseException(
-              SqlState.PROGRAM_LIMIT_EXCEEDED,
-              "a portal that must finish before its rows are fetched can hold at most %d bytes"
-                  .formatted(MAX_MATERIALIZED_BYTES)));
-    }
-    signalChange();
-  }
-
-  private void releasePermit() {
-    if (window != null) {
-      window.release();
-    }
-  }
-
-  private void endWorker() {
-    if (worker != null) {
-      worker.complete(null);
+    if (failure == null) {
+      queue.add(response);
+      signalChange();
     }
   }
 

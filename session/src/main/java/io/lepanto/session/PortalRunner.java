@@ -4,6 +4,7 @@ import io.lepanto.catalog.SessionFence;
 import io.lepanto.session.backup.BackupProcedure;
 import io.lepanto.session.response.Response;
 import io.lepanto.sql.ast.AccessStatement;
+import io.lepanto.sql.ast.CursorStatement;
 import io.lepanto.sql.ast.DataStatement;
 import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.ast.Query;
@@ -11,6 +12,7 @@ import io.lepanto.sql.ast.SessionStatement;
 import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.ast.TransactionStatement;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -47,6 +49,7 @@ final class PortalRunner {
       state.responses.addResponse(Response.Signal.EMPTY_QUERY);
       return Session.DONE;
     }
+    state.getTransaction().checkAllowed(syntax);
     boolean isKeyed = isKeyed(portal);
     if (!portal.output().beginFetch(execute.rowLimit())) {
       return deliverOutput(portal);
@@ -77,7 +80,7 @@ final class PortalRunner {
         && !portal.output().isStarted();
   }
 
-  private CompletableFuture<Void> startQuery(Portal portal) {
+  CompletableFuture<Void> startQuery(Portal portal) {
     CompiledQuery query = portal.getQuery();
     query.beginStatement(state.getTransaction());
     CompletableFuture<Void> start =
@@ -93,6 +96,8 @@ final class PortalRunner {
     return switch (syntax) {
       case TransactionStatement statement ->
           new ControlStatements(state).runStatement(statement).thenAccept(output::finishOutput);
+      case CursorStatement statement ->
+          new CursorStatements(state, this).runStatement(statement, portal);
       case SessionStatement statement -> {
         output.finishOutput(new ControlStatements(state).runStatement(statement, portal));
         yield Session.DONE;
@@ -150,24 +155,22 @@ final class PortalRunner {
 
   private CompletableFuture<Void> startWorker(
       Portal portal, boolean isWrite, Function<WorkerStatement, String> task) {
-    StatementMemory memory = portal.prepared().statement().getMemory();
     return (isWrite ? prepareWrite().thenCompose(_ -> lockFence()) : Session.DONE)
         .thenRun(
             () -> {
               WorkerStatement.Inputs inputs = WorkerStatement.captureInputs(state, portal);
               state.getTransaction().markWorkerUsed();
-              if (state.getTransaction().hasWritten()) {
+              if (state.getTransaction().exposesLaterWrites()) {
                 portal.output().markReadsOwnWrites();
               }
-              portal
-                  .output()
-                  .startWorker(
-                      state.services.environment(),
-                      sink ->
-                          memory.callWithAccount(
-                              () -> task.apply(new WorkerStatement(inputs, sink))));
-              state.portals.addWorker(portal);
+              startProducer(portal, sink -> task.apply(new WorkerStatement(inputs, sink)));
             });
+  }
+
+  /** Runs {@code task} on a worker. It emits the portal's responses, and returns the tag. */
+  void startProducer(Portal portal, Function<Consumer<Response>, String> task) {
+    portal.output().startWorker(state.services, portal.prepared().statement().getMemory(), task);
+    state.portals.addWorker(portal);
   }
 
   /**
@@ -176,7 +179,7 @@ final class PortalRunner {
    */
   private CompletableFuture<Void> prepareWrite() {
     state.getTransaction().markWritten();
-    return state.portals.materializePortals();
+    return state.registerCancellable(state.portals.materializePortals());
   }
 
   private CompletableFuture<?> lockFence() {

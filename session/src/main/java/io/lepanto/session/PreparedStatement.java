@@ -8,6 +8,7 @@ import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.SessionZone;
 import io.lepanto.common.type.TypeKind;
+import io.lepanto.sql.ast.CursorStatement;
 import io.lepanto.sql.ast.DataStatement;
 import java.util.Arrays;
 import java.util.List;
@@ -49,7 +50,9 @@ record PreparedStatement(ParsedStatement statement, StatementShape shape) {
 
   /** Fails if DDL has changed what the client was told about the statement. */
   private void checkShape(@Nullable CompiledQuery query) {
-    if (query != null && !query.shape().hasSameTypes(shape)) {
+    if (query != null
+        && !(statement.getSyntax() instanceof CursorStatement)
+        && !query.shape().hasSameTypes(shape)) {
       throw new DatabaseException(
               SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
           .withField(ErrorField.ROUTINE, "RevalidateCachedQuery");

@@ -57,9 +57,15 @@ final class ReplayLog {
         && responses.isValid(start)) {
       steps.add(step);
     } else {
-      steps.clear();
-      payloadBytes = MAX_PAYLOAD_BYTES;
+      preventRetry();
     }
+  }
+
+  /** Keeps the current transaction from being repeated. */
+  void preventRetry() {
+    steps.clear();
+    payloadBytes = MAX_PAYLOAD_BYTES;
+    hasPortal = true;
   }
 
   /** Forgets the transaction that has ended. */

@@ -122,6 +122,7 @@ public final class Session {
     if (!isClosed) {
       isClosed = true;
       state.stopWork();
+      state.portals.closeAllPortals();
       state.closeTimers();
       state.statements.releaseStatements();
       state.requests.discardRequests();
@@ -160,7 +161,7 @@ public final class Session {
       if (transaction.isCommitting()) {
         transaction.cancelCommit();
       } else {
-        state.stopWork();
+        state.stopStatement();
       }
     }
   }
@@ -245,7 +246,7 @@ public final class Session {
         || !keyedPipeline.isEmpty()
         || state.replayLog.isLarge()
         || connection.holdsResponses()
-        || (state.getTransaction().isOpen() && state.getTransaction().getState() != State.FAILED);
+        || (state.getTransaction().isOpen() && !state.getTransaction().isRolledBack());
   }
 
   private void awaitWritability() {
@@ -375,7 +376,7 @@ public final class Session {
       state.services.catalogCache().invalidateCatalog();
     }
     NodeEnvironment environment = state.services.environment();
-    if (!(isStale || error.getSqlState() == SqlState.SERIALIZATION_FAILURE)
+    if (!isSerializationFailure(error)
         || state.getTransaction().mayHaveCommittedWrites()
         || !state.replayLog.admitRetry(state.getTransaction().hasUsedWorker())) {
       return false;
@@ -404,7 +405,11 @@ public final class Session {
     if (state.getTransaction().getState() == State.IMPLICIT) {
       state.rollbackTransaction();
     } else {
-      state.stopWork();
+      if (isSerializationFailure(error)) {
+        state.stopWork();
+      } else {
+        state.stopStatement();
+      }
       state.getTransaction().markFailed();
     }
     isSkippingToSync = true;
@@ -479,10 +484,13 @@ public final class Session {
 
   /** Returns whether {@code failure} may be the effect of a cancellation, and applied nothing. */
   private static boolean isAbort(Throwable failure) {
-    SqlState sqlState = DatabaseException.fromThrowable(failure).getSqlState();
-    return sqlState == SqlState.QUERY_CANCELED
-        || sqlState == SqlState.SERIALIZATION_FAILURE
-        || sqlState == SqlState.STALE_PLAN;
+    DatabaseException error = DatabaseException.fromThrowable(failure);
+    return error.getSqlState() == SqlState.QUERY_CANCELED || isSerializationFailure(error);
+  }
+
+  static boolean isSerializationFailure(DatabaseException error) {
+    return error.getSqlState() == SqlState.SERIALIZATION_FAILURE
+        || error.getSqlState() == SqlState.STALE_PLAN;
   }
 
   private static CompletableFuture<Void> runAtOnce(Runnable action) {

@@ -5,6 +5,7 @@ import io.lepanto.catalog.security.ErrorFilter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorReport;
 import io.lepanto.common.io.EventLoop;
+import io.lepanto.common.memory.HeapAccount;
 import io.lepanto.common.type.DateTimes;
 import io.lepanto.keyed.TransactionTrace;
 import io.lepanto.operator.function.StatementContext;
@@ -34,7 +35,7 @@ final class SessionState {
 
   final RequestQueue requests;
   final PreparedStatements statements = new PreparedStatements();
-  final Portals portals = new Portals();
+  final Portals portals;
   final TransactionTrace trace = new TransactionTrace();
   final ResponseQueue responses;
   final ReplayLog replayLog;
@@ -68,6 +69,7 @@ final class SessionState {
     requests = new RequestQueue(connection);
     responses = new ResponseQueue(connection, statements);
     replayLog = new ReplayLog(responses, services.environment().clock());
+    portals = new Portals(replayLog);
     activity = new SessionActivity(services.environment().clock(), services.metrics());
     clientTimer = new SessionTimer(services.environment(), onClientTimeout);
     transaction = new SessionTransaction(services.transactions(), startupSettings);
@@ -151,6 +153,13 @@ final class SessionState {
         Map.of());
   }
 
+  /** Charges {@code byteCount} until {@code owner} is unreachable, or fails with 53200. */
+  void reserveMemory(Object owner, long byteCount) {
+    HeapAccount account = services.coordinator().getHeapBudget().getSessionAccount();
+    account.reserveWithoutWait(byteCount);
+    account.assignOwner(owner, byteCount);
+  }
+
   CopyInput openCopyInput() {
     copyInput = new CopyInput(this);
     return copyInput;
@@ -170,15 +179,28 @@ final class SessionState {
 
   /** Aborts the transaction and whatever runs in it, which ends the session's current wait soon. */
   void stopWork() {
+    stopWorkSince(null);
+  }
+
+  /** Like {@link #stopWork}, but keeps what precedes the latest savepoint, if there is one. */
+  void stopStatement() {
+    stopWorkSince(transaction.findRecoveryPoint());
+  }
+
+  private void stopWorkSince(SessionTransaction.@Nullable Savepoint savepoint) {
     CopyInput input = copyInput;
     CompletableFuture<?> task = cancellableTask;
     copyInput = null;
     cancellableTask = null;
-    transaction.rollback();
+    if (savepoint == null) {
+      transaction.rollback();
+    } else {
+      transaction.openTransaction().abortStatement();
+    }
     if (input != null) {
       input.close();
     }
-    portals.closePortals();
+    portals.closePortalsSince(savepoint == null ? 0 : savepoint.portalCount());
     if (task != null) {
       task.completeExceptionally(Worker.createCancellation());
     }
@@ -186,7 +208,13 @@ final class SessionState {
 
   /** Commits. After a failure, the caller ends or retries the transaction. */
   CompletableFuture<Void> commitTransaction() {
-    portals.closePortals();
+    return portals.hasCursors()
+        ? portals.materializeHoldableCursors().thenCompose(_ -> sendCommit())
+        : sendCommit();
+  }
+
+  private CompletableFuture<Void> sendCommit() {
+    portals.closeNonHoldablePortals();
     CompletableFuture<Void> commit = transaction.commit();
     if (transaction.hasCatalogChanges()) {
       commit = commit.thenCompose(_ -> services.catalogCache().invalidateCluster());
@@ -210,6 +238,7 @@ final class SessionState {
       hasUnacknowledgedCommit = true;
       activity.recordCommit();
     }
+    portals.holdRemainingCursors();
     copyInput = null;
     cancellableTask = null;
     replayLog.reset();

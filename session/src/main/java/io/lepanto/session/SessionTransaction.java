@@ -8,11 +8,14 @@ import io.lepanto.session.setting.Setting;
 import io.lepanto.session.setting.Settings;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition.CatalogChange;
+import io.lepanto.sql.ast.Statement;
+import io.lepanto.sql.ast.TransactionStatement;
 import io.lepanto.sql.security.SecurityEntry;
 import io.lepanto.transaction.Cancellation;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionManager;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * loop, except for the catalog changes, which a statement's worker thread reads and adds.
  *
  * <pre>
- * IMPLICIT --BEGIN--> EXPLICIT --error--> FAILED
+ * IMPLICIT --BEGIN--> EXPLICIT --error--> FAILED --ROLLBACK TO--> EXPLICIT
  * </pre>
  *
  * An implicit transaction ends at Sync or at an error, and the others at COMMIT or ROLLBACK.
@@ -42,6 +45,23 @@ public final class SessionTransaction {
     COMMITTED
   }
 
+  /**
+   * The state to which ROLLBACK TO returns.
+   *
+   * @param id the savepoint of the distributed transaction
+   * @param portalCount the number of portals that the session had created
+   */
+  record Savepoint(
+      String name,
+      int id,
+      long portalCount,
+      Settings sessionSettings,
+      Settings currentSettings,
+      boolean isReadOnly,
+      List<CatalogChange> catalogChanges,
+      List<SecurityEntry.Change> securityChanges) {}
+
+  private final List<Savepoint> savepoints = new ArrayList<>();
   private final TransactionManager manager;
   private final Settings initialSettings;
   private State state = State.IMPLICIT;
@@ -58,6 +78,8 @@ public final class SessionTransaction {
   private boolean isReadOnly;
   private boolean hasStatement;
   private boolean hasWritten;
+  private boolean hasLockingStatement;
+  private boolean isRolledBack;
   private boolean hasUsedWorker;
   private long startTimestamp;
   private long clientWaitNanos;
@@ -104,7 +126,80 @@ public final class SessionTransaction {
   void markFailed() {
     state = State.FAILED;
     commitPhase = CommitPhase.NONE;
-    currentSettings = initialSettings;
+    Savepoint savepoint = findRecoveryPoint();
+    currentSettings = savepoint == null ? initialSettings : savepoint.currentSettings();
+  }
+
+  /** Fails with 25P02 if the transaction has failed, unless {@code syntax} ends that state. */
+  void checkAllowed(@Nullable Statement syntax) {
+    if (state == State.FAILED
+        && syntax != null
+        && !(syntax instanceof TransactionStatement.Commit
+            || syntax instanceof TransactionStatement.Rollback
+            || syntax instanceof TransactionStatement.RollbackToSavepoint)) {
+      throw new DatabaseException(
+          SqlState.IN_FAILED_SQL_TRANSACTION,
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
+  }
+
+  Savepoint captureSavepoint(String name, int id, long portalCount) {
+    return new Savepoint(
+        name,
+        id,
+        portalCount,
+        sessionSettings,
+        currentSettings,
+        isReadOnly,
+        catalogChanges,
+        securityChanges);
+  }
+
+  void addSavepoint(Savepoint savepoint) {
+    savepoints.add(savepoint);
+  }
+
+  int getSavepointCount() {
+    return savepoints.size();
+  }
+
+  /** Returns the latest savepoint, or null if an error must abort the whole transaction. */
+  @Nullable Savepoint findRecoveryPoint() {
+    return savepoints.isEmpty() || isRolledBack || state == State.IMPLICIT
+        ? null
+        : savepoints.getLast();
+  }
+
+  /** Removes the savepoints after the latest one called {@code name}, and returns that one. */
+  Savepoint truncateSavepoints(String name) {
+    for (int index = savepoints.size() - 1; index >= 0; index--) {
+      if (savepoints.get(index).name().equals(name)) {
+        savepoints.subList(index + 1, savepoints.size()).clear();
+        return savepoints.getLast();
+      }
+    }
+    throw new DatabaseException(
+        SqlState.INVALID_SAVEPOINT_SPECIFICATION,
+        "savepoint \"%s\" does not exist".formatted(name));
+  }
+
+  void releaseSavepoint(String name) {
+    isReadOnly = truncateSavepoints(name).isReadOnly();
+    savepoints.removeLast();
+  }
+
+  /** Requires that no worker of a later statement still runs. */
+  void restoreSavepoint(Savepoint savepoint) {
+    state = State.EXPLICIT;
+    sessionSettings = savepoint.sessionSettings();
+    currentSettings = savepoint.currentSettings();
+    isReadOnly = savepoint.isReadOnly();
+    catalogChanges = savepoint.catalogChanges();
+    securityChanges = savepoint.securityChanges();
+  }
+
+  boolean isRolledBack() {
+    return isRolledBack;
   }
 
   /** Returns whether the distributed transaction has begun, and so may hold locks or a snapshot. */
@@ -117,6 +212,7 @@ public final class SessionTransaction {
       transaction =
           abortedAttempt == null ? manager.beginTransaction() : manager.beginRetry(abortedAttempt);
     }
+    transaction.setLockTimeout(currentSettings.getLockTimeoutMillis());
     return transaction;
   }
 
@@ -161,13 +257,14 @@ public final class SessionTransaction {
       return Session.DONE;
     }
     commitPhase = CommitPhase.SENT;
-    return transaction.commit().whenComplete((_, failure) -> finishCommit(failure == null));
+    return openTransaction().commit().whenComplete((_, failure) -> finishCommit(failure == null));
   }
 
   /** Registers a commit in one exchange, and returns what {@link #cancelCommit} signals. */
   Cancellation beginOneExchangeCommit() {
     commitPhase = CommitPhase.SENT;
     commitCancellation = new Cancellation();
+    commitCancellation.setLockTimeout(currentSettings.getLockTimeoutMillis());
     return commitCancellation;
   }
 
@@ -205,6 +302,7 @@ public final class SessionTransaction {
 
   /** Aborts the distributed transaction, and fails its calls in progress with 57014. */
   void rollback() {
+    isRolledBack = true;
     if (transaction != null) {
       transaction.rollback();
     }
@@ -226,6 +324,12 @@ public final class SessionTransaction {
           "cannot execute %s in a read-only transaction".formatted(commandName));
     }
     hasStatement = true;
+    hasLockingStatement |= isWrite;
+  }
+
+  /** Returns whether a query that starts now could observe the transaction's later writes. */
+  boolean exposesLaterWrites() {
+    return hasWritten || hasLockingStatement;
   }
 
   boolean hasStatement() {
@@ -253,7 +357,7 @@ public final class SessionTransaction {
   }
 
   void setReadOnly(boolean newIsReadOnly) {
-    if (isReadOnly && !newIsReadOnly && hasStatement) {
+    if (isReadOnly && !newIsReadOnly && (hasStatement || !savepoints.isEmpty())) {
       throw new DatabaseException(
           SqlState.ACTIVE_SQL_TRANSACTION,
           "transaction read-write mode must be set before any query");

@@ -8,9 +8,9 @@ import io.lepanto.common.type.SessionZone;
 import io.lepanto.session.backup.BackupProcedure;
 import io.lepanto.session.response.Response;
 import io.lepanto.session.setting.Setting;
+import io.lepanto.sql.ast.CursorStatement;
 import io.lepanto.sql.ast.SessionStatement;
 import io.lepanto.sql.ast.Statement;
-import io.lepanto.sql.ast.TransactionStatement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -53,12 +53,18 @@ final class StatementBinder {
                 throw new DatabaseException(
                     SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
               }
-              PreparedStatement prepared = new PreparedStatement(statement, shape);
+              PreparedStatement prepared = resolveFetch(new PreparedStatement(statement, shape));
+              Portal cursor = findFetchedCursor(statement);
+              Formats formats =
+                  cursor != null
+                          && cursor.prepared().statement().getSyntax() instanceof CursorStatement
+                      ? cursor.resultFormats()
+                      : Formats.TEXT;
               state.portals.addPortal(
                   UNNAMED,
-                  new Portal(prepared, query, List.of(), 0, Formats.TEXT, prepared.createOutput()));
-              if (shape.returnsRows()) {
-                state.responses.addResponse(shape.describeRows(Formats.TEXT));
+                  new Portal(prepared, query, List.of(), 0, formats, prepared.createOutput()));
+              if (prepared.shape().returnsRows()) {
+                state.responses.addResponse(prepared.shape().describeRows(formats));
               }
             });
   }
@@ -91,7 +97,7 @@ final class StatementBinder {
   }
 
   CompletableFuture<Void> bindPortal(Request.Bind bind) {
-    PreparedStatement prepared = state.statements.getStatement(bind.statementName());
+    PreparedStatement prepared = resolveFetch(state.statements.getStatement(bind.statementName()));
     return compileStatement(prepared.statement())
         .thenCompose(
             query -> {
@@ -125,7 +131,7 @@ final class StatementBinder {
   }
 
   CompletableFuture<Void> describeStatement(String name) {
-    StatementShape shape = state.statements.getStatement(name).shape();
+    StatementShape shape = resolveFetch(state.statements.getStatement(name)).shape();
     state.responses.addResponse(shape.describeParameters());
     return addResponse(shape.describeRows(Formats.TEXT));
   }
@@ -145,6 +151,22 @@ final class StatementBinder {
     return addResponse(Response.Signal.CLOSE_COMPLETE);
   }
 
+  /** Gives a FETCH the columns that its cursor has now. */
+  private PreparedStatement resolveFetch(PreparedStatement prepared) {
+    Portal cursor = findFetchedCursor(prepared.statement());
+    return cursor == null
+        ? prepared
+        : new PreparedStatement(
+            prepared.statement(),
+            cursor.prepared().shape().withParameterTypes(prepared.shape().parameterTypes()));
+  }
+
+  private @Nullable Portal findFetchedCursor(ParsedStatement statement) {
+    return statement.getSyntax() instanceof CursorStatement.Fetch fetch && !fetch.isMove()
+        ? state.portals.findPortal(fetch.name())
+        : null;
+  }
+
   private CompletableFuture<Void> addResponse(Response response) {
     state.responses.addResponse(response);
     return Session.DONE;
@@ -153,17 +175,7 @@ final class StatementBinder {
   /** Returns the current plan, or null if the statement has none. */
   private CompletableFuture<@Nullable CompiledQuery> compileStatement(ParsedStatement statement) {
     SessionTransaction transaction = state.getTransaction();
-    boolean isAllowedAfterFailure =
-        switch (statement.getSyntax()) {
-          case TransactionStatement.Commit _, TransactionStatement.Rollback _ -> true;
-          case null -> true;
-          default -> false;
-        };
-    if (transaction.getState() == SessionTransaction.State.FAILED && !isAllowedAfterFailure) {
-      throw new DatabaseException(
-          SqlState.IN_FAILED_SQL_TRANSACTION,
-          "current transaction is aborted, commands ignored until end of transaction block");
-    }
+    transaction.checkAllowed(statement.getSyntax());
     CompiledQuery query = compiler.findCurrentQuery(statement, transaction);
     if (query != null || statement.findDataStatement() == null) {
       return CompletableFuture.<@Nullable CompiledQuery>completedFuture(query);
@@ -175,7 +187,9 @@ final class StatementBinder {
 
   static StatementShape describeShape(ParsedStatement statement, @Nullable CompiledQuery query) {
     if (query != null) {
-      return query.shape();
+      return statement.getSyntax() instanceof CursorStatement
+          ? StatementShape.createWithoutRows(query.shape().parameterTypes())
+          : query.shape();
     }
     List<DataType> parameterTypes = statement.getDeclaredTypes();
     if (statement.getSyntax() instanceof SessionStatement.ShowSetting show) {

@@ -39,6 +39,10 @@ final class StatementMemory {
     }
   }
 
+  long getByteCount() {
+    return byteCount;
+  }
+
   void addReference() {
     setReferenceCount(referenceCount + 1);
   }

@@ -5,6 +5,7 @@ import io.lepanto.common.format.TypeCodec;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.SessionZone;
 import io.lepanto.common.type.TypeOids;
+import io.lepanto.common.vector.RowBatch;
 import io.lepanto.session.copy.TupleEncoder;
 import io.lepanto.session.response.Response;
 import io.lepanto.session.response.RowChunk;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The parameters and the result columns of a statement. */
@@ -43,6 +45,10 @@ record StatementShape(
         && parameterTypes.equals(other.parameterTypes)
         && columnNames.equals(other.columnNames)
         && columnTypes.equals(other.columnTypes);
+  }
+
+  StatementShape withParameterTypes(List<DataType> types) {
+    return new StatementShape(types, returnsRows, columnNames, columnTypes, columnOrigins);
   }
 
   Response describeParameters() {
@@ -84,6 +90,27 @@ record StatementShape(
       offsets[rowIndex + 1] = writer.getSize();
     }
     sink.accept(new Response.DataRows(new RowChunk(writer.getBuffer(), offsets, 0, rows.size())));
+  }
+
+  /** Returns a consumer that passes rows in the {@code source} formats on in {@code target}. */
+  Consumer<RowChunk> createTranscoder(
+      Formats source, Formats target, SessionZone timeZone, Consumer<Response> sink) {
+    if (IntStream.range(0, columnTypes.size())
+        .allMatch(column -> source.isBinary(column) == target.isBinary(column))) {
+      return rows -> sink.accept(new Response.DataRows(rows));
+    }
+    TupleEncoder decoder = createEncoder(source, timeZone);
+    RowBatch batch =
+        RowBatch.create(columnTypes.stream().map(DataType::getRepresentation).toList());
+    RowChunkBuilder builder = createRowBuilder(target, timeZone, sink);
+    return rows -> {
+      batch.clear();
+      for (int row = rows.fromRow(); row < rows.toRow(); row++) {
+        batch.appendValues(decoder.decodeScalars(rows.bytes(), rows.offsets()[row]));
+      }
+      builder.addRows(batch);
+      builder.finishRows();
+    };
   }
 
   private TupleEncoder createEncoder(Formats formats, SessionZone timeZone) {

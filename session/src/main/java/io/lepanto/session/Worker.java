@@ -18,10 +18,21 @@ final class Worker {
    * cancellation does, interrupts the task and discards its result.
    */
   static <T> CompletableFuture<T> startTask(NodeEnvironment environment, Supplier<T> task) {
+    return startTask(environment, task, () -> {});
+  }
+
+  /** Also runs {@code exitListener} on the task's thread once that has ended, even if cancelled. */
+  static <T> CompletableFuture<T> startTask(
+      NodeEnvironment environment, Supplier<T> task, Runnable exitListener) {
     CompletableFuture<T> future = new CompletableFuture<>();
     FutureTask<?> run =
         new FutureTask<>(() -> environment.eventLoop().execute(runTask(task, future)), null);
-    new StatementThreads("statement", environment.admission(), Worker::runCheckpoint).execute(run);
+    new StatementThreads("statement", environment.admission(), Worker::runCheckpoint)
+        .execute(
+            () -> {
+              run.run();
+              exitListener.run();
+            });
     future.whenComplete((_, _) -> run.cancel(true));
     return future;
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lepanto.catalog.CatalogSnapshot;
 import io.lepanto.catalog.CatalogWriter;
 import io.lepanto.catalog.RestoreGuard;
+import io.lepanto.catalog.monitor.CursorStatus;
 import io.lepanto.catalog.security.AccessPrecedence;
 import io.lepanto.catalog.security.ScramVerifier;
 import io.lepanto.catalog.system.ObjectDescriptions;
@@ -83,7 +84,8 @@ final class WorkerStatement implements OnlineAlteration.Runner {
       StatementContext context,
       Portal portal,
       int processId,
-      boolean isInBlock) {}
+      boolean isInBlock,
+      List<CursorStatus> cursors) {}
 
   private final Inputs inputs;
   private final SessionServices services;
@@ -113,7 +115,8 @@ final class WorkerStatement implements OnlineAlteration.Runner {
         state.createContext(portal),
         portal,
         state.cancelKey.processId(),
-        session.getState() != SessionTransaction.State.IMPLICIT);
+        session.getState() != SessionTransaction.State.IMPLICIT,
+        state.portals.listCursors());
   }
 
   String runQuery(CompiledQuery query) {
@@ -353,7 +356,8 @@ final class WorkerStatement implements OnlineAlteration.Runner {
               this::readCatalog,
               inputs.settings().collectValues(),
               services.monitor(),
-              inputs.session().getRole());
+              inputs.session().getRole(),
+              inputs.cursors());
       for (String name : query.features().getSystemTableNames()) {
         allSources.put(name, SystemTables.createSource(name, system));
       }

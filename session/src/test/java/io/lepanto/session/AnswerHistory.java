@@ -15,7 +15,8 @@ final class AnswerHistory {
 
   /** The errors that the workload can cause, and that mean that nothing was applied. */
   private static final Set<String> NOT_APPLIED_STATES =
-      Set.of("23505", "23514", "25P03", "40001", "53100", "55000", "57014", "57P01", "57P03");
+      Set.of(
+          "23505", "23514", "25P03", "40001", "53100", "55000", "55P03", "57014", "57P01", "57P03");
 
   enum Status {
     COMMITTED,

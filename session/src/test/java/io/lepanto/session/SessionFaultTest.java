@@ -61,6 +61,11 @@ class SessionFaultTest {
             "keyed writes ignore the fence",
             KeyedPipeline.class.getName(),
             "state.findFence()",
-            "null"));
+            "null"),
+        new PlantedBug(
+            "a rollback to a savepoint keeps the first subtransaction",
+            SavepointStatements.class.getName(),
+            "savepoint.id()",
+            "savepoint.id() + 1"));
   }
 }

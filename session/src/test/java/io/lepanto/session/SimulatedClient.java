@@ -19,13 +19,21 @@ import java.util.random.RandomGenerator;
 /**
  * Runs transactions of every form through random gateways, while their sessions are canceled,
  * terminated, closed, delayed and timed out. After an unknown outcome it repeats the key, or fences
- * the session and reads the key.
+ * the session and reads the key. Some blocks make further changes after a savepoint, and roll those
+ * back whether or not they fail.
  */
 final class SimulatedClient {
   private static final Settings DEFAULT_SETTINGS =
       Settings.createForRole(SessionRole.ADMINISTRATOR);
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(80);
   private static final Duration LONG_TIMEOUT = Duration.ofSeconds(3);
+
+  /** {@code isUndone} means that the next round trip begins with ROLLBACK TO. */
+  private record RoundTrip(List<Request> requests, boolean isUndone) {
+    void addStatement(SimulatedSql sql, long... parameters) {
+      requests.addAll(sql.createRequests(parameters));
+    }
+  }
 
   private final Simulation simulation;
   private final RandomGenerator random;
@@ -89,30 +97,54 @@ final class SimulatedClient {
       statements.addFirst(SimulatedSql.BEGIN.createRequests());
       statements.add((commits ? SimulatedSql.COMMIT : SimulatedSql.ROLLBACK).createRequests());
     }
-    List<List<Request>> roundTrips = new ArrayList<>();
+    List<RoundTrip> roundTrips = new ArrayList<>();
     for (List<Request> statement : statements) {
-      if (roundTrips.isEmpty() || (isBlock && random.nextInt(4) == 0)) {
-        roundTrips.add(new ArrayList<>());
+      if (isBlock && !roundTrips.isEmpty() && random.nextInt(6) == 0) {
+        addSubtransaction(attempt, roundTrips);
+      } else if (roundTrips.isEmpty() || (isBlock && random.nextInt(4) == 0)) {
+        roundTrips.add(new RoundTrip(new ArrayList<>(), false));
       }
-      roundTrips.getLast().addAll(statement);
+      roundTrips.getLast().requests().addAll(statement);
       if (random.nextInt(10) == 0) {
-        roundTrips.getLast().add(new Request.Flush());
+        roundTrips.getLast().requests().add(new Request.Flush());
       }
     }
     sendRoundTrips(attempt, roundTrips, commits);
   }
 
-  private void sendRoundTrips(Attempt attempt, List<List<Request>> roundTrips, boolean commits) {
-    List<Request> requests = roundTrips.removeFirst();
+  private void addSubtransaction(Attempt attempt, List<RoundTrip> roundTrips) {
+    roundTrips.getLast().addStatement(SimulatedSql.SAVEPOINT);
+    RoundTrip undone = new RoundTrip(new ArrayList<>(), true);
+    undone.addStatement(SimulatedSql.ADD_PAYLOAD, attempt.key);
+    undone.addStatement(SimulatedSql.INNER_SAVEPOINT);
+    undone.addStatement(
+        SimulatedSql.CHANGE_ACCOUNT,
+        random.nextLong(AnswerHistory.ACCOUNT_COUNT),
+        random.nextInt(3) == 0 ? -1_000_000 : 1000);
+    undone.addStatement(
+        random.nextBoolean() ? SimulatedSql.INNER_RELEASE : SimulatedSql.INNER_ROLLBACK);
+    undone.addStatement(SimulatedSql.INSERT_ENTRY, attempt.key, attempt.number);
+    roundTrips.add(undone);
+    roundTrips.add(
+        new RoundTrip(new ArrayList<>(SimulatedSql.ROLLBACK_TO.createRequests()), false));
+    if (random.nextBoolean()) {
+      roundTrips.getLast().addStatement(SimulatedSql.RELEASE);
+    }
+  }
+
+  private void sendRoundTrips(Attempt attempt, List<RoundTrip> roundTrips, boolean commits) {
+    RoundTrip roundTrip = roundTrips.removeFirst();
     boolean endsSession = random.nextInt(3) == 0 && disturbSession(connection);
     Duration delay = random.nextInt(6) == 0 ? drawDelay(14) : Duration.ZERO;
     Duration timeout = endsSession || random.nextInt(8) > 0 ? SHORT_TIMEOUT : LONG_TIMEOUT;
     connection
-        .sendRequests(requests, delay, timeout)
+        .sendRequests(roundTrip.requests(), delay, timeout)
         .thenAccept(
             answer -> {
               attempt.recordAnswer(answer, commits && roundTrips.isEmpty());
-              if (answer.isSuccess() && !roundTrips.isEmpty()) {
+              boolean recovers =
+                  roundTrip.isUndone() && answer.ready() == Response.Ready.IN_FAILED_TRANSACTION;
+              if ((answer.isSuccess() || recovers) && !roundTrips.isEmpty()) {
                 sendRoundTrips(attempt, roundTrips, commits);
               } else {
                 finishAttempt(attempt, answer.ready() == Response.Ready.IDLE && !endsSession);
@@ -180,6 +212,7 @@ final class SimulatedClient {
     for (Setting timeout :
         List.of(
             Setting.STATEMENT_TIMEOUT,
+            Setting.LOCK_TIMEOUT,
             Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
             Setting.LOCK_PREEMPTION_TIMEOUT)) {
       if (random.nextInt(4) == 0) {

@@ -9,6 +9,15 @@ enum SimulatedSql {
   BEGIN("BEGIN"),
   COMMIT("COMMIT"),
   ROLLBACK("ROLLBACK"),
+  SAVEPOINT("SAVEPOINT s"),
+  RELEASE("RELEASE s"),
+  INNER_SAVEPOINT("SAVEPOINT t"),
+  INNER_RELEASE("RELEASE t"),
+  INNER_ROLLBACK("ROLLBACK TO t"),
+  ROLLBACK_TO("ROLLBACK TO s"),
+  ADD_PAYLOAD("UPDATE entries SET payload = payload + 1 WHERE id = $1"),
+  CHANGE_ACCOUNT(
+      "UPDATE accounts SET balance = balance + $2, version = version + 1, alias = -alias WHERE id = $1"),
   INSERT_ENTRY("INSERT INTO entries VALUES ($1, $2)"),
   UPDATE_ACCOUNT(
       "UPDATE accounts SET balance = balance + $2, version = version + 1 WHERE id = $1 RETURNING version"),

@@ -6,7 +6,9 @@ import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.storage.wal.EntryLocation;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,10 +52,40 @@ public final class TableWrites {
     copy.schema = schema;
     copy.isDropped = isDropped;
     copy.layers.addAll(layers);
-    if (!layers.isEmpty() && layers.getLast() instanceof WriteLayer.BufferedRows rows) {
-      copy.layers.set(layers.size() - 1, new WriteLayer.BufferedRows(new TreeMap<>(rows.writes())));
-    }
+    copy.unshareLastLayer();
     return copy;
+  }
+
+  /** Returns the action that restores the current state once {@code later} has been appended. */
+  Runnable prepareUndo(TableWrites later) {
+    TableSchema previousSchema = schema;
+    boolean wasDropped = isDropped;
+    int layerCount = layers.size();
+    Map<ByteString, @Nullable RowWrite> previousWrites = new HashMap<>();
+    if (layerCount > 0
+        && layers.getLast() instanceof WriteLayer.BufferedRows rows
+        && !later.layers.isEmpty()
+        && later.layers.getFirst() instanceof WriteLayer.BufferedRows laterRows) {
+      laterRows.writes().keySet().forEach(key -> previousWrites.put(key, rows.writes().get(key)));
+    }
+    return () -> {
+      schema = previousSchema;
+      isDropped = wasDropped;
+      if (layers.size() > layerCount) {
+        layers.subList(layerCount, layers.size()).clear();
+        unshareLastLayer();
+      }
+      if (layerCount > 0 && layers.getLast() instanceof WriteLayer.BufferedRows rows) {
+        previousWrites.forEach((key, write) -> rows.writes().compute(key, (_, _) -> write));
+      }
+    };
+  }
+
+  /** Copies of this object share every layer but the last. */
+  private void unshareLastLayer() {
+    if (!layers.isEmpty() && layers.getLast() instanceof WriteLayer.BufferedRows rows) {
+      layers.set(layers.size() - 1, new WriteLayer.BufferedRows(new TreeMap<>(rows.writes())));
+    }
   }
 
   void setSchema(TableSchema newSchema) {

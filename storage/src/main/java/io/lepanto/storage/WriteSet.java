@@ -88,6 +88,25 @@ public final class WriteSet {
     }
   }
 
+  /**
+   * Like {@link #appendWrites}, and returns the action that undoes it. Such actions must run in the
+   * reverse order of their creation.
+   */
+  public Runnable appendWritesWithUndo(WriteSet later) {
+    long previousBytes = bufferedBytes;
+    List<Runnable> undoActions = new ArrayList<>();
+    for (TableWrites source : later.getTables()) {
+      long tableId = source.getTableId();
+      TableWrites table = tables.get(tableId);
+      undoActions.add(table == null ? () -> tables.remove(tableId) : table.prepareUndo(source));
+    }
+    appendWrites(later);
+    return () -> {
+      undoActions.forEach(Runnable::run);
+      bufferedBytes = previousBytes;
+    };
+  }
+
   /** Returns a copy that later writes to this set do not affect. */
   public WriteSet copy() {
     WriteSet copy = new WriteSet();

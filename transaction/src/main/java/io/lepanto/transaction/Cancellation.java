@@ -9,6 +9,16 @@ import org.jspecify.annotations.Nullable;
 public final class Cancellation {
   private @Nullable Runnable action;
   private boolean isRequested;
+  private StatementScope scope = StatementScope.DEFAULT;
+
+  /** See {@link Transaction#setLockTimeout}. */
+  public void setLockTimeout(int timeoutMillis) {
+    scope = new StatementScope(0, timeoutMillis);
+  }
+
+  public StatementScope getScope() {
+    return scope;
+  }
 
   public void requestCancellation() {
     isRequested = true;

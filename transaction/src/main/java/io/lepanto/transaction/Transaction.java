@@ -8,7 +8,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * An open serializable transaction at its gateway. Methods may be called from any thread and take
  * effect in call order; futures behave as those of {@link TransactionManager}. The caller runs one
- * statement at a time, and calls {@link #rollback} after any error or failed result.
+ * statement at a time, and calls {@link #rollback} or {@link #abortStatement} after any error or
+ * failed result.
  */
 public interface Transaction {
   /** Returns the transaction's snapshot, which the first call takes. It is pinned until the end. */
@@ -89,6 +90,25 @@ public interface Transaction {
    * @param level at most 7
    */
   void takePrecedence(int level);
+
+  /** Makes later lock waits fail with 55P03 after {@code timeoutMillis}, unless that is 0. */
+  void setLockTimeout(int timeoutMillis);
+
+  /** Returns the id of a new savepoint. It sends no message, and needs no release. */
+  CompletableFuture<Integer> createSavepoint();
+
+  /**
+   * Fails calls in progress with 57014, and all later ones until {@link #rollbackToSavepoint}. The
+   * transaction keeps its locks and writes.
+   */
+  void abortStatement();
+
+  /**
+   * Undoes the writes since a savepoint, which stays valid while later ones do not. What was read
+   * since then must still hold at the commit, so its locks remain, as shared ones. After 40001 or
+   * 57P03 the transaction may have ended, and this fails too.
+   */
+  CompletableFuture<Void> rollbackToSavepoint(int savepointId);
 
   /** Commits. Whatever the result, the transaction has ended. */
   CompletableFuture<Void> commit();

@@ -14,13 +14,14 @@ public record TransactionHandle(
     TransactionId id,
     Snapshot snapshot,
     Map<Integer, Integer> participantNodeIds,
-    List<ReadTarget> readTargets) {
+    List<ReadTarget> readTargets,
+    StatementScope scope) {
   public TransactionHandle {
     participantNodeIds = Map.copyOf(participantNodeIds);
     readTargets = List.copyOf(readTargets);
   }
 
   public TransactionHandle withReadTargets(List<ReadTarget> targets) {
-    return new TransactionHandle(id, snapshot, participantNodeIds, targets);
+    return new TransactionHandle(id, snapshot, participantNodeIds, targets, scope);
   }
 }

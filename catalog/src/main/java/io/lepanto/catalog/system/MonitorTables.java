@@ -1,6 +1,7 @@
 package io.lepanto.catalog.system;
 
 import io.lepanto.catalog.monitor.ClusterReport;
+import io.lepanto.catalog.monitor.CursorStatus;
 import io.lepanto.catalog.monitor.NodeSample;
 import io.lepanto.catalog.monitor.QueryStatus;
 import io.lepanto.catalog.monitor.QueryStatus.TaskStatus;
@@ -85,8 +86,20 @@ final class MonitorTables {
         defineQueries(),
         defineTasks(),
         defineLocks(),
+        defineCursors(),
         defineTableFragments(),
         defineTableSizes());
+  }
+
+  private static VirtualTable<?> defineCursors() {
+    return createBuilder("pg_cursors", context -> context.getCursors().stream())
+        .addText("name", CursorStatus::name)
+        .addText("statement", CursorStatus::statementText)
+        .addBoolean("is_holdable", CursorStatus::isHoldable)
+        .addBoolean("is_binary", CursorStatus::isBinary)
+        .addBoolean("is_scrollable", _ -> false)
+        .addColumns(DataType.TIMESTAMPTZ, "creation_time", CursorStatus::creationTimestamp)
+        .build();
   }
 
   private static VirtualTable<?> defineNodes() {

@@ -1,12 +1,14 @@
 package io.lepanto.catalog.system;
 
 import io.lepanto.catalog.monitor.ClusterMonitor;
+import io.lepanto.catalog.monitor.CursorStatus;
 import io.lepanto.catalog.security.SessionRole;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.security.AccessPolicy;
 import io.lepanto.sql.security.Principal;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,13 +27,16 @@ public final class SystemContext {
   private final Map<String, String> settings;
   private final ClusterMonitor monitor;
   private final SessionRole role;
+  private final List<CursorStatus> cursors;
   private @Nullable CatalogState catalog;
 
   public SystemContext(
       Supplier<CatalogState> catalogReader,
       Map<String, String> settings,
       ClusterMonitor monitor,
-      SessionRole role) {
+      SessionRole role,
+      List<CursorStatus> cursors) {
+    this.cursors = cursors;
     this.catalogReader = catalogReader;
     this.settings = settings;
     this.monitor = monitor;
@@ -47,6 +52,10 @@ public final class SystemContext {
 
   Map<String, String> getSettings() {
     return settings;
+  }
+
+  List<CursorStatus> getCursors() {
+    return cursors;
   }
 
   Principal getPrincipal() {

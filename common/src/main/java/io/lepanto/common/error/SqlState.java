@@ -47,6 +47,7 @@ public enum SqlState {
   INVALID_PASSWORD("28P01"),
   DEPENDENT_OBJECTS_STILL_EXIST("2BP01"),
   INVALID_CURSOR_NAME("34000"),
+  INVALID_SAVEPOINT_SPECIFICATION("3B001"),
   INVALID_CATALOG_NAME("3D000"),
   INVALID_SCHEMA_NAME("3F000"),
   /** The transaction aborted and applied nothing; the client may retry it. */
@@ -90,6 +91,8 @@ public enum SqlState {
   OBJECT_IN_USE("55006"),
   CANT_CHANGE_RUNTIME_PARAM("55P02"),
   LOCK_NOT_AVAILABLE("55P03"),
+  /** A lock wait exceeded lock_timeout. Unlike LOCK_NOT_AVAILABLE, it never becomes 57P03. */
+  LOCK_TIMEOUT("55P03"),
   QUERY_CANCELED("57014"),
   ADMIN_SHUTDOWN("57P01"),
   /** A fragment or this node is unavailable; the statement was definitely not applied. */

@@ -270,7 +270,7 @@ public final class ScanExecutor {
     neededSlices.keySet().forEach(task::checkAvailable);
     GatewayLink gateway = task.getGateway();
     if (gateway != null) {
-      gateway.getTransaction().recordScan(schema.tableId(), constraint, neededSlices.keySet());
+      gateway.recordScan(scan, constraint, neededSlices.keySet());
     }
     List<FragmentMorsels> morsels =
         listMorsels(scan, selectSlices(scan, neededSlices, task.getOwnSlices()), constraint);

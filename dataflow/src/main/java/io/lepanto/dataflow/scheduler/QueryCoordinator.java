@@ -16,6 +16,7 @@ import io.lepanto.dataflow.task.GatewayLink;
 import io.lepanto.dataflow.task.TaskMessages.TaskDescriptor;
 import io.lepanto.operator.RowSource;
 import io.lepanto.operator.memory.MemoryPool;
+import io.lepanto.operator.memory.SpillSpace;
 import io.lepanto.replication.Placement;
 import io.lepanto.replication.PlacementMap;
 import io.lepanto.rpc.Rpc;
@@ -147,6 +148,9 @@ public final class QueryCoordinator {
         boolean isCopyDamaged =
             failure.getSqlState() == SqlState.DATA_CORRUPTED && inputs.isEmpty();
         if (!isCopyDamaged && !isNodeFailure(failure, usage, placement)) {
+          if (handle != null && failure.getSqlState() != SqlState.QUERY_CANCELED) {
+            link.recordRemainingScans(request.plan(), listAvailableFragments(placement));
+          }
           throw failure;
         }
         long attemptNanos = environment.clock().getNanos() - attemptStartNanos;
@@ -185,6 +189,12 @@ public final class QueryCoordinator {
             .toList();
     return CompletableFuture.allOf(queries.toArray(CompletableFuture[]::new))
         .thenApply(_ -> queries.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Returns a space for temporary files that outlast their query. The caller closes it. */
+  public SpillSpace createSpillSpace() {
+    String name = "result-" + Long.toHexString(environment.random().nextLong());
+    return new SpillSpace(environment.disk(), TaskManager.SPILL_DIRECTORY + "/" + name);
   }
 
   public HeapBudget getHeapBudget() {
@@ -238,13 +248,14 @@ public final class QueryCoordinator {
     if (!usage.writesRows()) {
       return usage == TableUsage.NONE ? null : await(transaction.getHandle());
     }
-    Placement placement = placementMap.getPlacement();
-    List<Integer> fragmentIds =
-        IntStream.range(0, placement.getNodeCount())
-            .filter(fragmentId -> !placement.getReaderNodeIds(fragmentId).isEmpty())
-            .boxed()
-            .toList();
-    return await(transaction.enlistFragments(fragmentIds));
+    return await(transaction.enlistFragments(listAvailableFragments(placementMap.getPlacement())));
+  }
+
+  private static List<Integer> listAvailableFragments(Placement placement) {
+    return IntStream.range(0, placement.getNodeCount())
+        .filter(fragmentId -> !placement.getReaderNodeIds(fragmentId).isEmpty())
+        .boxed()
+        .toList();
   }
 
   /** A refusal is final if the placement already showed a fragment without any copy. */

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates this node's tasks, and passes them the messages of their queries. */
 final class TaskManager {
-  private static final String SPILL_DIRECTORY = "spill";
+  static final String SPILL_DIRECTORY = "spill";
   private static final Codec<TaskDescriptor> DESCRIPTOR_CODEC =
       RecordCodec.of(TaskDescriptor.class);
 

@@ -4,16 +4,24 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.memory.PeakReservation;
+import io.lepanto.common.table.ScanConstraint;
 import io.lepanto.common.vector.RowBatch;
+import io.lepanto.dataflow.PlanNodes;
 import io.lepanto.dataflow.QueryOrigin;
 import io.lepanto.dataflow.profile.TaskSummary;
 import io.lepanto.operator.RowSource;
+import io.lepanto.sql.plan.Plan;
+import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.transaction.Transaction;
 import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +39,7 @@ public final class GatewayLink {
   private final Transaction transaction;
   private final Map<String, RowSource> inputs;
   private final List<Integer> nodeIds;
+  private final Set<PlanNode> recordedScans = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Deque<RowBatch> results = new ArrayDeque<>();
 
   private @Nullable TaskSummary summary;
@@ -54,6 +63,25 @@ public final class GatewayLink {
 
   public Transaction getTransaction() {
     return transaction;
+  }
+
+  /** See {@link Transaction#recordScan}. */
+  public synchronized void recordScan(
+      PlanNode.Scan scan, ScanConstraint constraint, Collection<Integer> fragmentIds) {
+    recordedScans.add(scan);
+    transaction.recordScan(scan.table().schema().tableId(), constraint, fragmentIds);
+  }
+
+  /**
+   * Records the scans that the gateway had not begun when the query failed. Another node's error
+   * may depend on them, and the transaction may continue from a savepoint.
+   */
+  public synchronized void recordRemainingScans(Plan plan, List<Integer> fragmentIds) {
+    for (PlanNode node : PlanNodes.listNodes(plan)) {
+      if (node instanceof PlanNode.Scan scan && !recordedScans.contains(scan)) {
+        recordScan(scan, ScanConstraint.ALL_ROWS, fragmentIds);
+      }
+    }
   }
 
   /** Returns the nodes that run a task of this attempt. */

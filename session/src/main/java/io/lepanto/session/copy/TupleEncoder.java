@@ -4,6 +4,8 @@ import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.format.TypeCodec;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.RowBatch;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,26 @@ public class TupleEncoder implements RowEncoder {
       }
       finishField(writer, lengthOffset);
     }
+  }
+
+  /** Returns the scalars of the row that was encoded at {@code bytes[offset]}. */
+  public final List<@Nullable Object> decodeScalars(byte[] bytes, int offset) {
+    List<@Nullable Object> row = new ArrayList<>(codecs.size());
+    int position = offset + Short.BYTES;
+    for (TypeCodec codec : codecs) {
+      int length = ByteBuffer.wrap(bytes).getInt(position);
+      position += Integer.BYTES;
+      if (length == RecordScanner.NULL_LENGTH) {
+        row.add(null);
+        continue;
+      }
+      row.add(
+          isBinaryColumn.test(row.size())
+              ? codec.parseBinary(bytes, position, length)
+              : codec.parseText(bytes, position, length));
+      position += length;
+    }
+    return row;
   }
 
   private static void finishField(BinaryWriter writer, int lengthOffset) {

@@ -53,7 +53,7 @@ public enum Setting {
   LOAD_SPREADING("on", acceptBoolean()),
   STRAGGLER_AVOIDANCE("on", acceptBooleanOr("aggressive")),
   LOCK_PREEMPTION_TIMEOUT("30s", SettingValues.DURATION::normalizeValue),
-  LOCK_TIMEOUT("0", acceptOnly("0")),
+  LOCK_TIMEOUT("0", SettingValues.DURATION::normalizeValue),
   MAX_IDENTIFIER_LENGTH(Integer.toString(SyntaxLimits.MAX_IDENTIFIER_BYTES), null),
   MAX_INDEX_KEYS("32", null),
   PASSWORD_ENCRYPTION("scram-sha-256", acceptOnly("scram-sha-256")),

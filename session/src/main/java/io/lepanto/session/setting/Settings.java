@@ -34,6 +34,7 @@ public final class Settings {
   private final String timeZoneName;
   private final SessionZone timeZone;
   private final Duration statementTimeout;
+  private final int lockTimeoutMillis;
   private final Duration idleTimeout;
   private final Duration preemptionTimeout;
   private final Duration clientWaitTimeout;
@@ -44,6 +45,7 @@ public final class Settings {
     timeZoneName = getValue(Setting.TIMEZONE);
     timeZone = SessionZone.parseName(timeZoneName);
     statementTimeout = parseDuration(Setting.STATEMENT_TIMEOUT);
+    lockTimeoutMillis = Math.toIntExact(parseDuration(Setting.LOCK_TIMEOUT).toMillis());
     preemptionTimeout = parseDuration(Setting.LOCK_PREEMPTION_TIMEOUT);
     clientWaitTimeout = parseDuration(Setting.CLIENT_WAIT_TIMEOUT);
     idleTimeout = parseDuration(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT);
@@ -103,6 +105,11 @@ public final class Settings {
   /** Returns zero for no timeout. */
   public Duration getStatementTimeout() {
     return statementTimeout;
+  }
+
+  /** Returns 0 for no timeout. */
+  public int getLockTimeoutMillis() {
+    return lockTimeoutMillis;
   }
 
   /** Returns how long an open transaction may wait for its client, or zero for no timeout. */

@@ -12,6 +12,7 @@ public sealed interface Statement
         DefinitionStatement,
         AccessStatement,
         TransactionStatement,
+        CursorStatement,
         SessionStatement,
         Statement.Explain,
         Statement.Copy,

@@ -16,6 +16,15 @@ public sealed interface TransactionStatement extends Statement {
   /** {@code ROLLBACK} or {@code ABORT}. */
   record Rollback() implements TransactionStatement {}
 
+  /** {@code SAVEPOINT}. */
+  record CreateSavepoint(String name) implements TransactionStatement {}
+
+  /** {@code RELEASE SAVEPOINT}. */
+  record ReleaseSavepoint(String name) implements TransactionStatement {}
+
+  /** {@code ROLLBACK TO SAVEPOINT}. */
+  record RollbackToSavepoint(String name) implements TransactionStatement {}
+
   /** {@code SET TRANSACTION} with a list of modes. */
   record SetTransaction(@Nullable Boolean isReadOnly) implements TransactionStatement {}
 

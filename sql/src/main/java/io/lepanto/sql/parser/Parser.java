@@ -21,8 +21,8 @@ public final class Parser {
   private static final Set<String> UNSUPPORTED_STATEMENTS =
       Identifiers.splitWords(
           """
-          checkpoint close cluster comment declare do execute fetch import listen load
-          lock merge move notify prepare reassign refresh release savepoint security
+          checkpoint cluster comment do execute import listen load
+          lock merge notify prepare reassign refresh security
           unlisten""");
 
   private final TokenStream tokens;
@@ -87,6 +87,8 @@ public final class Parser {
       case "create", "alter", "drop", "truncate" ->
           new DefinitionParser(tokens, queries).parseDefinition();
       case "copy" -> new CopyParser(tokens, dataStatements).parseCopy();
+      case "declare", "fetch", "move", "close" ->
+          new CursorParser(tokens, queries).parseStatement();
       case "explain" -> parseExplain();
       case "call" -> parseCall();
       case "vacuum", "analyze", "analyse" -> parseMaintenance();

@@ -15,7 +15,7 @@ final class SessionStatementParser {
   /** The first keywords of the statements that this class parses. */
   static final Set<String> KEYWORDS =
       Identifiers.splitWords(
-          "begin start commit end rollback abort set reset show deallocate discard");
+          "begin start commit end rollback abort savepoint release set reset show deallocate discard");
 
   private final TokenStream tokens;
 
@@ -34,7 +34,15 @@ final class SessionStatementParser {
         yield new TransactionStatement.Begin("START TRANSACTION", parseOptionalModes());
       }
       case "commit", "end" -> parseTransactionEnd(new TransactionStatement.Commit());
-      case "rollback", "abort" -> parseTransactionEnd(new TransactionStatement.Rollback());
+      case "abort" -> parseTransactionEnd(new TransactionStatement.Rollback());
+      case "rollback" ->
+          tokens.acceptTokens("to")
+                  || tokens.acceptTokens("work", "to")
+                  || tokens.acceptTokens("transaction", "to")
+              ? new TransactionStatement.RollbackToSavepoint(parseSavepointName())
+              : parseTransactionEnd(new TransactionStatement.Rollback());
+      case "savepoint" -> new TransactionStatement.CreateSavepoint(tokens.readIdentifier().name());
+      case "release" -> new TransactionStatement.ReleaseSavepoint(parseSavepointName());
       case "set" -> parseSet();
       case "reset" -> {
         tokens.refuseKeywords("session", "authorization");
@@ -57,10 +65,15 @@ final class SessionStatementParser {
   private Statement parseTransactionEnd(Statement statement) {
     tokens.refuseFeature(tokens.isAt("prepared"), "a prepared transaction");
     tokens.acceptAny("work", "transaction");
-    tokens.refuseFeature(tokens.isAt("to"), "ROLLBACK TO SAVEPOINT");
     tokens.refuseKeywords("and", "chain");
     tokens.acceptTokens("and", "no", "chain");
     return statement;
+  }
+
+  private String parseSavepointName() {
+    return tokens.acceptTokens("savepoint") && tokens.isAtStatementEnd()
+        ? "savepoint"
+        : tokens.readIdentifier().name();
   }
 
   private @Nullable Boolean parseOptionalModes() {

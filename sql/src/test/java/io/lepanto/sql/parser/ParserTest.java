@@ -128,7 +128,7 @@ class ParserTest {
         "ALTER TABLE t ALTER a TYPE text",
         "COPY t FROM '/path'",
         "EXPLAIN (FORMAT json) SELECT 1",
-        "ROLLBACK TO s",
+        "DECLARE c SCROLL CURSOR FOR SELECT 1",
         "SELECT * FROM t TABLESAMPLE SYSTEM (1)",
         "SELECT count(*) OVER (ROWS 1 PRECEDING EXCLUDE TIES)",
         "SELECT 1 FETCH FIRST ROW WITH TIES"

@@ -3,6 +3,7 @@ package io.lepanto.transaction.gateway;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.transaction.ProcedureResult;
+import io.lepanto.transaction.StatementScope;
 import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.CommitId;
 import io.lepanto.transaction.protocol.DecisionProtocol;
@@ -68,6 +69,7 @@ final class CommitCoordinator {
   private final Validation validation;
 
   private final List<Part> parts;
+  private final StatementScope scope;
   private final long commitSequence;
   private final List<ProcedureResult> results = new ArrayList<>();
   private final CompletableFuture<List<ProcedureResult>> completion = new CompletableFuture<>();
@@ -84,7 +86,9 @@ final class CommitCoordinator {
       long priority,
       long snapshotTimestamp,
       Validation validation,
-      List<Part> parts) {
+      List<Part> parts,
+      StatementScope scope) {
+    this.scope = scope;
     this.node = node;
     this.state = state;
     this.id = id;
@@ -314,7 +318,8 @@ final class CommitCoordinator {
             part.procedure(),
             part.reads(),
             validation == Validation.BACKDATED,
-            step);
+            step,
+            scope);
     boolean hasSnapshot = snapshotTimestamp != Messages.NO_TIMESTAMP;
     Duration timeout = hasSnapshot ? VALIDATION_TIMEOUT : PrimaryRouter.REQUEST_TIMEOUT;
     return node.router().sendOnce(Messages.EXECUTE, request, timeout);

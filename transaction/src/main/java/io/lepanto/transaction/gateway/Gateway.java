@@ -121,7 +121,8 @@ public final class Gateway implements TransactionManager {
             priority,
             Messages.NO_TIMESTAMP,
             CommitCoordinator.Validation.KEYS,
-            parts);
+            parts,
+            cancellation.getScope());
     cancellation.setAction(coordinator::requestAbort);
     return coordinator.commit();
   }

@@ -6,6 +6,7 @@ import io.lepanto.common.table.ScanConstraint;
 import io.lepanto.transaction.ProcedureCall;
 import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.Snapshot;
+import io.lepanto.transaction.StatementScope;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionHandle;
 import io.lepanto.transaction.TransactionId;
@@ -43,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The gateway's state of a transaction with several requests. All of it is confined to the event
- * loop. Any error, or a failed result, aborts the transaction.
+ * loop. An error aborts the transaction, or only its statement if it has a savepoint.
  */
 final class OpenTransaction implements Transaction {
   private static final Duration LONG_ATTEMPT_DURATION = Duration.ofSeconds(1);
@@ -70,6 +71,7 @@ final class OpenTransaction implements Transaction {
   private final boolean isLongRetry;
   private final LockedReadValidator lockedReads;
   private final TransactionSnapshot snapshot;
+  private final Subtransactions subtransactions = new Subtransactions();
 
   /** The fragments that have been sent an {@link Execute}, the most recent last. */
   private final SequencedSet<Integer> participantFragmentIds = new LinkedHashSet<>();
@@ -81,6 +83,7 @@ final class OpenTransaction implements Transaction {
   private final SnapshotReads snapshotReads = new SnapshotReads();
   private final List<CompletableFuture<?>> pendingOperations = new ArrayList<>();
   private volatile long priority;
+  private volatile int lockTimeoutMillis;
   private Phase phase = Phase.OPEN;
 
   /** The most fragments that one statement has involved. */
@@ -213,10 +216,14 @@ final class OpenTransaction implements Transaction {
                   replaceableFragmentIds.add(fragmentId);
                   answers.add(sendExecute(fragmentId, null));
                 }
+                subtransactions.addParticipant(fragmentId);
               }
             });
+    // A query that begins before the first write must not see it, however late it opens a view.
+    Map<Integer, Integer> writerNodeIds = isWriter ? participantNodeIds : Map.of();
+    StatementScope scope = createScope();
     return Futures.collectAll(answers)
-        .thenApply(_ -> new TransactionHandle(id, current, participantNodeIds, List.of()));
+        .thenApply(_ -> new TransactionHandle(id, current, writerNodeIds, List.of(), scope));
   }
 
   @Override
@@ -272,6 +279,60 @@ final class OpenTransaction implements Transaction {
   }
 
   @Override
+  public void setLockTimeout(int timeoutMillis) {
+    lockTimeoutMillis = timeoutMillis;
+  }
+
+  @Override
+  public CompletableFuture<Integer> createSavepoint() {
+    return runOperation(
+        () -> CompletableFuture.completedFuture(subtransactions.beginSubtransaction()));
+  }
+
+  @Override
+  public void abortStatement() {
+    scheduler.dispatch(() -> abortStatement(TransactionErrors.createStatementAbort()));
+  }
+
+  private void abortStatement(DatabaseException error) {
+    subtransactions.abortSubtransaction();
+    failOperations(error);
+  }
+
+  @Override
+  public CompletableFuture<Void> rollbackToSavepoint(int savepointId) {
+    return startOperation(
+        () -> subtransactions.rollbackTo(savepointId, ids -> undoWrites(ids, savepointId)));
+  }
+
+  private CompletableFuture<?> undoWrites(List<Integer> fragmentIds, int savepointId) {
+    List<CompletableFuture<Void>> answers = new ArrayList<>();
+    node.router()
+        .sendRound(
+            () ->
+                fragmentIds.forEach(fragmentId -> answers.add(sendUndo(fragmentId, savepointId))));
+    return Futures.collectAll(answers);
+  }
+
+  private CompletableFuture<Void> sendUndo(int fragmentId, int savepointId) {
+    Messages.UndoWrites request =
+        new Messages.UndoWrites(fragmentId, id, savepointId, createScope());
+    return node.router()
+        .sendOnce(Messages.UNDO_WRITES, request, PrimaryRouter.REQUEST_TIMEOUT)
+        .thenAccept(
+            answer -> {
+              participantNodeIds.put(fragmentId, answer.nodeId());
+              for (long tableId : answer.stagedTableIds()) {
+                recordScan(tableId, ScanConstraint.ALL_ROWS, List.of(fragmentId));
+              }
+            });
+  }
+
+  private StatementScope createScope() {
+    return new StatementScope(subtransactions.getCurrentId(), lockTimeoutMillis);
+  }
+
+  @Override
   public CompletableFuture<Void> commit() {
     return scheduler.callOnLoop(this::startCommit);
   }
@@ -283,7 +344,7 @@ final class OpenTransaction implements Transaction {
   }
 
   private CompletableFuture<Void> startCommit() {
-    if (!pendingOperations.isEmpty()) {
+    if (!pendingOperations.isEmpty() || subtransactions.isAborted()) {
       abort(new DatabaseException(SqlState.INTERNAL_ERROR, "commit during a statement"));
     }
     if (endError != null) {
@@ -312,7 +373,8 @@ final class OpenTransaction implements Transaction {
                       priority,
                       snapshot.getTimestamp(),
                       validation,
-                      snapshotReads.createParts(participantFragmentIds))
+                      snapshotReads.createParts(participantFragmentIds),
+                      createScope())
                   .commit();
             })
         .whenComplete((_, _) -> snapshot.releaseSnapshot())
@@ -336,30 +398,49 @@ final class OpenTransaction implements Transaction {
         .thenApply(hasChanges -> hasChanges ? Validation.BACKDATED : Validation.FOOTPRINT);
   }
 
-  @SuppressWarnings("UndefinedEquals") // Futures compare by identity.
   private <T> CompletableFuture<T> runOperation(Supplier<CompletableFuture<T>> operation) {
+    return startOperation(
+        () -> {
+          subtransactions.checkActive();
+          if (phase == Phase.LAST_STATEMENT) {
+            throw DatabaseException.createUnsupported(
+                "a statement after COPY with FRAGMENT in the same implicit transaction");
+          }
+          return operation.get();
+        });
+  }
+
+  @SuppressWarnings("UndefinedEquals") // Futures compare by identity.
+  private <T> CompletableFuture<T> startOperation(Supplier<CompletableFuture<T>> operation) {
     CompletableFuture<T> result = new CompletableFuture<>();
     scheduler.dispatch(
         () -> {
           pendingOperations.add(result);
           try {
             checkOpen();
-            if (phase == Phase.LAST_STATEMENT) {
-              throw DatabaseException.createUnsupported(
-                  "a statement after COPY with FRAGMENT in the same implicit transaction");
-            }
             scheduler.addCallbacks(
-                operation.get(),
+                subtransactions.trackOperation(operation.get()),
                 value -> {
                   pendingOperations.remove(result);
                   result.complete(value);
                 },
-                this::abort);
+                error -> handleFailure(result, error));
           } catch (DatabaseException error) {
-            abort(error);
+            handleFailure(result, error);
           }
         });
     return result;
+  }
+
+  private void handleFailure(CompletableFuture<?> operation, DatabaseException error) {
+    if (operation.isDone()) {
+      return; // Its statement was aborted. A rollback finds out whether a participant was lost.
+    }
+    if (subtransactions.getCurrentId() > 0 && TransactionErrors.mayDependOnReads(error)) {
+      abortStatement(error);
+    } else {
+      abort(error);
+    }
   }
 
   /** Fails with {@code failure}, or with 40001 if it may follow from an inconsistent state. */
@@ -437,6 +518,7 @@ final class OpenTransaction implements Transaction {
 
   private CompletableFuture<Executed> sendExecute(int fragmentId, byte @Nullable [] procedure) {
     checkOpen(); // It may have been rolled back during an earlier step of the operation.
+    subtransactions.addParticipant(fragmentId);
     boolean isFirst = !participantFragmentIds.contains(fragmentId);
     participantFragmentIds.addLast(fragmentId);
     state.activateTransaction(id);
@@ -453,7 +535,8 @@ final class OpenTransaction implements Transaction {
             new ProtocolStep.Continue(
                 snapshot.coversAllFragments(),
                 isLongRetry,
-                state.getFanOutPolicy().getGracePeriodMillis(maxFanOut)));
+                state.getFanOutPolicy().getGracePeriodMillis(maxFanOut)),
+            createScope());
     return node.router()
         .sendOnce(Messages.EXECUTE, request, PrimaryRouter.REQUEST_TIMEOUT)
         .thenApply(
@@ -503,6 +586,10 @@ final class OpenTransaction implements Transaction {
       state.getFanOutPolicy().recordAbort(maxFanOut, cause);
       releaseResources();
     }
+    failOperations(error);
+  }
+
+  private void failOperations(DatabaseException error) {
     List<CompletableFuture<?>> failed = List.copyOf(pendingOperations);
     pendingOperations.clear();
     failed.forEach(operation -> operation.completeExceptionally(error));

@@ -8,6 +8,7 @@ import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.ReadTarget;
 import io.lepanto.transaction.Snapshot;
 import io.lepanto.transaction.Snapshot.PreparedWrite;
+import io.lepanto.transaction.StatementScope;
 import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.HybridLogicalClock.Reading;
 import java.util.List;
@@ -32,6 +33,8 @@ public final class Messages {
       new RequestType<>("transaction.read", Read.class, ReadAnswer.class, COMMIT);
   public static final RequestType<ConfirmLocks, LocksHeld> CONFIRM_LOCKS =
       new RequestType<>("transaction.confirm", ConfirmLocks.class, LocksHeld.class, COMMIT);
+  public static final RequestType<UndoWrites, WritesUndone> UNDO_WRITES =
+      new RequestType<>("transaction.undo", UndoWrites.class, WritesUndone.class, COMMIT);
   public static final RequestType<CheckScans, ScanCheck> CHECK_SCANS =
       new RequestType<>("transaction.check", CheckScans.class, ScanCheck.class, COMMIT);
   public static final RequestType<Resolve, Outcome> RESOLVE =
@@ -79,7 +82,8 @@ public final class Messages {
       byte @Nullable [] procedure,
       ReadSet reads,
       boolean isBackdated,
-      ProtocolStep step)
+      ProtocolStep step,
+      StatementScope scope)
       implements FragmentRequest {}
 
   /** What a participant does after a procedure that has not failed. */
@@ -149,6 +153,21 @@ public final class Messages {
 
   /** The answer to {@link ConfirmLocks}, which extends a {@link ValidityInterval}. */
   public record LocksHeld(long untilTimestamp) {}
+
+  /**
+   * Ends a participant's requests in progress, undoes its subtransactions from {@code savepointId}
+   * on, and begins that of {@code scope}. Fails with 40001 if the participant has ended.
+   */
+  public record UndoWrites(
+      int fragmentId, TransactionId transactionId, int savepointId, StatementScope scope)
+      implements FragmentRequest {}
+
+  /**
+   * The answer to {@link UndoWrites}.
+   *
+   * @param stagedTableIds the tables in which undone statements looked for duplicates without locks
+   */
+  public record WritesUndone(int nodeId, List<Long> stagedTableIds) {}
 
   /** Asks whether a row of {@code scans} has changed after {@code timestamp}. Locks nothing. */
   public record CheckScans(int fragmentId, long timestamp, List<ReadSet.ScanRead> scans)

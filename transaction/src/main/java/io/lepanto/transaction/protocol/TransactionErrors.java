@@ -24,6 +24,11 @@ public final class TransactionErrors {
     return createConflict(fragmentId, "a failover").withField(ErrorField.ROUTINE, FAILOVER_ROUTINE);
   }
 
+  /** Returns the 57014 error for a request whose statement has been aborted. */
+  public static DatabaseException createStatementAbort() {
+    return new DatabaseException(SqlState.QUERY_CANCELED, "statement was rolled back");
+  }
+
   public static boolean isFailover(DatabaseException error) {
     return FAILOVER_ROUTINE.equals(error.getReport().fields().get(ErrorField.ROUTINE));
   }

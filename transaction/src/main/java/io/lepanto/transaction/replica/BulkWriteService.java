@@ -10,7 +10,6 @@ import io.lepanto.storage.WriteSet;
 import io.lepanto.transaction.LockMode;
 import io.lepanto.transaction.ReadTarget;
 import io.lepanto.transaction.TransactionHandle;
-import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.TransactionErrors;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -91,7 +90,7 @@ final class BulkWriteService {
 
   /** Locks a table against schema changes until the transaction ends, and yields its schema. */
   CompletableFuture<TableSchema> openTable(TransactionHandle handle, long tableId) {
-    Participant participant = participants.getOpenParticipant(handle.id());
+    Participant participant = getParticipant(handle);
     participant.snapshotTimestamp = handle.snapshot().timestamp();
     writers.add(participant);
     countWriters();
@@ -105,11 +104,11 @@ final class BulkWriteService {
 
   /** Ends a small statement by writing its rows under key locks, as a procedure would. */
   CompletableFuture<Optional<List<Object>>> writeRows(
-      TransactionId id,
+      TransactionHandle handle,
       TableSchema schema,
       List<List<Object>> deletedKeys,
       List<List<@Nullable Object>> insertedRows) {
-    Participant participant = participants.getOpenParticipant(id);
+    Participant participant = getParticipant(handle);
     CompletableFuture<Optional<List<Object>>> result = participant.beginOperation();
     List<List<Object>> duplicates = new ArrayList<>();
     int rowCount = deletedKeys.size() + insertedRows.size();
@@ -140,8 +139,8 @@ final class BulkWriteService {
   }
 
   /** Like {@link #stageSegment}, but aborts with 53100 if either disk has too little space. */
-  CompletableFuture<Long> stageNewRows(TransactionId id, List<StagedChunk> chunks) {
-    Upload upload = new Upload(participants.getOpenParticipant(id), chunks);
+  CompletableFuture<Long> stageNewRows(TransactionHandle handle, List<StagedChunk> chunks) {
+    Upload upload = new Upload(getParticipant(handle), chunks);
     int byteCount = chunks.getFirst().totalBytes();
     newRowBytes += byteCount;
     upload.result.whenComplete((_, _) -> newRowBytes -= byteCount);
@@ -169,8 +168,8 @@ final class BulkWriteService {
   }
 
   /** Logs the chunks of a segment, and yields its staged id once both disks have them. */
-  CompletableFuture<Long> stageSegment(TransactionId id, List<StagedChunk> chunks) {
-    Upload upload = new Upload(participants.getOpenParticipant(id), chunks);
+  CompletableFuture<Long> stageSegment(TransactionHandle handle, List<StagedChunk> chunks) {
+    Upload upload = new Upload(getParticipant(handle), chunks);
     enqueueUpload(upload);
     return translateStepDown(upload.result);
   }
@@ -188,7 +187,7 @@ final class BulkWriteService {
    */
   CompletableFuture<Optional<List<Object>>> writeSegments(
       TransactionHandle handle, long tableId, List<Long> stagedIds) {
-    Participant participant = participants.getOpenParticipant(handle.id());
+    Participant participant = getParticipant(handle);
     CompletableFuture<Optional<List<Object>>> result = participant.beginOperation();
     CompletableFuture<Optional<DuplicateKey>> check =
         snapshots
@@ -196,10 +195,11 @@ final class BulkWriteService {
                 handle.snapshot(), handle.id(), List.of(ReadTarget.createForTable(tableId)))
             .thenCompose(
                 inDoubt -> {
-                  WriteSet writes = participants.getOpenParticipant(handle.id()).writes;
-                  writes.addStagedSegments(tableId, stagedIds);
+                  WriteSet segments = new WriteSet();
+                  segments.addStagedSegments(tableId, stagedIds);
+                  getParticipant(handle).appendWrites(segments);
                   return participants.checkInBackground(
-                      term.getStore().createView(handle.snapshot().timestamp(), writes),
+                      term.getStore().createView(handle.snapshot().timestamp(), participant.writes),
                       view -> {
                         inDoubt.checkSegments(view, tableId, stagedIds);
                         return Optional.ofNullable(view.findDuplicateKey(stagedIds));
@@ -246,7 +246,7 @@ final class BulkWriteService {
     int windowSize = getAdmittedShare() < 1 ? 1 : MAX_CHUNKS_IN_FLIGHT;
     while (inFlightChunkCount < windowSize && !uploads.isEmpty()) {
       Upload upload = uploads.element();
-      if (upload.participant.isEnded()) {
+      if (upload.participant.isEnded() || upload.result.isDone()) {
         uploads.remove();
       } else if (term.getStore().canAcceptBulkWrites()) {
         appendNextChunk(upload);
@@ -262,7 +262,7 @@ final class BulkWriteService {
     if (chunk.offset() == 0) {
       // The log's indexes never repeat among applied records, so neither do these identifiers.
       upload.stagedId = term.log().getLastIndex() + 1;
-      upload.participant.stagedIds.add(upload.stagedId);
+      registerSegment(upload.participant, upload.stagedId);
     }
     boolean isLast = upload.chunks.isEmpty();
     if (isLast) {
@@ -292,6 +292,23 @@ final class BulkWriteService {
                     appendChunks();
                   });
         });
+  }
+
+  private void registerSegment(Participant participant, long stagedId) {
+    participant.stagedIds.add(stagedId);
+    if (participant.isInSubtransaction()) {
+      participant.addUndoAction(
+          () -> {
+            participant.stagedIds.removeLast();
+            term.log().appendRecord(new LogRecord.DiscardStaged(List.of(stagedId)));
+          });
+    }
+  }
+
+  private Participant getParticipant(TransactionHandle handle) {
+    Participant participant = participants.getOpenParticipant(handle.id());
+    participant.enterScope(handle.scope());
+    return participant;
   }
 
   private double getAdmittedShare() {

@@ -177,7 +177,7 @@ final class LockingContext implements ProcedureContext {
                   span.high() == null
                       ? store.readKey(tableId, span.low(), LATEST, null)
                       : store.readRange(tableId, span.toRange(), Integer.MAX_VALUE, LATEST, null)));
-    } else if (participant.writes.findTable(tableId) == null) {
+    } else if (!participant.hasWrittenTable(tableId)) {
       throw term.createConflict("a concurrent drop of a table");
     }
   }
@@ -186,11 +186,7 @@ final class LockingContext implements ProcedureContext {
   void publishWrites() {
     participant.checkActive();
     participant.coldReads = null;
-    if (participant.writes.isEmpty()) {
-      participant.writes = runWrites;
-    } else {
-      participant.writes.appendWrites(runWrites);
-    }
+    participant.appendWrites(runWrites);
     if (participant.writes.getBufferedBytes() > MAX_BUFFERED_BYTES) {
       throw new DatabaseException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

@@ -56,6 +56,7 @@ record LockingRunner(Term term, ParticipantTable participants) {
       next.run();
       return;
     }
+    int rollbackCount = participant.rollbackCount;
     runWork(
         participant,
         context -> {
@@ -67,7 +68,7 @@ record LockingRunner(Term term, ParticipantTable participants) {
             term.getScheduler()
                 .execute(
                     () -> {
-                      if (!participant.isEnded()) {
+                      if (participant.canContinue(rollbackCount)) {
                         runSteps(participant, nextIndex, count, step, next);
                       }
                     }));

@@ -3,11 +3,13 @@ package io.lepanto.transaction.replica;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.storage.ReadResult;
 import io.lepanto.storage.WriteSet;
+import io.lepanto.transaction.StatementScope;
 import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.KeySpan;
 import io.lepanto.transaction.protocol.Messages;
 import io.lepanto.transaction.protocol.Messages.Execute;
 import io.lepanto.transaction.protocol.Messages.ProtocolStep;
+import io.lepanto.transaction.protocol.TransactionErrors;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,6 +63,12 @@ final class Participant {
   final List<Long> stagedIds = new ArrayList<>(0);
 
   private Phase phase = Phase.ACTIVE;
+  private StatementScope scope = StatementScope.DEFAULT;
+  private @Nullable UndoLog undoLog;
+
+  /** The rollbacks to a savepoint so far. Each ends the work that began before it. */
+  int rollbackCount;
+
   WriteSet writes = new WriteSet();
   long snapshotTimestamp = Messages.NO_TIMESTAMP;
 
@@ -210,7 +218,58 @@ final class Participant {
     }
   }
 
+  /** Returns whether work that began at {@code startRollbackCount} may continue. */
+  boolean canContinue(int startRollbackCount) {
+    return !isEnded() && rollbackCount == startRollbackCount;
+  }
+
+  StatementScope getScope() {
+    return scope;
+  }
+
+  /** Fails with 57014 for a late request of a statement that has been rolled back. */
+  void enterScope(StatementScope newScope) {
+    if (newScope.subtransactionId() < scope.subtransactionId()) {
+      throw TransactionErrors.createStatementAbort();
+    }
+    scope = newScope;
+  }
+
+  /** Returns whether its current request may be undone by a rollback to a savepoint. */
+  boolean isInSubtransaction() {
+    return scope.subtransactionId() > 0;
+  }
+
+  UndoLog getUndoLog() {
+    if (undoLog == null) {
+      undoLog = new UndoLog();
+    }
+    return undoLog;
+  }
+
+  void addUndoAction(Runnable action) {
+    getUndoLog().addAction(scope.subtransactionId(), action);
+  }
+
+  /** Adds {@code later}, which the caller no longer uses, to its writes. */
+  void appendWrites(WriteSet later) {
+    if (isInSubtransaction() && !later.isEmpty()) {
+      getUndoLog().appendWrites(scope.subtransactionId(), writes, later);
+    } else if (writes.isEmpty()) {
+      writes = later;
+    } else {
+      writes.appendWrites(later);
+    }
+  }
+
+  /** Counts undone writes too, since their lock still keeps others from dropping the table. */
+  boolean hasWrittenTable(long tableId) {
+    return writes.findTable(tableId) != null
+        || (undoLog != null && undoLog.hasUndoneTable(tableId));
+  }
+
   void beginRequest(Execute request) {
+    enterScope(request.scope());
     priority = request.priority();
     snapshotTimestamp = request.snapshotTimestamp();
     isBackdated = request.isBackdated();

@@ -277,16 +277,73 @@ final class ParticipantTable {
         });
   }
 
-  /** Runs {@code next} after {@code future} unless the participant has ended; a failure ends it. */
+  /**
+   * Runs {@code next} after {@code future} unless the participant has ended or rolled back. A
+   * failure ends it, except for a lock timeout in a subtransaction.
+   */
   <T> void continueAfter(Participant participant, CompletableFuture<T> future, Consumer<T> next) {
+    int rollbackCount = participant.rollbackCount;
     scheduler.addCallbacks(
         future,
         value -> {
-          if (!participant.isEnded()) {
+          if (participant.canContinue(rollbackCount)) {
             next.accept(value);
           }
         },
-        error -> abortParticipant(participant, error));
+        error -> {
+          if (participant.canContinue(rollbackCount)) {
+            handleFailure(participant, error);
+          }
+        });
+  }
+
+  private void handleFailure(Participant participant, DatabaseException error) {
+    if (error.getSqlState() == SqlState.LOCK_TIMEOUT && participant.isInSubtransaction()) {
+      abortStatement(participant, error);
+    } else {
+      abortParticipant(participant, error);
+    }
+  }
+
+  /** Ends a participant's work in progress. It takes no request but an undo afterwards. */
+  private void abortStatement(Participant participant, DatabaseException error) {
+    participant.rollbackCount++;
+    participant.isFinished = true;
+    participant.coldReads = null;
+    withdrawLockRequest(participant);
+    wakeWaiters(participant);
+    blockers.forEach(blocker -> blocker.waits.removeIf(wait -> participant.equals(wait.waiter())));
+    participant.failOperations(error);
+  }
+
+  /** Answers {@link Messages.UndoWrites}. */
+  CompletableFuture<Messages.WritesUndone> undoWrites(Messages.UndoWrites request) {
+    Participant participant = participants.get(request.transactionId());
+    if (participant == null || participant.getPhase() != Phase.ACTIVE) {
+      throw createLostLocksError();
+    }
+    participant.enterScope(request.scope());
+    abortStatement(participant, TransactionErrors.createStatementAbort());
+    CompletableFuture<Messages.WritesUndone> answer = participant.beginOperation();
+    runUndoStep(participant, request.savepointId(), answer);
+    return answer;
+  }
+
+  private void runUndoStep(
+      Participant participant, int savepointId, CompletableFuture<Messages.WritesUndone> answer) {
+    if (answer.isDone()) {
+      return;
+    }
+    UndoLog undoLog = participant.getUndoLog();
+    if (undoLog.undoStep(savepointId)) {
+      participant.isFinished = false;
+      wakeWaiters(participant);
+      participant.completeOperation(
+          answer,
+          new Messages.WritesUndone(term.node().getNodeId(), undoLog.listUndoneStagedTableIds()));
+    } else {
+      scheduler.execute(() -> runUndoStep(participant, savepointId, answer));
+    }
   }
 
   /** Logs the commit of a participant that has prepared, once, and ends it when that is applied. */
@@ -386,6 +443,9 @@ final class ParticipantTable {
       locks.removeLock(weaker);
     }
     locks.addLock(lock);
+    if (mode == LockMode.EXCLUSIVE && owner.isInSubtransaction()) {
+      owner.addUndoAction(() -> grantLock(owner, span, LockMode.SHARED));
+    }
   }
 
   /** Suspends the new holder of {@code span} until no sealed transaction stages a key of it. */

@@ -65,6 +65,8 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
     registerHandler(Messages.EXECUTE, PrimaryServices::executeRequest);
     registerHandler(Messages.READ, PrimaryServices::executeRead);
     registerHandler(Messages.CONFIRM_LOCKS, PrimaryServices::confirmLocks);
+    registerHandler(
+        Messages.UNDO_WRITES, (primary, undo) -> primary.participants().undoWrites(undo));
     registerHandler(Messages.CHECK_SCANS, (primary, check) -> primary.reads().checkScans(check));
     registerHandler(
         Messages.RESOLVE,

@@ -83,7 +83,7 @@ final class StatementWriter implements BulkWriter {
       deletedKeys.add(key.stream().<Object>map(Objects::requireNonNull).toList());
     }
     List<List<@Nullable Object>> insertedRows = listRows(bufferedInserts);
-    return awaitOnLoop(() -> service.writeRows(handle.id(), schema, deletedKeys, insertedRows))
+    return awaitOnLoop(() -> service.writeRows(handle, schema, deletedKeys, insertedRows))
         .orElse(null);
   }
 
@@ -157,8 +157,8 @@ final class StatementWriter implements BulkWriter {
           awaitOnLoop(
               () ->
                   hasInserts
-                      ? service.stageNewRows(handle.id(), chunks)
-                      : service.stageSegment(handle.id(), chunks)));
+                      ? service.stageNewRows(handle, chunks)
+                      : service.stageSegment(handle, chunks)));
     }
   }
 

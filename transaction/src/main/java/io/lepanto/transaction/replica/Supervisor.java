@@ -1,6 +1,7 @@
 package io.lepanto.transaction.replica;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.EventLoop;
 import io.lepanto.transaction.LockMode;
 import io.lepanto.transaction.TransactionId;
@@ -141,6 +142,12 @@ final class Supervisor {
       if (scheduler.hasElapsed(wait.startNanos(), LOCK_TIMEOUT)) {
         blocker.waits.remove(wait);
         wait.ended().completeExceptionally(term.createConflict("a lock timeout"));
+      } else if (waiter != null && hasExceededLockTimeout(waiter, wait)) {
+        blocker.waits.remove(wait);
+        wait.ended()
+            .completeExceptionally(
+                new DatabaseException(
+                    SqlState.LOCK_TIMEOUT, "canceling statement due to lock timeout"));
       } else if (waiter != null
           && waiter.isOlderThan(blocker)
           && scheduler.hasElapsed(
@@ -154,6 +161,12 @@ final class Supervisor {
         evictParticipant(blocker, "a shared lock that delayed other transactions");
       }
     }
+  }
+
+  private boolean hasExceededLockTimeout(Participant waiter, Wait wait) {
+    int timeoutMillis = waiter.getScope().lockTimeoutMillis();
+    long startNanos = waiter.lockRequest == null ? wait.startNanos() : waiter.blockedSinceNanos;
+    return timeoutMillis > 0 && scheduler.hasElapsed(startNanos, Duration.ofMillis(timeoutMillis));
   }
 
   private boolean isConvoyStalled(Participant blocker, Participant waiter) {

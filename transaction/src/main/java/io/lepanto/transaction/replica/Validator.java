@@ -178,7 +178,7 @@ final class Validator {
     for (ScanRead scan : scans) {
       if (store.findSchema(scan.tableId(), null) != null) {
         storedScans.add(scan);
-      } else if (participant.writes.findTable(scan.tableId()) == null) {
+      } else if (!participant.hasWrittenTable(scan.tableId())) {
         return CompletableFuture.completedFuture(true); // Another transaction dropped the table.
       }
     }

@@ -237,7 +237,7 @@ public final class TransactionCluster implements FaultInjector.Cluster {
       BulkWriteService service, TransactionHandle handle, BulkWrite write) {
     if (!write.isStaged()) {
       return service.writeRows(
-          handle.id(),
+          handle,
           Ledger.SCHEMA,
           write.deletes().stream().map(RowId::getKeyValues).toList(),
           write.inserts().stream().map(Row::encodeValues).toList());
@@ -252,7 +252,7 @@ public final class TransactionCluster implements FaultInjector.Cluster {
     builder.addInserts(rows, indexes, 0, rows.getRowCount());
     List<CompletableFuture<Long>> stagedIds =
         builder.buildSegments().stream()
-            .map(segment -> service.stageSegment(handle.id(), StagedChunk.splitSegment(segment)))
+            .map(segment -> service.stageSegment(handle, StagedChunk.splitSegment(segment)))
             .toList();
     return Futures.collectAll(stagedIds)
         .thenCompose(ids -> service.writeSegments(handle, Ledger.TABLE_ID, ids));
