@@ -7,6 +7,7 @@ import io.lepanto.catalog.monitor.ClusterMonitor;
 import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.io.LocalDisk;
 import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.memory.HeapBudget;
 import io.lepanto.dataflow.LocalStatisticsProvider;
 import io.lepanto.dataflow.scheduler.QueryCoordinator;
 import io.lepanto.keyed.KeyedProcedures;
@@ -58,6 +59,8 @@ public final class Node implements AutoCloseable {
   private final SessionManager sessionManager;
   private final Deque<AutoCloseable> resources;
   private final CompletableFuture<Void> closure = new CompletableFuture<>();
+  private final CompletableFuture<Void> serving = new CompletableFuture<>();
+  private final HeapBudget heapBudget;
   private volatile boolean isStopping;
 
   private Node(
@@ -126,6 +129,7 @@ public final class Node implements AutoCloseable {
             memory.createMemoryPool(),
             memory.driverCount(),
             limits.getExchangeCreditBytes());
+    heapBudget = coordinator.getHeapBudget();
     ClusterMonitor monitor = new ClusterMonitor(rpc, replication.getPlacementMap());
     sessionManager = createSessionManager(rpc, transactions, coordinator, monitor, memory);
     NodeSampler sampler =
@@ -252,6 +256,18 @@ public final class Node implements AutoCloseable {
     return environment.eventLoop();
   }
 
+  HeapBudget getHeapBudget() {
+    return heapBudget;
+  }
+
+  boolean hasSessions() {
+    return sessionManager.getSessionCount() > 0;
+  }
+
+  void awaitServing() {
+    serving.join();
+  }
+
   void awaitClose() {
     closure.join();
   }
@@ -281,6 +297,7 @@ public final class Node implements AutoCloseable {
     }
     if (replication.isReady()) {
       sessionManager.startServing();
+      serving.complete(null);
       LOGGER.info(
           "Node {} serves clients on {}",
           configuration.nodeId(),

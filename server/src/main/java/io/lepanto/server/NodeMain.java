@@ -43,7 +43,7 @@ public final class NodeMain {
     // The scan cache, which could be mistaken for the heap, is not mapped yet.
     Optional<MemorySegment> heap = HeapPopulator.findHeap();
     WarmUp warmUp = new WarmUp(configuration);
-    warmUp.runScratchClusters();
+    warmUp.runBeforeStart();
     InterruptAvoidance.avoidInterruptCpu()
         .ifPresent(
             cpuId ->
@@ -56,6 +56,7 @@ public final class NodeMain {
     if (Runtime.getRuntime().availableProcessors() == 1) {
       heap.ifPresent(HeapPopulator::startThread);
     }
+    warmUp.startBackgroundThread(node);
     Runtime.getRuntime().addShutdownHook(new Thread(node::stopGracefully, "shutdown"));
     try (ConfigurationWatcher _ =
         new ConfigurationWatcher(configurationFile, configuration, node)) {

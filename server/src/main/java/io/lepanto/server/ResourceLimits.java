@@ -101,6 +101,19 @@ public record ResourceLimits(
         warmUpScope);
   }
 
+  ResourceLimits withScanCache(int megabytes) {
+    return new ResourceLimits(
+        memoryMegabytes,
+        diskMegabytesPerSecond,
+        networkMegabytesPerSecond,
+        maxConnections,
+        suspicionTimeoutMillis,
+        scrubIntervalSeconds,
+        megabytes,
+        exchangeCreditKilobytes,
+        warmUpScope);
+  }
+
   ReplicationOptions getReplicationOptions() {
     ReplicationOptions defaults = ReplicationOptions.DEFAULTS;
     return defaults.withTimers(

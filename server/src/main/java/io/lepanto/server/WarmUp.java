@@ -1,65 +1,60 @@
 package io.lepanto.server;
 
 import io.lepanto.common.io.CompilerThreads;
+import io.lepanto.common.io.ThreadPriority;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.StringJoiner;
+import java.util.function.BooleanSupplier;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the JVM load and compile a node's hot code before the node joins its cluster. See
+ * Makes the JVM load and compile a node's hot code before clients need it. See
  * journal/compilation.md.
  */
 final class WarmUp {
-  private static final Duration QUERIES_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration COMPILER_TIMEOUT = Duration.ofSeconds(1);
+  private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final Duration QUERIES_TIMEOUT =
+      Duration.ofSeconds(PROCESSOR_COUNT == 1 ? 30 : 10);
+  private static final Duration COMPILER_TIMEOUT = Duration.ofSeconds(3);
 
-  // A large node multiplies the queries' row count, their round count and COMPILER_TIMEOUT.
-  private static final int LARGE_NODE_SCALE_FACTOR = 3;
-  private static final int LARGE_NODE_PROCESSOR_COUNT = 4;
-  private static final int LARGE_NODE_HEAP_MEGABYTES = 3072;
+  /** Returns the number of statements that succeeded. */
+  @FunctionalInterface
+  private interface Phase {
+    long runStatements() throws IOException;
+  }
 
   private final Path dataDirectory;
   private final WarmUpScope scope;
-  private final int scaleFactor;
+  private final boolean isDeferred;
 
   WarmUp(NodeConfiguration configuration) {
     dataDirectory = configuration.dataDirectory();
-    long heapMegabytes = Runtime.getRuntime().maxMemory() >> 20;
-    scope = configuration.limits().warmUpScope().limitToHeap(heapMegabytes);
-    boolean isLargeNode =
-        Runtime.getRuntime().availableProcessors() >= LARGE_NODE_PROCESSOR_COUNT
-            && heapMegabytes >= LARGE_NODE_HEAP_MEGABYTES;
-    scaleFactor = isLargeNode ? LARGE_NODE_SCALE_FACTOR : 1;
+    scope =
+        configuration.limits().warmUpScope().limitToHeap(Runtime.getRuntime().maxMemory() >> 20);
+    isDeferred = scope.isDeferred(PROCESSOR_COUNT);
   }
 
-  /** Hides the scratch clusters' log, which would read like that of the real one. */
-  void runScratchClusters() {
-    if (scope == WarmUpScope.NONE) {
-      return;
+  /** Runs the phases that precede the node's start. */
+  void runBeforeStart() {
+    if (isDeferred) {
+      CompilerThreads.lowerPriority();
     }
-    PrintStream log = System.err;
-    System.setErr(new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8));
-    WarmUpTimer timer = new WarmUpTimer();
-    StringJoiner outcome = new StringJoiner(", ");
-    try {
-      // They go first, because a failure skips the remainder.
-      outcome.add("transactionCount=" + WarmUpTransactions.runTransactions(dataDirectory));
-      if (scope == WarmUpScope.ALL) {
-        outcome.add(
-            "queryCount=" + WarmUpQueries.runQueries(dataDirectory, scaleFactor, QUERIES_TIMEOUT));
-      }
-    } catch (IOException | RuntimeException e) {
-      outcome.add("failure=" + e);
-    } finally {
-      System.setErr(log);
+    if (scope != WarmUpScope.NONE) {
+      runPhase(
+          "transactions",
+          () -> true,
+          () -> WarmUpTransactions.runTransactions(dataDirectory, isDeferred));
     }
-    LoggerFactory.getLogger(WarmUp.class)
-        .info("Warm-up ended: {}, millis={}", outcome, timer.getWallMillis());
+    if (scope.runsQueriesBeforeStart(PROCESSOR_COUNT)) {
+      WarmUpTimer timer = new WarmUpTimer();
+      runPhase(
+          "queries",
+          () -> true,
+          () -> WarmUpQueries.runQueries(dataDirectory, () -> !timer.hasElapsed(QUERIES_TIMEOUT)));
+    }
   }
 
   /** Finishes the JVM's work on the scratch clusters and on the recovery of the node's data. */
@@ -70,8 +65,62 @@ final class WarmUp {
     // Each of the next two collections would copy all recovered state, in a pause of 40 to 60 ms.
     System.gc();
     System.gc();
-    if (scope == WarmUpScope.ALL) {
-      CompilerThreads.awaitIdle(COMPILER_TIMEOUT.multipliedBy(scaleFactor));
+    if (scope.runsQueriesBeforeStart(PROCESSOR_COUNT)) {
+      CompilerThreads.awaitIdle(COMPILER_TIMEOUT);
     }
+  }
+
+  /** Runs the deferred queries, if there are any, on a new thread once {@code node} serves. */
+  void startBackgroundThread(Node node) {
+    if (isDeferred) {
+      Thread.ofPlatform().daemon().name("warm-up").start(() -> runDeferredQueries(node));
+    }
+  }
+
+  private void runDeferredQueries(Node node) {
+    node.awaitServing();
+    ThreadPriority.BACKGROUND.applyToCurrentThread();
+    InheritableThreadLocal<Boolean> isScratchThread = new InheritableThreadLocal<>();
+    isScratchThread.set(true);
+    try (BackgroundWarmUp pacer = new BackgroundWarmUp(node.getHeapBudget(), node::hasSessions)) {
+      runPhase(
+          "queries",
+          () -> isScratchThread.get() != null,
+          () -> WarmUpQueries.runQueries(dataDirectory, pacer));
+    }
+  }
+
+  /** Hides the log of the scratch cluster's threads, which would read like that of the real one. */
+  private static void runPhase(String name, BooleanSupplier isScratchThread, Phase phase) {
+    PrintStream log = System.err;
+    System.setErr(new PrintStream(filterOutput(log, isScratchThread), false, log.charset()));
+    WarmUpTimer timer = new WarmUpTimer();
+    String outcome;
+    try {
+      outcome = "statementCount=" + phase.runStatements();
+    } catch (IOException | RuntimeException e) {
+      outcome = "failure=" + e;
+    } finally {
+      System.setErr(log);
+    }
+    LoggerFactory.getLogger(WarmUp.class)
+        .info("Warm-up ended: phase={}, {}, millis={}", name, outcome, timer.getWallMillis());
+  }
+
+  private static OutputStream filterOutput(PrintStream target, BooleanSupplier isDiscarded) {
+    return new OutputStream() {
+      @Override
+      public void write(int value) {
+        write(new byte[] {(byte) value}, 0, 1);
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) {
+        if (!isDiscarded.getAsBoolean()) {
+          target.write(bytes, offset, length);
+          target.flush();
+        }
+      }
+    };
   }
 }

@@ -4,8 +4,8 @@ import io.lepanto.server.pgwire.LoopbackClient;
 import io.lepanto.session.SessionManager;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -19,13 +19,33 @@ final class WarmUpQueries {
   /** {@code expression} computes the column's value from the row number {@code n}. */
   private record Column(String name, String type, String expression) {}
 
+  /** Decides when the warm-up's statements run. */
+  @FunctionalInterface
+  interface Pacer {
+    /** Blocks until the next statement may run, or returns false to end the warm-up. */
+    boolean awaitNextStatement();
+  }
+
   private static final int NODE_COUNT = 2;
 
-  /** Queries run on several drivers without spilling, and no failover interrupts them. */
+  /**
+   * Queries run on several drivers without spilling, no failover interrupts them, and they both hit
+   * and miss the scan cache.
+   */
   private static final ResourceLimits NODE_LIMITS =
-      ResourceLimits.DEFAULT.withMemory(256).withSuspicionTimeout(30_000);
+      ResourceLimits.DEFAULT.withMemory(256).withSuspicionTimeout(30_000).withScanCache(1);
 
   private static final int ROW_COUNT = 70_000;
+
+  /** Scanning a row again costs a hundredth of loading another. */
+  private static final int COPY_COUNT = 6;
+
+  /** The strategies that only large inputs or slow links would choose, one for each round. */
+  private static final List<String> STRATEGIES =
+      List.of(
+          "SET top_group_pruning = aggressive; SET exchange_credit = '256kB'",
+          "SET join_distribution = repartition; SET exchange_credit = '256kB'",
+          "SET top_group_pruning = aggressive; SET straggler_avoidance = aggressive");
 
   private static final List<Column> INTEGER_COLUMNS =
       List.of(
@@ -34,7 +54,10 @@ final class WarmUpQueries {
           new Column("dense", "integer", "n * n % 8999"),
           new Column("nullable", "bigint", "CASE WHEN n % 5 > 0 THEN n * 7919 % 60013 * 977 END"),
           new Column("clustered", "smallint", "n / 30000"),
-          new Column("skewed", "integer", "100000 / (n * n % 1009 + 1) * 100"));
+          new Column("skewed", "integer", "100000 / (n * n % 1009 + 1) * 100"),
+          new Column("runs", "bigint", "n * 3 / 10"),
+          new Column(
+              "flags", "bigint", "(1::int8 << n::int4 % 61) | (1 << n::int4 % 29) | n % 64"));
 
   private static final List<Column> OTHER_COLUMNS =
       List.of(
@@ -49,64 +72,63 @@ final class WarmUpQueries {
   /** After this many rounds, each template has run on each column. */
   private static final int ROUND_COUNT = COLUMNS.size();
 
-  /** Each has a column of any type as argument 1, and an integer column as argument 2. */
+  /** The arguments are a column of any type, an integer column and the main input. */
   private static final List<String> TEMPLATES =
       List.of(
           // Filters, expressions and aggregates without groups.
-          "SELECT count(%1$s), min(%1$s), max(%2$s), sum(%2$s) FROM large WHERE clustered = 1",
-          "SELECT count(*) FROM large WHERE %2$s BETWEEN 1 AND 5000 AND %1$s IS NOT NULL",
+          "SELECT count(%1$s), min(%1$s), max(%2$s), sum(%2$s) FROM %3$s WHERE clustered = 1",
+          "SELECT count(*) FROM %3$s WHERE %2$s BETWEEN 1 AND 5000 AND %1$s IS NOT NULL",
           """
-          SELECT sum((%2$s + 1) * 3 - dense / 7), avg(exact * %2$s), max(%2$s & sparse | 1),
-            min(bit_count(%2$s # sparse)) FROM large WHERE %2$s %% 9 > 0 OR dense IN (1, 4)""",
+          SELECT sum((%2$s + 1) * 3 - dense / 7), avg(exact * dense), max(%2$s & sparse | 1),
+            min(bit_count(%2$s # sparse)) FROM %3$s WHERE %2$s %% 9 > 0 OR dense IN (1, 4)""",
           // Aggregations.
-          "SELECT %1$s FROM large GROUP BY 1 HAVING min(%2$s) > count(*) + sum(dense) + 1e18",
-          "SELECT count(*) FROM (SELECT DISTINCT %1$s, %2$s FROM large) AS t",
-          "SELECT %1$s, sum(%2$s) FROM large GROUP BY 1 ORDER BY 2 DESC LIMIT 5",
+          "SELECT %1$s FROM %3$s GROUP BY 1 HAVING min(%2$s) > count(*) + sum(dense) + 2e18",
+          "SELECT %2$s > 99, pooled, count(DISTINCT %1$s), sum(dense) FROM large GROUP BY 1, 2",
+          "SELECT %1$s, sum(dense) FROM %3$s GROUP BY 1 ORDER BY 2 DESC LIMIT 5",
           // Joins: replicated, co-located, broadcast, semi and outer.
-          "SELECT max(b.%1$s) FROM large a JOIN tiny b USING (clustered) WHERE a.%2$s <> b.%2$s",
-          "SELECT max(a.%1$s), max(b.%2$s) FROM large a JOIN large b USING (sorted)",
-          "SELECT count(b.pooled) FROM large a JOIN small b USING (%1$s) WHERE b.dense < 9",
-          "SELECT max(%2$s) FROM large WHERE %1$s IN (SELECT %1$s FROM small)",
+          "SELECT count(b.%1$s) FROM %3$s a JOIN tiny b USING (clustered) WHERE a.%2$s > b.%2$s",
+          "SELECT count(a.%1$s), max(b.%2$s) FROM large a JOIN large b USING (sorted)",
+          "SELECT count(b.pooled) FROM %3$s a JOIN small b USING (%1$s) WHERE b.dense < 9",
+          "SELECT max(%2$s) FROM %3$s WHERE %1$s IN (SELECT %1$s FROM small)",
           """
           SELECT sum(total) FROM large LEFT JOIN
             (SELECT %1$s, count(*) AS total FROM large GROUP BY 1) AS t USING (%1$s)""",
           // Set operations, sorts and windows.
-          "SELECT %1$s FROM large INTERSECT SELECT %1$s FROM small EXCEPT SELECT %1$s FROM tiny",
+          "SELECT %1$s FROM %3$s INTERSECT SELECT %1$s FROM small EXCEPT SELECT %1$s FROM small",
           """
           SELECT %1$s, rank() OVER (PARTITION BY pooled ORDER BY %1$s) FROM small
-          WHERE dense < 900 ORDER BY %2$s""");
+          WHERE dense < 900 ORDER BY %2$s LIMIT 99""");
 
   private WarmUpQueries() {}
 
-  /**
-   * Returns the number of queries that succeeded.
-   *
-   * @param scaleFactor multiplies the row count and the round count
-   */
-  static int runQueries(Path parentDirectory, int scaleFactor, Duration timeout)
-      throws IOException {
-    WarmUpTimer timer = new WarmUpTimer();
+  /** Returns the number of statements that succeeded. */
+  static int runQueries(Path parentDirectory, Pacer pacer) throws IOException {
     int successCount = 0;
     try (ScratchCluster cluster = new ScratchCluster(parentDirectory)) {
       cluster.startNodes(NODE_COUNT, NODE_LIMITS);
       try (LoopbackClient client = cluster.connectClient(0, SessionManager.USER_NAME)) {
-        for (String statement : listSetupStatements(scaleFactor * ROW_COUNT)) {
-          client.runQuery(statement);
-        }
-        for (int round = 0;
-            round < scaleFactor * ROUND_COUNT && !timer.hasElapsed(timeout);
-            round++) {
-          for (String query : listQueries(round)) {
-            successCount += client.runQuery(query) ? 1 : 0;
+        for (String statement : listStatements()) {
+          if (!pacer.awaitNextStatement()) {
+            break;
           }
+          successCount += client.runQuery(statement) ? 1 : 0;
         }
       }
     }
     return successCount;
   }
 
+  static List<String> listStatements() {
+    List<String> statements = new ArrayList<>(listSetupStatements());
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      statements.add("RESET ALL; " + STRATEGIES.get(round % STRATEGIES.size()));
+      statements.addAll(listQueries(round));
+    }
+    return statements;
+  }
+
   /** Returns statements that leave rows in segments, rows in memtables and deleted rows. */
-  private static List<String> listSetupStatements(int rowCount) {
+  private static List<String> listSetupStatements() {
     String definition =
         "(%s, PRIMARY KEY (sorted))".formatted(joinColumns(c -> c.name() + " " + c.type()));
     String rows = "SELECT " + joinColumns(Column::expression) + " FROM generate_series(0::bigint, ";
@@ -114,9 +136,11 @@ final class WarmUpQueries {
         "CREATE TABLE large " + definition,
         "CREATE TABLE small " + definition,
         "CREATE TABLE tiny " + definition + " DISTRIBUTED REPLICATED",
-        "INSERT INTO large " + rows + rowCount + ") AS n",
-        "INSERT INTO small " + rows + rowCount + ", 11) AS n",
-        "INSERT INTO tiny " + rows + rowCount + ", 30001) AS n",
+        "INSERT INTO large " + rows + ROW_COUNT + ") AS n",
+        "INSERT INTO small " + rows + ROW_COUNT + ", 11) AS n",
+        "INSERT INTO tiny " + rows + ROW_COUNT + ", 30001) AS n",
+        "CREATE VIEW copies AS "
+            + String.join(" UNION ALL ", Collections.nCopies(COPY_COUNT, "SELECT * FROM large")),
         "UPDATE large SET dense = 7 WHERE sorted BETWEEN 0 AND 900");
   }
 
@@ -128,7 +152,9 @@ final class WarmUpQueries {
       queries.add(
           template.formatted(
               COLUMNS.get(index % COLUMNS.size()).name(),
-              INTEGER_COLUMNS.get(index % INTEGER_COLUMNS.size()).name()));
+              INTEGER_COLUMNS.get(index % INTEGER_COLUMNS.size()).name(),
+              // The first round runs in uncompiled code.
+              roundIndex == 0 ? "large" : "copies"));
     }
     return queries;
   }

@@ -38,6 +38,7 @@ final class WarmUpTransactions implements AutoCloseable {
   private static final int ROUNDS_PER_LOGIN = 8;
   private static final int ORDERS_PER_REJECTION = 40;
   private static final int ROUNDS_PER_LOAD = 60;
+  private static final int MAX_TEXT_VALUE_BYTES = 256;
   private static final int BUDGET_COUNT = 64;
   private static final int NODE_MEMORY_MEGABYTES = 48;
 
@@ -78,13 +79,21 @@ final class WarmUpTransactions implements AutoCloseable {
     cluster = new ScratchCluster(parentDirectory);
   }
 
-  /** Returns the number of transactions that succeeded. */
-  static long runTransactions(Path parentDirectory) throws IOException {
+  /**
+   * Returns the number of transactions that succeeded.
+   *
+   * @param isMinimal whether to run only enough to load the classes
+   */
+  static long runTransactions(Path parentDirectory, boolean isMinimal) throws IOException {
     try (WarmUpTransactions warmUp = new WarmUpTransactions(parentDirectory)) {
       warmUp.cluster.startNodes(
           NODE_COUNT, ResourceLimits.DEFAULT.withMemory(NODE_MEMORY_MEGABYTES));
       warmUp.connectClients();
-      warmUp.runWithFaults();
+      if (isMinimal) {
+        warmUp.runWithFailover();
+      } else {
+        warmUp.runWithFaults();
+      }
       return warmUp.successCount;
     }
   }
@@ -126,6 +135,15 @@ final class WarmUpTransactions implements AutoCloseable {
     return client.runQuery(
         "CREATE ROLE clerk LOGIN PASSWORD '%s'; GRANT ALL ON ALL TABLES IN SCHEMA public TO clerk"
             .formatted(cluster.getPassword()));
+  }
+
+  /** Omits the fail-back, which takes seconds, and whose classes the node's own start loads. */
+  private void runWithFailover() throws IOException {
+    runRounds(4, () -> true);
+    sendRound();
+    cluster.pauseNode(PAUSED_NODE_ID);
+    readRound();
+    runRounds(6, () -> true);
   }
 
   /** Pauses one node and later restarts another, each with transactions in flight. */
@@ -227,7 +245,10 @@ final class WarmUpTransactions implements AutoCloseable {
       byte[] data = new byte[1 << random.nextInt(13)];
       random.nextBytes(data);
       // Some drivers send every value as text.
-      Object value = random.nextInt(4) == 0 ? "\\x" + HexFormat.of().formatHex(data) : data;
+      Object value =
+          data.length < MAX_TEXT_VALUE_BYTES && random.nextBoolean()
+              ? "\\x" + HexFormat.of().formatHex(data)
+              : data;
       // A driver prepares each statement on each new connection.
       String name = random.nextInt(4) == 0 ? "" : "s1";
       if (name.isEmpty()) {

@@ -2,9 +2,12 @@ package io.lepanto.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lepanto.common.memory.HeapAccount;
+import io.lepanto.common.memory.HeapBudget;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,18 +16,55 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WarmUpTest {
   @TempDir Path directory;
 
-  @Test
-  void commitsTransactionsAndRemovesItsFiles() throws IOException {
-    assertThat(WarmUpTransactions.runTransactions(directory)).isPositive();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsTransactionsAndRemovesItsFiles(boolean isMinimal) throws IOException {
+    assertThat(WarmUpTransactions.runTransactions(directory, isMinimal)).isPositive();
     assertThat(directory).isEmptyDirectory();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void runsEveryTemplateOnEveryColumn(int scaleFactor) throws IOException {
-    assertThat(WarmUpQueries.runQueries(directory, scaleFactor, Duration.ofHours(1)))
-        .isEqualTo(13 * 11 * scaleFactor);
+  @Test
+  void runsEveryTemplateOnEveryColumn() throws IOException {
+    assertThat(WarmUpQueries.runQueries(directory, () -> true))
+        .isEqualTo(WarmUpQueries.listStatements().size())
+        .isGreaterThan(13 * 13);
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void stopsQueriesWhenPacerRefuses() throws IOException {
+    AtomicInteger callCount = new AtomicInteger();
+    assertThat(WarmUpQueries.runQueries(directory, () -> callCount.incrementAndGet() <= 2))
+        .isEqualTo(2);
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void backgroundWarmUpYieldsItsMemoryToClients() {
+    HeapBudget budget = new HeapBudget(128 << 20);
+    try (HeapAccount client = budget.openAccount(Long.MAX_VALUE)) {
+      client.reserveBytes(2 << 20);
+      BackgroundWarmUp warmUp = new BackgroundWarmUp(budget, () -> true);
+      CompletableFuture<Boolean> mayContinue =
+          CompletableFuture.supplyAsync(
+              () -> {
+                try (warmUp) {
+                  return warmUp.awaitNextStatement();
+                }
+              },
+              Thread::startVirtualThread);
+      client.reserveBytes(60 << 20);
+      assertThat(mayContinue.join()).isFalse();
+    }
+    assertThat(budget.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void defersQueriesOnlyOnOneCore() {
+    assertThat(WarmUpScope.ALL.runsQueriesBeforeStart(1)).isFalse();
+    assertThat(WarmUpScope.ALL.runsQueriesBeforeStart(2)).isTrue();
+    assertThat(WarmUpScope.BLOCKING.runsQueriesBeforeStart(1)).isTrue();
+    assertThat(WarmUpScope.TRANSACTIONS.isDeferred(1)).isFalse();
   }
 
   @Test

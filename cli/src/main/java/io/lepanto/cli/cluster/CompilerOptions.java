@@ -107,7 +107,7 @@ final class CompilerOptions {
           // A long queue postpones no compilation, which would move it out of the warm-up.
           "-XX:Tier3DelayOn=10000",
           "-XX:Tier4LoadFeedback=1000",
-          "-XX:TieredCompileTaskTimeout=100000");
+          "-XX:TieredCompileTaskTimeout=2000");
 
   private CompilerOptions() {}
 

@@ -35,7 +35,8 @@ public final class LimitOptions {
   @Option(
       names = "--node-warm-up",
       paramLabel = "SCOPE",
-      description = "What each node compiles before it joins: none, transactions or all (default).")
+      description =
+          "What each node compiles in advance: none, transactions, all (default) or blocking.")
   @Nullable WarmUpScope warmUpScope;
 
   /** Returns {@code limits} with the values of the options that were given. */

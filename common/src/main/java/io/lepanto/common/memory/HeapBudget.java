@@ -96,6 +96,14 @@ public final class HeapBudget {
     return survivingBytes.get();
   }
 
+  /** Returns whether a statement other than that of {@code ownAccount} is not small. */
+  public boolean hasOtherLargeStatement(HeapAccount ownAccount) {
+    return accounts.stream()
+        .anyMatch(
+            account ->
+                !account.equals(ownAccount) && account.getUsedBytes() > SMALL_STATEMENT_BYTES);
+  }
+
   public long getShortageCount() {
     return shortageCount.get();
   }
