@@ -9,6 +9,11 @@
   <artifactId>lepanto-server</artifactId>
   <description>PostgreSQL protocol, authentication, HTTP and node start-up.</description>
 
+  <properties>
+    <!-- bin/lepanto passes the commit. -->
+    <lepanto.revision>unknown</lepanto.revision>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.lepanto</groupId>
@@ -41,4 +46,16 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>src/main/filtered-resources</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
+  </build>
 </project>

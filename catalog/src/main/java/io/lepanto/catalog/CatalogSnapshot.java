@@ -4,13 +4,19 @@ import io.lepanto.catalog.system.SystemContext;
 import io.lepanto.catalog.system.SystemTables;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition.CatalogChange;
 import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.catalog.ViewDescriptor;
+import io.lepanto.sql.security.AccessList;
 import io.lepanto.sql.security.AccessPolicy;
 import io.lepanto.sql.security.SecurityEntry;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable state of the catalog. */
@@ -77,6 +83,51 @@ public final class CatalogSnapshot implements SystemContext.CatalogState {
     return changes.isEmpty()
         ? this
         : new CatalogSnapshot(relationsByName, policy.applyChanges(changes));
+  }
+
+  public boolean hasSameRelations(CatalogSnapshot other) {
+    return relationsByName.equals(other.relationsByName);
+  }
+
+  /**
+   * Returns the relations of {@code earlier} under the current roles. One that has changed since
+   * needs the privileges of that time, and also those of its successor if it has one.
+   */
+  public CatalogSnapshot withRelationsOf(CatalogSnapshot earlier) {
+    Set<String> changedNames = new HashSet<>();
+    List<SecurityEntry.Change> lists = new ArrayList<>();
+    for (Relation relation : earlier.listUserRelations()) {
+      String name = relation.name();
+      if (findVersion(name, RelationVersion.getVersion(relation)) == null) {
+        changedNames.add(name);
+        Relation successor =
+            listUserRelations().stream()
+                .filter(current -> isSameObject(relation, current))
+                .filter(current -> !current.equals(earlier.relationsByName.get(current.name())))
+                .findFirst()
+                .orElse(relationsByName.get(name));
+        AccessList list =
+            successor == null
+                ? earlier.policy.getAccessList(name)
+                : policy.getAccessList(successor.name());
+        lists.add(new SecurityEntry.Change(AccessList.formatKey(name), null, list));
+      }
+    }
+    return new CatalogSnapshot(
+        earlier.relationsByName,
+        lists.isEmpty()
+            ? policy
+            : policy.applyChanges(lists).restrictToSnapshot(earlier.policy, changedNames));
+  }
+
+  /** Returns whether {@code later} may be {@code earlier} under another name. */
+  private static boolean isSameObject(Relation earlier, Relation later) {
+    if (earlier instanceof ViewDescriptor before && later instanceof ViewDescriptor after) {
+      return before.querySql().equals(after.querySql());
+    }
+    return earlier instanceof TableDescriptor before
+        && later instanceof TableDescriptor after
+        && before.schema().tableId() == after.schema().tableId();
   }
 
   /** Returns this state with only the privileges that also existed in {@code imported}. */

@@ -2,9 +2,8 @@ package io.lepanto.catalog;
 
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.codec.DiskFormat;
 import io.lepanto.common.codec.RecordCodec;
-import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.security.SecurityEntry;
@@ -33,20 +32,14 @@ final class RelationCodec {
 
   private static <T> ByteString encodeDefinition(Class<T> type, T value) {
     BinaryWriter writer = new BinaryWriter();
-    writer.writeByte(TAGGED_VERSION);
+    writer.writeByte(DiskFormat.CATALOG.getActiveVersion());
     RecordCodec.of(type).write(writer, value);
     return ByteString.wrap(writer.toByteArray());
   }
 
   private static <T> T decodeDefinition(Class<T> type, ByteString definition) {
     BinaryReader reader = new BinaryReader(definition.getBytes());
-    int formatVersion = reader.readByte();
-    if (formatVersion < 1 || formatVersion > TAGGED_VERSION) {
-      throw new DatabaseException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "catalog format is not supported: formatVersion=%d, maxVersion=%d"
-              .formatted(formatVersion, TAGGED_VERSION));
-    }
+    int formatVersion = DiskFormat.CATALOG.checkVersion(reader.readByte());
     return formatVersion < TAGGED_VERSION
         ? type.cast(new PositionalReader(formatVersion, reader).readValue(type))
         : RecordCodec.of(type).read(reader);

@@ -64,7 +64,7 @@ final class RelationCodecTest {
   @Test
   void rejectsUnknownFormatVersion() {
     assertThatThrownBy(() -> RelationCodec.decodeRelation(ByteString.wrap(new byte[] {4})))
-        .hasMessageContaining("formatVersion=4");
+        .hasMessageContaining("version=4");
   }
 
   private static Relation decodeHex(String text) {

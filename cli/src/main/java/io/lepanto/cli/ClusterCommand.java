@@ -2,6 +2,7 @@ package io.lepanto.cli;
 
 import io.lepanto.cli.cluster.ClusterAccess;
 import io.lepanto.cli.cluster.ClusterDirectory;
+import io.lepanto.cli.cluster.ClusterException;
 import io.lepanto.cli.cluster.ClusterSettings;
 import io.lepanto.cli.cluster.Deployment;
 import io.lepanto.cli.cluster.LocalCluster;
@@ -12,9 +13,11 @@ import io.lepanto.server.ResourceLimits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -109,6 +112,7 @@ final class ClusterCommand {
               .map(ClusterCommand::formatReplicas)
               .orElse(isLocal ? "-" : probe.failure()));
     }
+    printVersions(probes);
     System.out.printf(
         "%d of %d nodes are in sync.%n",
         probes.stream().filter(ClusterAccess.Probe::isInSync).count(), probes.size());
@@ -145,6 +149,19 @@ final class ClusterCommand {
     ClusterAccess.openDirectory(directory.path).awaitInSync(Duration.ofSeconds(timeoutSeconds));
   }
 
+  @Command(name = "finalize", description = "End an upgrade: write the newest formats, for good.")
+  void finalizeUpgrade(@Mixin DirectoryOption directory) throws IOException {
+    ClusterAccess cluster = ClusterAccess.openDirectory(directory.path);
+    int version = cluster.finalizeUpgrade();
+    List<ClusterAccess.Probe> probes = cluster.probeNodes();
+    printVersions(probes);
+    if (probes.stream()
+        .flatMap(probe -> probe.status().stream())
+        .anyMatch(status -> status.build().newestClusterVersion() > version)) {
+      throw new ClusterException("the upgrade is not final, because some nodes run an older build");
+    }
+  }
+
   @Command(name = "renew", description = "Issue new certificates for the nodes of cluster init.")
   void renewCertificates(@Mixin DirectoryOption directory) throws IOException {
     new Deployment(directory.path).renewCertificates();
@@ -168,6 +185,22 @@ final class ClusterCommand {
     System.out.printf(
         "Copy %s/node-I to each machine I. Running nodes reload it. Then start node %d on %s.%n",
         directory.path, nodeId, host);
+  }
+
+  private static void printVersions(List<ClusterAccess.Probe> probes) {
+    probes.stream()
+        .flatMap(probe -> probe.status().stream())
+        .collect(
+            Collectors.groupingBy(
+                status ->
+                    "%s; version %d is active".formatted(status.build(), status.clusterVersion()),
+                LinkedHashMap::new,
+                Collectors.mapping(NodeStatus::nodeId, Collectors.toList())))
+        .forEach(
+            (text, nodeIds) ->
+                System.out.printf(
+                    "%s run %s.%n",
+                    nodeIds.size() == probes.size() ? "All nodes" : "Nodes " + nodeIds, text));
   }
 
   private static String formatReplicas(NodeStatus status) {

@@ -6,6 +6,7 @@ import io.lepanto.cli.bench.CheckCommand;
 import io.lepanto.cli.bench.DemoCommand;
 import io.lepanto.cli.cluster.ClusterException;
 import io.lepanto.cli.spreadsheet.ImportException;
+import io.lepanto.server.BuildVersion;
 import io.lepanto.server.ConfigurationException;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -21,6 +22,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "lepanto",
     description = "A shared-nothing parallel SQL database.",
+    versionProvider = LepantoCommand.VersionProvider.class,
     subcommands = {
       DemoCommand.class,
       ClusterCommand.class,
@@ -40,6 +42,16 @@ public final class LepantoCommand {
       scope = ScopeType.INHERIT,
       description = "Show this help.")
   boolean isHelpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean isVersionRequested;
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {BuildVersion.CURRENT.toString()};
+    }
+  }
 
   private LepantoCommand() {}
 

@@ -2,6 +2,7 @@ package io.lepanto.replication;
 
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.ChecksummedRecord;
+import io.lepanto.common.codec.DiskFormat;
 import io.lepanto.common.io.Disk;
 import io.lepanto.common.io.IoPriority;
 import io.lepanto.storage.wal.LogPosition;
@@ -22,8 +23,10 @@ import org.slf4j.LoggerFactory;
  */
 final class StateDirectories {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateDirectories.class);
-  private static final ChecksummedRecord CURRENT = new ChecksummedRecord(0x4C455043, 1);
-  private static final ChecksummedRecord DOWNLOAD = new ChecksummedRecord(0x4C455044, 1);
+  private static final ChecksummedRecord CURRENT =
+      new ChecksummedRecord(0x4C455043, DiskFormat.GENERATION);
+  private static final ChecksummedRecord DOWNLOAD =
+      new ChecksummedRecord(0x4C455044, DiskFormat.DOWNLOAD);
   private static final String STATE_PREFIX = "state-";
 
   record Generation(long number, LogPosition installedPosition) {

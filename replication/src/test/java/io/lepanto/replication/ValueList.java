@@ -2,6 +2,7 @@ package io.lepanto.replication;
 
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.ChecksummedRecord;
+import io.lepanto.common.codec.DiskFormat;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.BlockingTasks;
@@ -20,7 +21,7 @@ import java.util.stream.IntStream;
  * one immutable file with the new values, and replaces a manifest.
  */
 final class ValueList implements StateMachine {
-  private static final ChecksummedRecord FORMAT = new ChecksummedRecord(1, 1);
+  private static final ChecksummedRecord FORMAT = new ChecksummedRecord(1, DiskFormat.MANIFEST);
   private static final String MANIFEST = "manifest";
 
   /** The content of a directory. */

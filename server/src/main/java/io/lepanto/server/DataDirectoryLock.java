@@ -25,7 +25,7 @@ final class DataDirectoryLock implements AutoCloseable {
   private static final String CHECKSUM_PREFIX = " crc32c=";
   private static final int MAX_FILE_BYTES = 256;
   private static final Pattern OWN_NAMES =
-      Pattern.compile("(identity|acceptors|fragment-|log|spill|warm-up).*");
+      Pattern.compile("(identity|version|audit|acceptors|fragment-|log|spill|warm-up).*");
 
   private final FileChannel channel;
 

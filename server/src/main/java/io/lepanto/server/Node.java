@@ -3,7 +3,9 @@ package io.lepanto.server;
 import io.lepanto.catalog.CatalogProcedures;
 import io.lepanto.catalog.CatalogTable;
 import io.lepanto.catalog.CopySelector;
+import io.lepanto.catalog.audit.AuditWriter;
 import io.lepanto.catalog.monitor.ClusterMonitor;
+import io.lepanto.common.codec.ClusterVersion;
 import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.io.LocalDisk;
 import io.lepanto.common.io.NodeEnvironment;
@@ -56,6 +58,7 @@ public final class Node implements AutoCloseable {
   private final NettyNetwork network;
   private final NodeEnvironment environment;
   private final ReplicationService replication;
+  private final AuditWriter audit;
   private final SessionManager sessionManager;
   private final Deque<AutoCloseable> resources;
   private final CompletableFuture<Void> closure = new CompletableFuture<>();
@@ -130,7 +133,9 @@ public final class Node implements AutoCloseable {
             memory.driverCount(),
             limits.getExchangeCreditBytes());
     heapBudget = coordinator.getHeapBudget();
-    ClusterMonitor monitor = new ClusterMonitor(rpc, replication.getPlacementMap());
+    ClusterMonitor monitor = new ClusterMonitor(environment, rpc, replication.getPlacementMap());
+    audit = new AuditWriter(environment, rpc);
+    resources.push(audit);
     sessionManager = createSessionManager(rpc, transactions, coordinator, monitor, memory);
     NodeSampler sampler =
         new NodeSampler(
@@ -168,7 +173,8 @@ public final class Node implements AutoCloseable {
                 monitor::collectReport,
                 (caller, processId) -> monitor.signalSession(caller, processId, false),
                 authenticator),
-            new AcceptLossHandler(replication, credentials.password())));
+            new OperatorHandler(replication, credentials.password()),
+            audit));
     resources.push(this::stopSessions);
     resources.push(
         new PgWireServer(
@@ -216,6 +222,8 @@ public final class Node implements AutoCloseable {
     return new NodeStatus(
         configuration.nodeId(),
         configuration.getNodeCount(),
+        BuildVersion.CURRENT,
+        ClusterVersion.getActive(),
         sessionManager.isServing(),
         NodeStatus.DiskSpace.measureDisk(environment.disk()),
         sessionManager.getSessionCount(),
@@ -286,7 +294,7 @@ public final class Node implements AutoCloseable {
         coordinator,
         new LocalStatisticsProvider(transactions.getFragmentAccess(), environment.nodeCount()),
         new SessionManager.Administration(
-            new BackupService(environment, transactions.getFragmentAccess()), monitor),
+            new BackupService(environment, transactions.getFragmentAccess()), monitor, audit),
         new SessionManager.Limits(
             configuration.limits().maxConnections(), memory.planCacheBytes()));
   }

@@ -58,6 +58,10 @@ final class NodeMetrics {
           event.getDescription(),
           () -> sessionManager.getMetrics().getCount(event));
     }
+    metrics.addCounter(
+        "audit_records_lost",
+        "Audit records that were not written",
+        sessionManager.getAudit()::getLostCount);
     metrics.addGauge("sessions", "Open sessions", sessionManager::getSessionCount);
     metrics.addGauge(
         "serving", "1 if the node accepts sessions", () -> sessionManager.isServing() ? 1 : 0);

@@ -13,12 +13,15 @@ import java.util.Locale;
 /**
  * The body of {@code GET /status}, in JSON with snake-case keys.
  *
+ * @param clusterVersion the version whose formats the node writes
  * @param serving whether the node accepts statements
  * @param replicas the replicas that this node holds
  */
 public record NodeStatus(
     int nodeId,
     int nodeCount,
+    BuildVersion build,
+    int clusterVersion,
     boolean serving,
     DiskSpace diskSpace,
     int connectionCount,

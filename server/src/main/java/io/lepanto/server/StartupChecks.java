@@ -29,6 +29,7 @@ public final class StartupChecks {
               configuration.getNodeCount(),
               credentials.deriveClusterId())
           .close();
+      ClusterVersionFile.loadVersion(directory);
     } catch (IOException e) {
       throw new ConfigurationException(
           "cannot use data_directory %s: %s".formatted(directory, e), e);

@@ -3,6 +3,7 @@ package io.lepanto.server;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import io.lepanto.catalog.audit.AuditSink;
 import io.lepanto.rpc.security.TlsContexts;
 import io.lepanto.server.console.ConsoleHandler;
 import io.lepanto.server.console.HttpResponses;
@@ -19,8 +20,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the console, the {@link AcceptLossHandler}, and {@code /health}, {@code /status} and
- * {@code /metrics}. Those three need no login and expose no user data.
+ * Serves the console, the {@link OperatorHandler}, and {@code /health}, {@code /status} and {@code
+ * /metrics}. Those three need no login and expose no user data.
  */
 final class StatusServer implements AutoCloseable {
 
@@ -34,14 +35,17 @@ final class StatusServer implements AutoCloseable {
       Supplier<NodeStatus> statusSupplier,
       PrometheusRegistry registry,
       ConsoleHandler console,
-      AcceptLossHandler acceptLoss)
+      OperatorHandler operator,
+      AuditSink audit)
       throws IOException {
     this.statusSupplier = statusSupplier;
     this.registry = registry;
     listener = new HttpListener(address, tls);
     HttpServer server = listener.getServer();
-    server.createContext("/", console);
-    server.createContext(AcceptLossHandler.PATH, acceptLoss);
+    HttpAudit auditFilter = new HttpAudit(audit, listener);
+    server.createContext("/", console).getFilters().add(auditFilter);
+    server.createContext(OperatorHandler.ACCEPT_LOSS_PATH, operator).getFilters().add(auditFilter);
+    server.createContext(OperatorHandler.FINALIZE_PATH, operator).getFilters().add(auditFilter);
     addEndpoint("/health", this::sendHealth);
     addEndpoint("/status", this::sendStatus);
     addEndpoint("/metrics", this::sendMetrics);

@@ -172,6 +172,7 @@ final class ControlStatements {
   private CompletableFuture<Void> importSnapshot(String snapshotId) {
     SessionTransaction session = state.getTransaction();
     Transaction transaction = session.openTransaction();
+    session.markSnapshotSchemaUnknown();
     if (session.getRole().isAdministrator()) {
       return transaction.importSnapshot(snapshotId);
     }

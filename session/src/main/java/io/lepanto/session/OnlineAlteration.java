@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,8 +87,10 @@ final class OnlineAlteration {
    * Returns the command tag. After a failure it drops what it has staged, if the cluster permits.
    *
    * @param analyzed the catalog in which the definition was analyzed
+   * @param onRollback receives a blocking task to run if {@code statementTransaction} aborts later
    */
-  String alterTables(CatalogSnapshot analyzed, Transaction statementTransaction) {
+  String alterTables(
+      CatalogSnapshot analyzed, Transaction statementTransaction, Consumer<Runnable> onRollback) {
     try {
       List<CatalogChange> staging = listStagingChanges();
       if (!staging.isEmpty()) {
@@ -96,6 +99,7 @@ final class OnlineAlteration {
       }
       staging.forEach(this::fillIndexes);
       validateConstraints();
+      onRollback.accept(this::dropPendingParts);
       CatalogSnapshot current = readCatalog();
       return runner.applyDefinition(
           new AnalyzedDefinition(

@@ -3,7 +3,9 @@ package io.lepanto.session;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.ast.CursorStatement;
 import io.lepanto.sql.ast.DataStatement;
+import io.lepanto.sql.ast.Query;
 import io.lepanto.sql.ast.Statement;
+import io.lepanto.sql.parser.StatementSummary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class ParsedStatement {
   private final String text;
   private final @Nullable Statement syntax;
+  private final StatementSummary summary;
   private final List<DataType> declaredTypes;
   private final StatementMemory memory;
   private volatile @Nullable CompiledQuery lastQuery;
@@ -26,10 +29,12 @@ final class ParsedStatement {
   ParsedStatement(
       String text,
       @Nullable Statement syntax,
+      StatementSummary summary,
       List<DataType> declaredTypes,
       StatementMemory memory) {
     this.text = text;
     this.syntax = syntax;
+    this.summary = summary;
     this.declaredTypes = declaredTypes;
     this.memory = memory;
   }
@@ -44,6 +49,16 @@ final class ParsedStatement {
 
   @Nullable Statement getSyntax() {
     return syntax;
+  }
+
+  StatementSummary getSummary() {
+    return summary;
+  }
+
+  /** Returns whether it runs a query, which sees the schema of its transaction's snapshot. */
+  boolean runsQuery() {
+    return findDataStatement() instanceof Query
+        && !(syntax instanceof Statement.Explain explain && !explain.isAnalyze());
   }
 
   List<DataType> getDeclaredTypes() {
@@ -71,7 +86,7 @@ final class ParsedStatement {
     }
     ParsedStatement variant = typedVariant;
     if (variant == null || !variant.declaredTypes.equals(types)) {
-      variant = new ParsedStatement(text, syntax, types, memory);
+      variant = new ParsedStatement(text, syntax, summary, types, memory);
       typedVariant = variant;
     }
     variant.setLastQuery(query);

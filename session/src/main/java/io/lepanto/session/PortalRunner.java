@@ -53,7 +53,15 @@ final class PortalRunner {
     boolean isKeyed = isKeyed(portal);
     if (!portal.output().beginFetch(execute.rowLimit())) {
       return deliverOutput(portal);
-    } else if (isKeyed) {
+    }
+    CompletableFuture<Void> logging = state.audit.logStatement(portal);
+    return logging.isDone()
+        ? startPortal(portal, syntax, isKeyed)
+        : state.registerCancellable(logging).thenCompose(_ -> startPortal(portal, syntax, isKeyed));
+  }
+
+  private CompletableFuture<Void> startPortal(Portal portal, Statement syntax, boolean isKeyed) {
+    if (isKeyed) {
       portal.getQuery().beginStatement(state.getTransaction());
       CompletableFuture<Void> ready = portal.getQuery().isWrite() ? prepareWrite() : Session.DONE;
       return ready.thenRun(() -> keyedPipeline.addStatement(portal));
@@ -130,7 +138,9 @@ final class PortalRunner {
             state.getTransaction().getState() == SessionTransaction.State.IMPLICIT
                 && !state.getTransaction().hasStatement()
                 && !(state.steps.peek() instanceof Step.BindSimple);
-        boolean isFirstWrite = !state.getTransaction().hasWritten();
+        boolean isFirstWrite =
+            !state.getTransaction().exposesLaterWrites()
+                && state.getTransaction().getSavepointCount() == 0;
         state.getTransaction().beginStatement("DDL", true);
         yield startWorker(
             portal,

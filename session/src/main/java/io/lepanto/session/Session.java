@@ -123,6 +123,7 @@ public final class Session {
       isClosed = true;
       state.stopWork();
       state.portals.closeAllPortals();
+      state.audit.endTransaction(state.getTransaction());
       state.closeTimers();
       state.statements.releaseStatements();
       state.requests.discardRequests();
@@ -198,6 +199,11 @@ public final class Session {
     while (!isWaiting && !isClosed) {
       if (!connection.isWritable()) {
         awaitWritability();
+        continue;
+      }
+      if (state.pendingRollback instanceof CompletableFuture<Void> rollback) {
+        state.pendingRollback = null;
+        runAction(null, () -> rollback);
         continue;
       }
       if (state.responses.isFull() && keyedPipeline.isEmpty()) {
@@ -382,6 +388,7 @@ public final class Session {
       return false;
     }
     state.services.metrics().countEvent(Event.TRANSACTION_RETRIES);
+    state.audit.recordFailure(error.getSqlState());
     state.restartTransaction();
     Duration delay = state.replayLog.rewindAttempt(state.steps, environment.random());
     CompletableFuture<Void> backoff = new CompletableFuture<>();
@@ -398,6 +405,7 @@ public final class Session {
         state.getTransaction().mayHaveCommittedWrites() ? cause.withUnknownOutcome() : cause;
     state.hasUnacknowledgedCommit |= error.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN;
     state.services.metrics().countEvent(Event.ERRORS);
+    state.audit.recordFailure(error.getSqlState());
     if (isAtSync) {
       state.responses.removeLastCompletion();
     }

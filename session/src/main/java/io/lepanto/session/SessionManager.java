@@ -3,6 +3,9 @@ package io.lepanto.session;
 import io.lepanto.catalog.CatalogCache;
 import io.lepanto.catalog.CatalogWriter;
 import io.lepanto.catalog.CopySelector;
+import io.lepanto.catalog.audit.AuditCategory;
+import io.lepanto.catalog.audit.AuditRecord;
+import io.lepanto.catalog.audit.AuditSink;
 import io.lepanto.catalog.monitor.ClusterMonitor;
 import io.lepanto.catalog.monitor.SessionStatus;
 import io.lepanto.catalog.security.SessionRole;
@@ -42,7 +45,7 @@ public final class SessionManager {
   public record Limits(int maxSessionCount, long planCacheBytes) {}
 
   /** The services behind the statements of operators. */
-  public record Administration(BackupService backup, ClusterMonitor monitor) {}
+  public record Administration(BackupService backup, ClusterMonitor monitor, AuditSink audit) {}
 
   private final SessionServices services;
   private final Rpc rpc;
@@ -86,6 +89,7 @@ public final class SessionManager {
             coordinator,
             administration.backup(),
             administration.monitor(),
+            administration.audit(),
             metrics,
             new OverloadRefusal(environment.nodeId(), metrics));
     rpc.registerRequestHandler(
@@ -134,6 +138,21 @@ public final class SessionManager {
     return services.catalogCache();
   }
 
+  public AuditSink getAudit() {
+    return services.audit();
+  }
+
+  /** Logs a login that was refused with {@code error}. Any thread. */
+  public void logFailedLogin(String userName, String address, DatabaseException error) {
+    getAudit()
+        .addEvent(
+            AuditCategory.LOGIN,
+            userName,
+            address,
+            "login",
+            AuditRecord.formatFailure(error.getSqlState()));
+  }
+
   public SessionMetrics getMetrics() {
     return services.metrics();
   }
@@ -150,7 +169,12 @@ public final class SessionManager {
           "node %d is starting up or shutting down".formatted(services.environment().nodeId()));
     }
     SessionRole role = parameters.getSettings().getRole();
-    slots.acquireSlot(role);
+    try {
+      slots.acquireSlot(role);
+    } catch (DatabaseException refusal) {
+      logFailedLogin(role.name(), connection.getClientAddress(), refusal);
+      throw refusal;
+    }
     int processId = allocateProcessId();
     Session session =
         new Session(

@@ -2,6 +2,7 @@ package io.lepanto.session;
 
 import io.lepanto.catalog.CatalogCache;
 import io.lepanto.catalog.CatalogWriter;
+import io.lepanto.catalog.audit.AuditSink;
 import io.lepanto.catalog.monitor.ClusterMonitor;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.dataflow.scheduler.QueryCoordinator;
@@ -20,5 +21,6 @@ record SessionServices(
     QueryCoordinator coordinator,
     BackupService backup,
     ClusterMonitor monitor,
+    AuditSink audit,
     SessionMetrics metrics,
     OverloadRefusal overloadRefusal) {}

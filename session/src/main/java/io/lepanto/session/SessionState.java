@@ -40,9 +40,13 @@ final class SessionState {
   final ResponseQueue responses;
   final ReplayLog replayLog;
   final SessionActivity activity;
+  final SessionAudit audit;
 
   /** Whether a transaction that ended after the last ReadyForQuery may have committed writes. */
   boolean hasUnacknowledgedCommit;
+
+  /** The rest of a rollback, for which the next step waits. */
+  @Nullable CompletableFuture<Void> pendingRollback;
 
   /** See {@link Session#setOverloaded}. */
   boolean refusesNextTransaction;
@@ -71,6 +75,12 @@ final class SessionState {
     replayLog = new ReplayLog(responses, services.environment().clock());
     portals = new Portals(replayLog);
     activity = new SessionActivity(services.environment().clock(), services.metrics());
+    audit =
+        new SessionAudit(
+            services,
+            startupSettings.getRole(),
+            connection.getClientAddress(),
+            cancelKey.processId());
     clientTimer = new SessionTimer(services.environment(), onClientTimeout);
     transaction = new SessionTransaction(services.transactions(), startupSettings);
     preemptionTimer = new SessionTimer(services.environment(), () -> transaction.allowPreemption());
@@ -194,6 +204,9 @@ final class SessionState {
     cancellableTask = null;
     if (savepoint == null) {
       transaction.rollback();
+      if (pendingRollback == null) {
+        pendingRollback = transaction.startRollbackTask(services.environment());
+      }
     } else {
       transaction.openTransaction().abortStatement();
     }
@@ -230,6 +243,7 @@ final class SessionState {
   void restartTransaction() {
     stopWork();
     trace.discardTransaction(transaction.hasWritten());
+    audit.endTransaction(transaction);
     transaction = transaction.createRetry();
   }
 
@@ -247,6 +261,7 @@ final class SessionState {
     } else {
       trace.finishTransaction(transaction.hasWritten(), transaction.hasUsedWorker());
     }
+    audit.endTransaction(transaction);
     transaction = transaction.createSuccessor(isCommitted);
   }
 }

@@ -1,9 +1,11 @@
 package io.lepanto.session;
 
+import io.lepanto.catalog.CatalogCache;
 import io.lepanto.catalog.CatalogSnapshot;
 import io.lepanto.catalog.security.SessionRole;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.session.setting.Setting;
 import io.lepanto.session.setting.Settings;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
@@ -17,6 +19,7 @@ import io.lepanto.transaction.TransactionManager;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +65,7 @@ public final class SessionTransaction {
       List<SecurityEntry.Change> securityChanges) {}
 
   private final List<Savepoint> savepoints = new ArrayList<>();
+  private final SnapshotSchema snapshotSchema = new SnapshotSchema();
   private final TransactionManager manager;
   private final Settings initialSettings;
   private State state = State.IMPLICIT;
@@ -85,6 +89,7 @@ public final class SessionTransaction {
   private long clientWaitNanos;
   private @Nullable Transaction abortedAttempt;
   private @Nullable Transaction transaction;
+  private volatile @Nullable Runnable rollbackTask;
   private volatile @Nullable CatalogSnapshot importedCatalog;
   private volatile List<CatalogChange> catalogChanges = List.of();
   private volatile List<SecurityEntry.Change> securityChanges = List.of();
@@ -308,6 +313,27 @@ public final class SessionTransaction {
     }
   }
 
+  /** Sets what undoes a statement's effects outside the transaction. Any thread. */
+  void setRollbackTask(Runnable task) {
+    rollbackTask = task;
+  }
+
+  /** Starts the task of {@link #setRollbackTask} on a worker, or returns null if there is none. */
+  @Nullable CompletableFuture<Void> startRollbackTask(NodeEnvironment environment) {
+    Runnable task = rollbackTask;
+    if (task == null) {
+      return null;
+    }
+    rollbackTask = null;
+    return Worker.startTask(
+            environment,
+            () -> {
+              task.run();
+              return true;
+            })
+        .thenRun(() -> {});
+  }
+
   /** Returns the value of {@code now()}, which the first call sets to {@code currentTimestamp}. */
   long fixStartTimestamp(long currentTimestamp) {
     if (startTimestamp == 0) {
@@ -410,12 +436,37 @@ public final class SessionTransaction {
     importedCatalog = catalog;
   }
 
+  /** Returns {@code committed} with the relations of the snapshot, or null if they are unknown. */
+  @Nullable CatalogSnapshot findQueryCatalog(CatalogSnapshot committed) {
+    return hasSnapshot() ? snapshotSchema.findView(committed) : committed;
+  }
+
+  /** Like {@link #findQueryCatalog}, but blocks to read the relations if necessary. */
+  CatalogSnapshot readQueryCatalog(CatalogSnapshot committed, CatalogCache cache) {
+    CatalogSnapshot view = findQueryCatalog(committed);
+    return view != null
+        ? view
+        : snapshotSchema.readView(cache, Objects.requireNonNull(transaction));
+  }
+
+  /** Notes that the snapshot may have other relations than the cached catalog. */
+  void markSnapshotSchemaUnknown() {
+    snapshotSchema.setPresumed(null);
+  }
+
+  private boolean hasSnapshot() {
+    return transaction != null && transaction.hasSnapshot();
+  }
+
   boolean hasCatalogChanges() {
     return !catalogChanges.isEmpty() || !securityChanges.isEmpty();
   }
 
   /** Returns {@code committedCatalog} together with this transaction's own DDL. */
   CatalogSnapshot viewCatalog(CatalogSnapshot committedCatalog) {
+    if (!hasSnapshot()) {
+      snapshotSchema.setPresumed(committedCatalog);
+    }
     return committedCatalog
         .applyChanges(catalogChanges)
         .applySecurityChanges(securityChanges)

@@ -32,15 +32,19 @@ import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.optimizer.Optimizer;
 import io.lepanto.sql.optimizer.StatisticsProvider;
 import io.lepanto.sql.parser.Parser;
+import io.lepanto.sql.parser.StatementSummary;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Plan;
 import io.lepanto.transaction.protocol.Futures;
 import java.nio.IntBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -137,6 +141,9 @@ final class StatementCompiler {
       return query;
     }
     CatalogSnapshot committed = catalogCache.findCatalog();
+    if (committed != null && statement.runsQuery()) {
+      committed = transaction.findQueryCatalog(committed);
+    }
     if (committed == null) {
       return null;
     }
@@ -158,15 +165,33 @@ final class StatementCompiler {
           } catch (DatabaseException unavailability) {
             return compileWithoutCatalog(statement, transaction.getRole(), unavailability);
           }
-          try {
-            return getPermittedQuery(
-                statement, transaction.viewCatalog(cached), transaction.getRole());
-          } catch (DatabaseException _) {
-            // An error has no version check, so it must not rest on a cache that missed DDL.
-            return getPermittedQuery(statement, readCatalog(transaction), transaction.getRole());
-          }
+          return analyzeStatement(
+              cached,
+              transaction,
+              statement.runsQuery(),
+              catalog -> getPermittedQuery(statement, catalog, transaction.getRole()));
         };
     return Worker.startTask(environment, () -> statement.getMemory().callWithAccount(task));
+  }
+
+  /**
+   * Runs {@code analysis} on {@code committed}, or for a query on the schema of the snapshot.
+   * Blocks.
+   */
+  <T> T analyzeStatement(
+      CatalogSnapshot committed,
+      SessionTransaction transaction,
+      boolean isQuery,
+      Function<CatalogSnapshot, T> analysis) {
+    CatalogSnapshot catalog =
+        isQuery ? transaction.readQueryCatalog(committed, catalogCache) : committed;
+    try {
+      return analysis.apply(transaction.viewCatalog(catalog));
+    } catch (DatabaseException _) {
+      // An error has no version check, so it must not rest on a cache that missed DDL. And a query
+      // that needs DDL after its snapshot fails that check, which tells the client to retry.
+      return analysis.apply(readCatalog(transaction));
+    }
   }
 
   /** Returns the catalog with all DDL that has been acknowledged so far. Blocks. */
@@ -260,9 +285,10 @@ final class StatementCompiler {
   private List<ParsedStatement> parseStatements(CacheKey key) {
     List<DataType> declaredTypes =
         Arrays.stream(key.typeOids().array()).mapToObj(StatementCompiler::getType).toList();
+    List<StatementSummary> summaries = new ArrayList<>();
     List<Statement> syntaxTrees;
     try {
-      syntaxTrees = Parser.parseStatements(key.text());
+      syntaxTrees = Parser.parseStatements(key.text(), summaries);
     } catch (DatabaseException e) {
       throw ErrorFilter.hidePassword(e, key.text());
     }
@@ -273,9 +299,18 @@ final class StatementCompiler {
     StatementMemory memory = new StatementMemory(budget, ENTRY_BYTES + byteCount);
     List<ParsedStatement> statements =
         syntaxTrees.isEmpty()
-            ? List.of(new ParsedStatement(key.text(), null, declaredTypes, memory))
-            : syntaxTrees.stream()
-                .map(syntax -> new ParsedStatement(key.text(), syntax, declaredTypes, memory))
+            ? List.of(
+                new ParsedStatement(
+                    key.text(), null, StatementSummary.EMPTY, declaredTypes, memory))
+            : IntStream.range(0, syntaxTrees.size())
+                .mapToObj(
+                    index ->
+                        new ParsedStatement(
+                            key.text(),
+                            syntaxTrees.get(index),
+                            summaries.get(index),
+                            declaredTypes,
+                            memory))
                 .toList();
     if (isCacheable(key.text())) {
       cache.put(key, statements);

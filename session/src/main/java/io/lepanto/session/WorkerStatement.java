@@ -7,6 +7,7 @@ import io.lepanto.catalog.CatalogWriter;
 import io.lepanto.catalog.RestoreGuard;
 import io.lepanto.catalog.monitor.CursorStatus;
 import io.lepanto.catalog.security.AccessPrecedence;
+import io.lepanto.catalog.security.PlanPermits;
 import io.lepanto.catalog.security.ScramVerifier;
 import io.lepanto.catalog.system.ObjectDescriptions;
 import io.lepanto.catalog.system.SystemContext;
@@ -39,6 +40,7 @@ import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
 import io.lepanto.sql.analyzer.result.AnalyzedStatement;
 import io.lepanto.sql.ast.AccessStatement;
 import io.lepanto.sql.ast.DefinitionStatement;
+import io.lepanto.sql.ast.Query;
 import io.lepanto.sql.ast.RelationName;
 import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.catalog.Catalog;
@@ -56,6 +58,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -79,6 +83,7 @@ final class WorkerStatement implements OnlineAlteration.Runner {
   record Inputs(
       SessionServices services,
       SessionTransaction session,
+      SessionAudit audit,
       Transaction transaction,
       Settings settings,
       StatementContext context,
@@ -110,6 +115,7 @@ final class WorkerStatement implements OnlineAlteration.Runner {
     return new Inputs(
         state.services,
         session,
+        state.audit,
         session.openTransaction(),
         session.describeSettings(),
         state.createContext(portal),
@@ -121,10 +127,47 @@ final class WorkerStatement implements OnlineAlteration.Runner {
 
   String runQuery(CompiledQuery query) {
     RowChunkBuilder rows = inputs.portal().createRowBuilder(inputs.settings(), sink);
-    QueryResult result =
-        runDataflow(query, Map.of(), false, query.shape().returnsRows(), rows::addRows);
+    AtomicBoolean hasRows = new AtomicBoolean();
+    Consumer<RowBatch> results =
+        batch -> {
+          hasRows.set(true);
+          rows.addRows(batch);
+        };
+    QueryResult result;
+    try {
+      result = runDataflow(query, Map.of(), false, query.shape().returnsRows(), results);
+    } catch (DatabaseException error) {
+      if (error.getSqlState() != SqlState.STALE_PLAN
+          || query.isWrite()
+          || !inputs.isInBlock()
+          || hasRows.get()) {
+        throw error;
+      }
+      // DDL came between the plan and the snapshot, and the session cannot repeat a block.
+      inputs.session().markSnapshotSchemaUnknown();
+      CompiledQuery current =
+          Futures.awaitResult(
+              compiler.compileQuery(inputs.portal().prepared().statement(), inputs.session()));
+      if (!current.shape().hasSameTypes(query.shape())) {
+        throw error;
+      }
+      logDataAccess(current.permits(), false);
+      result = runDataflow(current, Map.of(), false, true, results);
+    }
     rows.finishRows();
     return query.formatTag(result.writtenRowCount());
+  }
+
+  /** Audits a plan that was not known at the start of the statement. */
+  private void logDataAccess(PlanPermits permits, boolean isWrite) {
+    Portal portal = inputs.portal();
+    Futures.awaitResult(
+        Session.DONE.thenComposeAsync(
+            _ ->
+                portal.output().isRunning()
+                    ? inputs.audit().logDataAccess(portal, permits, isWrite)
+                    : CompletableFuture.failedFuture(Worker.createCancellation()),
+            services.environment().eventLoop()));
   }
 
   String explainQuery(Statement.Explain explain, CompiledQuery query) {
@@ -185,7 +228,12 @@ final class WorkerStatement implements OnlineAlteration.Runner {
   }
 
   String copyToClient(Statement.Copy copy) {
-    AnalyzedCopy analyzed = analyzeCopy(copy, readCatalog());
+    AnalyzedCopy analyzed =
+        compiler.analyzeStatement(
+            Futures.awaitResult(services.catalogCache().refreshCatalog()),
+            inputs.session(),
+            copy.query() == null || copy.query() instanceof Query,
+            catalog -> analyzeCopy(copy, catalog));
     CopyFormat format = createFormat(copy, analyzed);
     CompiledQuery query =
         compiler.optimizeStatement(analyzed.statement(), analyzed.statement().relations());
@@ -204,6 +252,9 @@ final class WorkerStatement implements OnlineAlteration.Runner {
   private AnalyzedCopy analyzeCopy(Statement.Copy copy, CatalogSnapshot catalog) {
     AnalyzedCopy analyzed = compiler.getAnalyzer().analyzeCopy(copy, catalog);
     catalog.getPolicy().checkRequirements(getRoleId(), analyzed.statement().requirements());
+    logDataAccess(
+        new PlanPermits(analyzed.statement().requirements()),
+        analyzed.statement().command() != AnalyzedStatement.Command.SELECT);
     return analyzed;
   }
 
@@ -224,7 +275,7 @@ final class WorkerStatement implements OnlineAlteration.Runner {
    * Runs DDL, if possible as an {@link OnlineAlteration}.
    *
    * @param isOnlyStatement false if the transaction is known to have another statement
-   * @param isFirstWrite whether another transaction can see all the rows that this one does
+   * @param isFirstWrite whether no write, row lock or savepoint precedes the statement
    */
   String runDefinition(
       DefinitionStatement statement, boolean isOnlyStatement, boolean isFirstWrite) {
@@ -245,9 +296,13 @@ final class WorkerStatement implements OnlineAlteration.Runner {
     AnalyzedDefinition authorized =
         createAccessAnalyzer(catalog).authorizeDefinition(statement, definition);
     OnlineAlteration online = new OnlineAlteration(services, authorized, this);
-    return !authorized.stagedTables().isEmpty()
-            && (isOnlyStatement || (isFirstWrite && online.listStagingChanges().isEmpty()))
-        ? online.alterTables(catalog, transaction)
+    // A snapshot could not lock a table that is staged after it. A block fills indexes by dataflow.
+    boolean isOnlineInBlock =
+        isFirstWrite
+            && authorized.load() == null
+            && (!transaction.hasSnapshot() || online.listStagingChanges().isEmpty());
+    return !authorized.stagedTables().isEmpty() && (isOnlyStatement || isOnlineInBlock)
+        ? online.alterTables(catalog, transaction, inputs.session()::setRollbackTask)
         : applyDefinition(authorized, catalog);
   }
 

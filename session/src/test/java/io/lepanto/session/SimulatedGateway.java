@@ -62,6 +62,7 @@ final class SimulatedGateway {
             null,
             null,
             null,
+            (_, _, _) -> {},
             metrics,
             new OverloadRefusal(environment.nodeId(), metrics));
   }

@@ -15,6 +15,11 @@ public interface Transaction {
   /** Returns the transaction's snapshot, which the first call takes. It is pinned until the end. */
   CompletableFuture<Snapshot> getSnapshot();
 
+  /** Returns whether an earlier call has taken or imported a snapshot. */
+  default boolean hasSnapshot() {
+    return false;
+  }
+
   /**
    * Returns an identifier for {@link #importSnapshot} on any node. It stays valid while a
    * transaction uses the snapshot and for 30 seconds afterwards, even if this gateway dies.

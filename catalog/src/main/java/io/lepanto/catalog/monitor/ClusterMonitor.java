@@ -1,7 +1,9 @@
 package io.lepanto.catalog.monitor;
 
+import io.lepanto.catalog.audit.AuditReader;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.io.TrafficClass;
 import io.lepanto.replication.Placement;
 import io.lepanto.replication.PlacementMap;
@@ -65,10 +67,16 @@ public final class ClusterMonitor {
 
   private final Rpc rpc;
   private final PlacementMap placementMap;
+  private final AuditReader auditReader;
 
-  public ClusterMonitor(Rpc rpc, PlacementMap placementMap) {
+  public ClusterMonitor(NodeEnvironment environment, Rpc rpc, PlacementMap placementMap) {
+    auditReader = new AuditReader(environment, rpc, placementMap);
     this.rpc = rpc;
     this.placementMap = placementMap;
+  }
+
+  public AuditReader getAuditReader() {
+    return auditReader;
   }
 
   /** Answers the requests of all nodes' monitors from {@code node}. */

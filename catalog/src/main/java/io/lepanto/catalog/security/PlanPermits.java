@@ -1,6 +1,7 @@
 package io.lepanto.catalog.security;
 
 import io.lepanto.sql.security.AccessPolicy;
+import io.lepanto.sql.security.Privilege;
 import io.lepanto.sql.security.Requirement;
 import java.util.List;
 import java.util.Set;
@@ -13,11 +14,45 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class PlanPermits {
   private record Permits(AccessPolicy policy, Set<SessionRole> roles) {}
 
+  private record AuditDecision(AccessPolicy policy, boolean isAudited) {}
+
   private final List<Requirement> requirements;
+  private final List<String> relationNames;
+  private final boolean changesExistingRows;
+  private volatile AuditDecision auditDecision = new AuditDecision(AccessPolicy.EMPTY, false);
   private volatile Permits permits = new Permits(AccessPolicy.EMPTY, ConcurrentHashMap.newKeySet());
 
   public PlanPermits(List<Requirement> requirements) {
     this.requirements = requirements;
+    relationNames = requirements.stream().map(item -> item.relation().name()).distinct().toList();
+    changesExistingRows =
+        requirements.stream()
+            .anyMatch(
+                item ->
+                    item.privilege() == Privilege.UPDATE || item.privilege() == Privilege.DELETE);
+  }
+
+  public boolean hasRequirements() {
+    return !requirements.isEmpty();
+  }
+
+  /** Returns the tables and views that the plan uses. */
+  public List<String> getRelationNames() {
+    return relationNames;
+  }
+
+  /** Returns whether the plan needs UPDATE or DELETE. */
+  public boolean changesExistingRows() {
+    return changesExistingRows;
+  }
+
+  public boolean isAudited(AccessPolicy policy) {
+    AuditDecision decision = auditDecision;
+    if (!decision.policy().equals(policy)) {
+      decision = new AuditDecision(policy, requirements.stream().anyMatch(policy::isAudited));
+      auditDecision = decision;
+    }
+    return decision.isAudited();
   }
 
   public boolean isPermitted(AccessPolicy policy, SessionRole role) {

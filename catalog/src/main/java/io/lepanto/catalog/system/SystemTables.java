@@ -16,7 +16,8 @@ public final class SystemTables {
       Stream.of(
               PgCatalogTables.defineTables(),
               InformationSchemaTables.defineTables(),
-              MonitorTables.defineTables())
+              MonitorTables.defineTables(),
+              Stream.of(AuditTable.defineTable()))
           .<VirtualTable<?>>flatMap(tables -> tables)
           .collect(Collectors.toMap(table -> table.relation().getQualifiedName(), table -> table));
 

@@ -5,9 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.lepanto.client.ClusterEndpoints;
 import io.lepanto.rpc.security.Certificates;
 import io.lepanto.rpc.security.TlsContexts;
-import io.lepanto.server.AcceptLossHandler;
+import io.lepanto.server.BuildVersion;
 import io.lepanto.server.NodeConfiguration;
 import io.lepanto.server.NodeStatus;
+import io.lepanto.server.OperatorHandler;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -41,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * It assumes that the three ports of every node are as far apart as those of that node.
  */
 public final class ClusterAccess {
-  private static final int METRICS_TIMEOUT_MILLIS = 30_000;
+  private static final int REQUEST_TIMEOUT_MILLIS = 30_000;
 
   /** With more TLS handshakes at once, a small client would be too late for its nodes' timeouts. */
   private static final int MAX_CONCURRENT_PROBES = 64;
@@ -130,7 +131,7 @@ public final class ClusterAccess {
   public Map<String, Double> sumMetrics() throws IOException {
     Map<String, Double> sums = new HashMap<>();
     for (int nodeId = 0; nodeId < getNodeCount(); nodeId++) {
-      fetchPage(nodeId, "/metrics", METRICS_TIMEOUT_MILLIS)
+      fetchPage(nodeId, "/metrics", REQUEST_TIMEOUT_MILLIS)
           .lines()
           .filter(line -> !line.isEmpty() && !line.startsWith("#"))
           .forEach(
@@ -145,12 +146,37 @@ public final class ClusterAccess {
 
   /** Lets the node recover the fragment with a loss, if it is failing to recover it. */
   public void acceptLoss(int nodeId, int fragmentId) throws IOException {
-    HttpURLConnection connection =
-        openConnection(
-            nodeId, AcceptLossHandler.PATH + "?fragment=" + fragmentId, STATUS_TIMEOUT_MILLIS);
+    sendCommand(nodeId, OperatorHandler.ACCEPT_LOSS_PATH + "?fragment=" + fragmentId);
+  }
+
+  /** Activates the newest cluster version that every node supports, and returns it. */
+  public int finalizeUpgrade() throws IOException {
+    List<Probe> probes = probeNodes();
+    int version = Integer.MAX_VALUE;
+    for (int nodeId : listNodeIds()) {
+      Optional<BuildVersion> build = probes.get(nodeId).status().map(NodeStatus::build);
+      if (build.isEmpty()) {
+        throw new ClusterException(
+            "nothing was changed, because node %d does not report its build: %s"
+                .formatted(nodeId, probes.get(nodeId).failure()));
+      }
+      version = Math.min(version, build.get().newestClusterVersion());
+    }
+    for (int nodeId : listNodeIds()) {
+      if (probes.get(nodeId).status().orElseThrow().clusterVersion() < version
+          && !sendCommand(nodeId, OperatorHandler.FINALIZE_PATH + "?version=" + version)) {
+        throw new ClusterException("node %d refuses cluster version %d".formatted(nodeId, version));
+      }
+    }
+    return version;
+  }
+
+  /** Returns whether the request to the node's {@link OperatorHandler} applied to it. */
+  private boolean sendCommand(int nodeId, String path) throws IOException {
+    HttpURLConnection connection = openConnection(nodeId, path, REQUEST_TIMEOUT_MILLIS);
     connection.setRequestMethod("POST");
     connection.setRequestProperty(
-        "Authorization", AcceptLossHandler.formatAuthorization(readPassword()));
+        "Authorization", OperatorHandler.formatAuthorization(readPassword()));
     int statusCode = connection.getResponseCode();
     connection.disconnect();
     if (statusCode == HttpURLConnection.HTTP_UNAUTHORIZED) {
@@ -161,6 +187,7 @@ public final class ClusterAccess {
       throw new ClusterException(
           "node %d answered with HTTP status %d".formatted(nodeId, statusCode));
     }
+    return statusCode == HttpURLConnection.HTTP_OK;
   }
 
   public Probe probeNode(int nodeId) {

@@ -1,6 +1,7 @@
 package io.lepanto.cli.cluster;
 
 import io.lepanto.client.ClusterEndpoints;
+import io.lepanto.common.codec.ClusterVersion;
 import io.lepanto.common.io.FileModes;
 import io.lepanto.server.NodeConfiguration;
 import io.lepanto.server.NodeStatus;
@@ -153,6 +154,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Launches every node that is not running, and waits until all nodes serve. */
   public void startNodes() throws IOException, InterruptedException {
     List<Integer> launchedIds = new ArrayList<>();
+    boolean isNew = getNodeIds().stream().map(this::getDataDirectory).noneMatch(Files::exists);
     try {
       for (int nodeId = 0; nodeId < getNodeCount(); nodeId++) {
         if (findProcess(nodeId).isEmpty()) {
@@ -161,6 +163,9 @@ public final class LocalCluster implements AutoCloseable {
         }
       }
       awaitStatus(getNodeIds(), NodeStatus::serving, "serving");
+      if (isNew && ClusterVersion.getOldest() < ClusterVersion.getNewest()) {
+        access.finalizeUpgrade();
+      }
     } catch (ClusterException error) {
       terminateNodes(launchedIds, false);
       throw error;

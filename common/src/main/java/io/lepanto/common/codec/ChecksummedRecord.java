@@ -1,23 +1,17 @@
 package io.lepanto.common.codec;
 
-import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.error.SqlState;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The envelope of a small piece of durable state: CRC32C, length, magic, version, body.
- *
- * @param version the version that is written. All earlier ones are read too.
- */
-public record ChecksummedRecord(int magic, int version) {
+/** The envelope of a small piece of durable state: CRC32C, length, magic, version, body. */
+public record ChecksummedRecord(int magic, DiskFormat format) {
   private static final int PREFIX_BYTES = 2 * Integer.BYTES;
 
   public byte[] encode(Consumer<BinaryWriter> bodyWriter) {
     BinaryWriter writer = new BinaryWriter();
     writer.reserveBytes(PREFIX_BYTES);
     writer.writeInt(magic);
-    writer.writeInt(version);
+    writer.writeInt(format.getActiveVersion());
     bodyWriter.accept(writer);
     int length = writer.getSize() - PREFIX_BYTES;
     writer.overwriteInt(0, Checksums.computeChecksum(writer.getBuffer(), PREFIX_BYTES, length));
@@ -39,13 +33,7 @@ public record ChecksummedRecord(int magic, int version) {
         || reader.readInt() != magic) {
       return null;
     }
-    int actualVersion = reader.readInt();
-    if (actualVersion < 1 || actualVersion > version) {
-      throw new DatabaseException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "unsupported file format: magic=%08x, version=%d, latestVersion=%d"
-              .formatted(magic, actualVersion, version));
-    }
+    format.checkVersion(reader.readInt());
     return reader;
   }
 

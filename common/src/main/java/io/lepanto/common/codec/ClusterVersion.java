@@ -3,8 +3,9 @@ package io.lepanto.common.codec;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * One number for all formats that nodes send and store. A build reads a range of versions, and
@@ -14,7 +15,11 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterVersion {
   private static final int OLDEST = 1;
   private static final int NEWEST = 1;
-  private static final AtomicInteger ACTIVE = new AtomicInteger(OLDEST);
+
+  /** A process without a data directory, such as a simulation, has no older peer. */
+  private static volatile int activeVersion = NEWEST;
+
+  private static IntConsumer versionStore = _ -> {};
 
   private ClusterVersion() {}
 
@@ -28,12 +33,32 @@ public final class ClusterVersion {
   }
 
   public static int getActive() {
-    return ACTIVE.get();
+    return activeVersion;
   }
 
-  /** Raises the active version. Every node must support {@code version}. */
-  public static void activateVersion(int version) {
-    ACTIVE.accumulateAndGet(version, Math::max);
+  /** Sets the version of a starting node. {@code store} makes each later one durable. */
+  public static synchronized void initializeVersion(int version, IntConsumer store) {
+    activeVersion = version;
+    versionStore = store;
+  }
+
+  /**
+   * Raises the active version to one that every node supports. If that changes it, which happens
+   * once in an upgrade, it waits for a disk sync.
+   */
+  public static synchronized void activateVersion(int version) {
+    if (version > activeVersion) {
+      versionStore.accept(version);
+      activeVersion = version;
+      LoggerFactory.getLogger(ClusterVersion.class).info("Cluster version {} is active", version);
+    }
+  }
+
+  /** Whoever wrote a value with {@code since} had that version active, and may expect it back. */
+  static void observeValue(@Nullable Since since) {
+    if (since != null && since.value() > activeVersion) {
+      activateVersion(since.value());
+    }
   }
 
   static void checkActive(@Nullable Since since, String name) {

@@ -54,7 +54,11 @@ record Component(String name, int tag, int[] recordTags, @Nullable Since since) 
   }
 
   private boolean findComponent(BinaryReader reader) {
-    return reader.acceptTag(tag)
-        || (skipUnknown(recordTags, reader) == tag && reader.acceptTag(tag));
+    if (reader.acceptTag(tag)
+        || (skipUnknown(recordTags, reader) == tag && reader.acceptTag(tag))) {
+      ClusterVersion.observeValue(since);
+      return true;
+    }
+    return false;
   }
 }

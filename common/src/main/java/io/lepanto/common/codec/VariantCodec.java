@@ -48,6 +48,7 @@ final class VariantCodec implements Codec<Object> {
           SqlState.FEATURE_NOT_SUPPORTED,
           "a value is unknown to this build: type=%s, tag=%d".formatted(type.getSimpleName(), tag));
     }
+    ClusterVersion.observeValue(variants[index].since());
     Object member = variants[index].member();
     return member instanceof Class<?> subtype ? RecordCodec.getCodec(subtype).read(reader) : member;
   }

@@ -12,7 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lepanto.cli.cluster.LocalCluster;
 import io.lepanto.cli.cluster.NodeFiles;
 import io.lepanto.integration.Clusters;
-import io.lepanto.server.AcceptLossHandler;
+import io.lepanto.server.OperatorHandler;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
@@ -119,7 +119,7 @@ class AcceptLossTest {
     URI uri = URI.create(cluster.getAccess().getHttpUrl(1) + "/accept-loss?fragment=" + fragment);
     HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
     connection.setRequestMethod("POST");
-    connection.setRequestProperty("Authorization", AcceptLossHandler.formatAuthorization(password));
+    connection.setRequestProperty("Authorization", OperatorHandler.formatAuthorization(password));
     return connection.getResponseCode();
   }
 }

@@ -9,6 +9,7 @@ import io.lepanto.cli.cluster.Deployment;
 import io.lepanto.cli.cluster.NodeCommandLine;
 import io.lepanto.cli.cluster.TemporaryNodeMain;
 import io.lepanto.server.ResourceLimits;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,13 +106,19 @@ final class Machines implements AutoCloseable {
       startNode(nodeId);
     }
     awaitInSync();
+    runClusterCommand("finalize");
   }
 
-  void startNode(int nodeId) throws IOException {
+  /** The classes in {@code classDirectories} replace those of this build. */
+  void startNode(int nodeId, Path... classDirectories) throws IOException {
     Path machine = getMachineDirectory(nodeId);
     List<String> command =
         NodeCommandLine.buildCommand(
             TemporaryNodeMain.class, machine.resolve("node.properties"), 2);
+    int pathIndex = command.indexOf("-cp") + 1;
+    for (Path classes : classDirectories) {
+      command.set(pathIndex, classes + File.pathSeparator + command.get(pathIndex));
+    }
     processes.put(
         nodeId,
         new ProcessBuilder(command)

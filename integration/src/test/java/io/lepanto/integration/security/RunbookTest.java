@@ -4,8 +4,11 @@ import static io.lepanto.integration.Jdbc.executeSql;
 import static io.lepanto.integration.Jdbc.queryValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lepanto.cli.cluster.NodeFiles;
 import io.lepanto.client.ClusterEndpoints;
 import io.lepanto.client.RetryPolicy;
+import io.lepanto.common.codec.DiskFormat;
+import io.lepanto.storage.file.FileFormat;
 import io.lepanto.workload.DrawNight;
 import io.lepanto.workload.Fault;
 import io.lepanto.workload.Phase;
@@ -20,10 +23,13 @@ import io.lepanto.workload.sales.SalesOptions;
 import io.lepanto.workload.sql.Dialect;
 import io.lepanto.workload.sql.ServerDatabase;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,10 +97,53 @@ final class RunbookTest {
     runDuringSales(
         () -> {
           for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
-            machines.stopNode(nodeId);
-            machines.startNode(nodeId);
-            machines.awaitInSync();
+            restartNode(nodeId);
           }
+        });
+  }
+
+  @Test
+  void upgradesAndRollsBackEveryNodeInTurn(@TempDir Path nextBuild) throws Exception {
+    NextBuild.compileClasses(nextBuild);
+    // The load, the settlement and the report run on both builds.
+    restartNode(0, nextBuild);
+    runDuringSales(
+        () -> {
+          for (int nodeId = 1; nodeId < NODE_COUNT; nodeId++) {
+            assertThat(machines.getAccess().finalizeUpgrade())
+                .isLessThan(NextBuild.CLUSTER_VERSION);
+            restartNode(nodeId, nextBuild);
+            createTable(nodeId, "upgraded_" + nodeId);
+          }
+          rebuildNode(2, nextBuild);
+          assertThat(readManifestVersions(2)).containsOnly(DiskFormat.MANIFEST.getActiveVersion());
+          for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+            restartNode(nodeId);
+            createTable(nodeId, "rolled_back_" + nodeId);
+          }
+        });
+  }
+
+  @Test
+  void writesNewFormatsAndRefusesTheOldBuildOnceFinalized(@TempDir Path nextBuild)
+      throws Exception {
+    NextBuild.compileClasses(nextBuild);
+    runDuringSales(
+        () -> {
+          for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+            restartNode(nodeId, nextBuild);
+          }
+          machines.runClusterCommand("finalize");
+          createTable(0, "finalized");
+          machines.stopNode(2);
+          machines.startNode(2);
+          assertThat(machines.awaitExit(2)).isOne();
+          assertThat(machines.readLog(2))
+              .contains("has cluster version " + NextBuild.CLUSTER_VERSION);
+          rebuildNode(2, nextBuild);
+          assertThat(machines.getAccess().probeNode(2).status().orElseThrow().clusterVersion())
+              .isEqualTo(NextBuild.CLUSTER_VERSION);
+          assertThat(readManifestVersions(2)).contains(NextBuild.FORMAT_VERSION);
         });
   }
 
@@ -118,6 +167,37 @@ final class RunbookTest {
           machines.startNode(2);
           machines.awaitInSync();
         });
+  }
+
+  private void restartNode(int nodeId, Path... classDirectories)
+      throws IOException, InterruptedException {
+    machines.stopNode(nodeId);
+    machines.startNode(nodeId, classDirectories);
+    machines.awaitInSync();
+  }
+
+  /** Starts a node on an empty disk, so that {@code build} writes all of its files. */
+  private void rebuildNode(int nodeId, Path build) throws IOException, InterruptedException {
+    machines.stopNode(nodeId);
+    machines.removeDisk(nodeId);
+    restartNode(nodeId, build);
+  }
+
+  private void createTable(int nodeId, String name) throws IOException, SQLException {
+    try (Connection connection =
+        machines.getAccess().getEndpoints().openConnection(nodeId, TIMEOUT, TIMEOUT)) {
+      executeSql(
+          connection, "CREATE TABLE %s AS SELECT generate_series(1, 100) AS n".formatted(name));
+      assertThat(queryValue(connection, "SELECT sum(n) FROM " + name)).isEqualTo("5050");
+    }
+  }
+
+  private List<Integer> readManifestVersions(int nodeId) throws IOException {
+    List<Integer> versions = new ArrayList<>();
+    for (Path file : NodeFiles.listFiles(machines.getMachineDirectory(nodeId), "MANIFEST")) {
+      versions.add(FileFormat.getVersion(Files.readAllBytes(file)));
+    }
+    return versions;
   }
 
   private void runDuringSales(Procedure procedure) throws Exception {

@@ -3,6 +3,7 @@ package io.lepanto.replication.register;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.codec.ChecksummedRecord;
+import io.lepanto.common.codec.DiskFormat;
 import io.lepanto.replication.membership.NodeIdentity;
 import io.lepanto.replication.register.RegisterProtocol.AcceptorState;
 import io.lepanto.replication.register.RegisterProtocol.RegisterValue;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 record AcceptorImage(
     long sequence, long diskId, List<AcceptorState> states, boolean isClusterFormed) {
-  private static final ChecksummedRecord ENVELOPE = new ChecksummedRecord(0x4C455041, 2);
+  private static final ChecksummedRecord ENVELOPE =
+      new ChecksummedRecord(0x4C455041, DiskFormat.ACCEPTORS);
 
   /** Returns this image, with acceptors that have never recovered. */
   AcceptorImage withoutRecovery() {

@@ -1,5 +1,6 @@
 package io.lepanto.rpc.netty;
 
+import io.lepanto.common.codec.ClusterVersion;
 import io.lepanto.common.io.TrafficClass;
 import io.netty.handler.codec.DecoderException;
 import java.nio.ByteBuffer;
@@ -14,10 +15,14 @@ import javax.crypto.spec.SecretKeySpec;
  * Mutual challenge-response authentication on the cluster secret, which never crosses the network.
  *
  * <pre>
- * dialer   -> hello: magic, version, node count, source, destination, class (4 bytes each), nonce
+ * dialer   -> hello: magic, active and newest version, node count, source, destination, class
+ *             (4 bytes each), nonce
  * acceptor -> nonce, HMAC-SHA256(ACCEPTOR, hello, nonce)
  * dialer   -> HMAC-SHA256(DIALER, hello, nonce), then frames
  * </pre>
+ *
+ * <p>Each side supports the {@link ClusterVersion}s from its active to its newest one. The acceptor
+ * requires that these ranges overlap, and then activates the lowest common version.
  */
 final class Handshake {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -27,10 +32,9 @@ final class Handshake {
 
   static final int NONCE_BYTES = 16;
   static final int PROOF_BYTES = 32;
-  static final int HELLO_BYTES = 6 * Integer.BYTES + NONCE_BYTES;
+  static final int HELLO_BYTES = 7 * Integer.BYTES + NONCE_BYTES;
 
-  private static final int MAGIC = 0x4C455052;
-  private static final int PROTOCOL_VERSION = 5;
+  private static final int MAGIC = 0x4C455054;
   private static final String ALGORITHM = "HmacSHA256";
 
   /** Part of each proof, so that one side's proof is useless as the other's. */
@@ -68,7 +72,8 @@ final class Handshake {
   byte[] createHello(int destinationNodeId, TrafficClass trafficClass) {
     return ByteBuffer.allocate(HELLO_BYTES)
         .putInt(MAGIC)
-        .putInt(PROTOCOL_VERSION)
+        .putInt(ClusterVersion.getActive())
+        .putInt(ClusterVersion.getNewest())
         .putInt(nodeCount)
         .putInt(nodeId)
         .putInt(destinationNodeId)
@@ -80,13 +85,19 @@ final class Handshake {
   Origin parseHello(byte[] hello) {
     ByteBuffer buffer = ByteBuffer.wrap(hello);
     readField(buffer, "magic", MAGIC, MAGIC);
-    readField(buffer, "protocolVersion", PROTOCOL_VERSION, PROTOCOL_VERSION);
+    readField(buffer, "activeClusterVersion", 1, ClusterVersion.getNewest());
+    readField(buffer, "newestClusterVersion", ClusterVersion.getActive(), Integer.MAX_VALUE);
     readField(buffer, "nodeCount", nodeCount, nodeCount);
     int sourceNodeId = readField(buffer, "sourceNodeId", 0, nodeCount - 1);
     readField(buffer, "destinationNodeId", nodeId, nodeId);
     TrafficClass[] classes = TrafficClass.values();
     return new Origin(
         sourceNodeId, classes[readField(buffer, "trafficClass", 0, classes.length - 1)]);
+  }
+
+  /** Activates the version of a dialer that has been authenticated. */
+  static void adoptVersion(byte[] hello) {
+    ClusterVersion.activateVersion(ByteBuffer.wrap(hello).getInt(Integer.BYTES));
   }
 
   byte[] computeProof(Side side, byte[] hello, byte[] acceptorNonce) {

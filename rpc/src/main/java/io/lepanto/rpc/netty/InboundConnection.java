@@ -79,6 +79,7 @@ final class InboundConnection extends ConnectionHandler {
     }
     byte[] proof = Frames.readBytes(input, Handshake.PROOF_BYTES);
     network.getHandshake().verifyProof(Side.DIALER, hello, nonce, proof);
+    Handshake.adoptVersion(hello);
     markAuthenticated(channel, peer.trafficClass());
     LoginGate.markAuthenticated(channel);
     startReceiving(channel, peer);

@@ -104,7 +104,7 @@ public final class ConsoleHandler implements HttpHandler {
   }
 
   private void sendToken(HttpExchange exchange) throws IOException {
-    String[] credentials = decodeCredentials(getAuthorization(exchange, "Basic "));
+    String[] credentials = decodeCredentials(exchange);
     Optional<RoleDescriptor> role;
     synchronized (loginLock) {
       role =
@@ -220,8 +220,9 @@ public final class ConsoleHandler implements HttpHandler {
     return header != null && header.startsWith(scheme) ? header.substring(scheme.length()) : "";
   }
 
-  /** Returns the user name and the password, or fewer strings if {@code encoded} is malformed. */
-  private static String[] decodeCredentials(String encoded) {
+  /** Returns the user name and the password, or fewer strings if they are absent or malformed. */
+  public static String[] decodeCredentials(HttpExchange exchange) {
+    String encoded = getAuthorization(exchange, "Basic ");
     try {
       return new String(Base64.getDecoder().decode(encoded), StandardCharsets.UTF_8).split(":", 2);
     } catch (IllegalArgumentException _) {

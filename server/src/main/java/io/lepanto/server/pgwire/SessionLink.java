@@ -181,6 +181,10 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
 
   @Override
   public String getClientAddress() {
+    return getClientAddress(channel);
+  }
+
+  static String getClientAddress(Channel channel) {
     return channel.remoteAddress() instanceof InetSocketAddress address
         ? address.getAddress().getHostAddress()
         : "";

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +85,14 @@ final class StartupHandler extends ByteToMessageDecoder {
       step.run();
     } catch (RuntimeException e) {
       isSuspended = true;
-      MessageWriter.sendFatalError(context.channel(), DatabaseException.fromThrowable(e));
+      DatabaseException error = DatabaseException.fromThrowable(e);
+      services
+          .sessionManager()
+          .logFailedLogin(
+              Objects.requireNonNullElse(userName, ""),
+              SessionLink.getClientAddress(context.channel()),
+              error);
+      MessageWriter.sendFatalError(context.channel(), error);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.lepanto.server.security;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.lepanto.rpc.security.TlsContexts;
 import java.io.IOException;
@@ -42,6 +43,12 @@ public final class HttpListener implements AutoCloseable {
 
   public HttpServer getServer() {
     return server;
+  }
+
+  /** Returns the IP address of the client itself, and not of the proxy. */
+  public String getClientAddress(HttpExchange exchange) {
+    InetSocketAddress peer = exchange.getRemoteAddress();
+    return (proxy == null ? peer : proxy.getClientAddress(peer)).getAddress().getHostAddress();
   }
 
   @Override

@@ -22,7 +22,11 @@ import io.netty.handler.timeout.WriteTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Terminates TLS in front of an HTTP server. The JDK's own HTTPS server could neither explain its
@@ -32,6 +36,7 @@ final class TlsProxy implements AutoCloseable {
   private static final int MAX_HANDSHAKE_COUNT = 256;
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
   private static final int WRITE_TIMEOUT_SECONDS = 60;
+  private static final int ADDRESS_RETENTION_SECONDS = 10;
   private static final byte TLS_HANDSHAKE_RECORD = 22;
   private static final String PLAINTEXT_REFUSAL =
       """
@@ -46,6 +51,7 @@ final class TlsProxy implements AutoCloseable {
       NettyRuntime.createGroup(new DefaultThreadFactory("https", true));
   private final InetSocketAddress serverAddress;
   private final TlsContexts tls;
+  private final Map<SocketAddress, SocketAddress> clientsByRelayAddress = new ConcurrentHashMap<>();
 
   TlsProxy(InetSocketAddress address, InetSocketAddress serverAddress, TlsContexts tls)
       throws IOException {
@@ -72,6 +78,11 @@ final class TlsProxy implements AutoCloseable {
           "cannot listen for HTTP on %s: %s".formatted(address, binding.cause().getMessage()),
           binding.cause());
     }
+  }
+
+  /** Returns the client whose connection the server sees as coming from {@code peer}. */
+  InetSocketAddress getClientAddress(InetSocketAddress peer) {
+    return (InetSocketAddress) clientsByRelayAddress.getOrDefault(peer, peer);
   }
 
   @Override
@@ -117,13 +128,24 @@ final class TlsProxy implements AutoCloseable {
                 .group(group)
                 .channel(NettyRuntime.getChannelClass())
                 .handler(new Relay(client.newSucceededFuture()))
-                .connect(serverAddress)
-                .addListener(
-                    connection -> {
-                      if (!connection.isSuccess()) {
-                        client.close();
-                      }
-                    });
+                .connect(serverAddress);
+        SocketAddress clientAddress = client.remoteAddress();
+        server.addListener(
+            connection -> {
+              if (!connection.isSuccess()) {
+                client.close();
+                return;
+              }
+              SocketAddress relayAddress = server.channel().localAddress();
+              clientsByRelayAddress.put(relayAddress, clientAddress);
+              // The server may handle a request after its client has left.
+              Runnable removal = () -> clientsByRelayAddress.remove(relayAddress, clientAddress);
+              server
+                  .channel()
+                  .closeFuture()
+                  .addListener(
+                      _ -> group.schedule(removal, ADDRESS_RETENTION_SECONDS, TimeUnit.SECONDS));
+            });
         context.pipeline().replace(this, null, new Relay(server));
       }
     }

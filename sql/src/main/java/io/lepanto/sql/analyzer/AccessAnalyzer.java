@@ -114,6 +114,10 @@ public final class AccessAnalyzer {
 
   private String changeTablePrivileges(AccessStatement.ChangeTablePrivileges change) {
     List<Long> granteeIds = resolveGrantees(change.grantees());
+    boolean changesAudit = granteeIds.contains(RoleDescriptor.AUDIT_TABLES.id());
+    if (changesAudit) {
+      editor.getPrincipal().checkSuperuser("choose the audited tables");
+    }
     List<RelationName> names =
         change.relations().isEmpty()
             ? editor.listRelations().stream()
@@ -128,7 +132,8 @@ public final class AccessAnalyzer {
       for (long granteeId : granteeIds) {
         change.privileges().forEach(item -> addGrants(relation, item, granteeId, grants));
       }
-      if (applyGrants(relation.name(), change.isGrant(), grants) && !change.isGrant()) {
+      if (applyGrants(relation.name(), change.isGrant(), grants)
+          && (changesAudit || !change.isGrant())) {
         editor.invalidatePlans(relation);
       }
     }

@@ -37,11 +37,18 @@ public final class Parser {
 
   /** Parses statements that semicolons separate. Empty statements are omitted from the result. */
   public static List<Statement> parseStatements(String sql) {
+    return parseStatements(sql, new ArrayList<>());
+  }
+
+  /** Like the other overload, and adds the summary of each statement to {@code summaries}. */
+  public static List<Statement> parseStatements(String sql, List<StatementSummary> summaries) {
     Parser parser = new Parser(sql);
     List<Statement> statements = new ArrayList<>();
     while (!parser.tokens.isAtKind(Kind.END)) {
       if (!parser.tokens.acceptTokens(";")) {
+        int firstIndex = parser.tokens.getIndex();
         statements.add(parser.parseStatement());
+        summaries.add(parser.tokens.summarizeSince(firstIndex));
         if (!parser.tokens.isAtStatementEnd()) {
           throw parser.tokens.createSyntaxError();
         }

@@ -78,6 +78,14 @@ final class TokenStream {
     return text.substring(first.startIndex(), tokens.get(index - 1).endIndex());
   }
 
+  int getIndex() {
+    return index;
+  }
+
+  StatementSummary summarizeSince(int firstIndex) {
+    return StatementSummary.summarizeTokens(text, tokens.subList(firstIndex, index));
+  }
+
   boolean isAtKind(Kind kind) {
     return peekToken().kind() == kind;
   }

@@ -158,6 +158,17 @@ public final class AccessPolicy {
                             || list.grants().stream().anyMatch(permitsWrites)));
   }
 
+  /** Returns whether {@link RoleDescriptor#AUDIT_TABLES} has any part of {@code requirement}. */
+  public boolean isAudited(Requirement requirement) {
+    return getAccessList(requirement.relation().name()).grants().stream()
+        .anyMatch(
+            grant ->
+                grant.granteeId() == RoleDescriptor.AUDIT_TABLES.id()
+                    && grant.privilege() == requirement.privilege()
+                    && (grant.columnIndex() == Grant.ALL_COLUMNS
+                        || requirement.columnIndexes().contains(grant.columnIndex())));
+  }
+
   public Optional<Requirement> findUnmetRequirement(long roleId, List<Requirement> requirements) {
     Principal principal = resolvePrincipal(roleId);
     return requirements.stream().filter(requirement -> !isMet(principal, requirement)).findFirst();

@@ -28,8 +28,15 @@ public record RoleDescriptor(
   static final RoleDescriptor MONITOR = createBuiltIn(3373, "pg_monitor", false);
   static final RoleDescriptor READ_ALL_DATA = createBuiltIn(6181, "pg_read_all_data", false);
   static final RoleDescriptor WRITE_ALL_DATA = createBuiltIn(6182, "pg_write_all_data", false);
+
+  /** A statement is audited if it uses a privilege that has been granted to this role. */
+  public static final RoleDescriptor AUDIT_TABLES = createBuiltIn(9001, "pg_audit_tables", false);
+
+  /** The statements of this role's members are audited. */
+  public static final RoleDescriptor AUDIT_ROLES = createBuiltIn(9002, "pg_audit_roles", false);
+
   static final List<RoleDescriptor> BUILT_IN =
-      List.of(ADMINISTRATOR, MONITOR, READ_ALL_DATA, WRITE_ALL_DATA);
+      List.of(ADMINISTRATOR, MONITOR, READ_ALL_DATA, WRITE_ALL_DATA, AUDIT_TABLES, AUDIT_ROLES);
 
   public static String formatKey(String name) {
     return KEY_PREFIX + "role " + name;

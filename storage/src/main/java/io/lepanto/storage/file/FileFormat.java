@@ -3,6 +3,7 @@ package io.lepanto.storage.file;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.codec.Checksums;
+import io.lepanto.common.codec.DiskFormat;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.ByteString;
@@ -17,20 +18,19 @@ import java.util.function.Consumer;
  * </pre>
  */
 public enum FileFormat {
-  MANIFEST("LPMF", 4),
-  SEGMENT_FOOTER("LPSG", 4),
-  DELETE_VECTOR("LPDV", 5),
-  PARTIAL_SEGMENT("LPPS", 4);
+  MANIFEST("LPMF", DiskFormat.MANIFEST),
+  SEGMENT_FOOTER("LPSG", DiskFormat.SEGMENT_FOOTER),
+  DELETE_VECTOR("LPDV", DiskFormat.DELETE_VECTOR),
+  PARTIAL_SEGMENT("LPPS", DiskFormat.PARTIAL_SEGMENT);
 
-  private static final int OLDEST_VERSION = 4;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private final int magic;
 
-  private final int currentVersion;
+  private final DiskFormat format;
 
-  FileFormat(String magicText, int currentVersion) {
-    this.currentVersion = currentVersion;
+  FileFormat(String magicText, DiskFormat format) {
+    this.format = format;
     magic = LittleEndian.getInt(ByteString.encodeUtf8(magicText).getBytes(), 0);
   }
 
@@ -38,7 +38,7 @@ public enum FileFormat {
   public byte[] encodeEnvelope(Consumer<BinaryWriter> payloadWriter) {
     BinaryWriter writer = new BinaryWriter();
     writer.writeInt(magic);
-    writer.writeInt(currentVersion);
+    writer.writeInt(format.getActiveVersion());
     payloadWriter.accept(writer);
     writer.writeInt(Checksums.computeChecksum(writer.getBuffer(), 0, writer.getSize()));
     return writer.toByteArray();
@@ -56,13 +56,7 @@ public enum FileFormat {
         "checksum",
         Checksums.computeChecksum(envelope, 0, end),
         LittleEndian.getInt(envelope, end));
-    int version = getVersion(envelope);
-    if (version < OLDEST_VERSION || version > currentVersion) {
-      throw new DatabaseException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "file \"%s\" has an unsupported format: version=%d, supportedVersions=%d to %d"
-              .formatted(path, version, OLDEST_VERSION, currentVersion));
-    }
+    format.checkVersion(getVersion(envelope));
     return new BinaryReader(envelope, HEADER_BYTES, end - HEADER_BYTES);
   }
 

@@ -2,6 +2,7 @@ package io.lepanto.storage.wal;
 
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.ChecksummedRecord;
+import io.lepanto.common.codec.DiskFormat;
 import io.lepanto.common.io.Disk;
 import io.lepanto.common.io.DiskFile;
 import io.lepanto.common.io.IoPriority;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class LogEndFile {
   static final String NAME = "end";
 
-  private static final ChecksummedRecord ENVELOPE = new ChecksummedRecord(0x4C455045, 1);
+  private static final ChecksummedRecord ENVELOPE =
+      new ChecksummedRecord(0x4C455045, DiskFormat.LOG_END);
   private static final int SLOT_BYTES = 4_096;
   private static final int SLOT_COUNT = 3;
   private static final Duration SYNC_DELAY = Duration.ofSeconds(1);

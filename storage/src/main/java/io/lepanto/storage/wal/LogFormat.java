@@ -1,7 +1,6 @@
 package io.lepanto.storage.wal;
 
-import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.error.SqlState;
+import io.lepanto.common.codec.DiskFormat;
 import io.lepanto.common.io.DiskFile;
 import io.lepanto.common.io.IoPriority;
 import java.nio.ByteBuffer;
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * checksum just before it, so nothing after an invalid record can be read.
  */
 final class LogFormat {
-  static final int VERSION = 2;
   static final int CHECKSUM_BYTES = Integer.BYTES;
   static final int HEADER_BYTES = 2 * Integer.BYTES + 4 * Long.BYTES + 1 + CHECKSUM_BYTES;
 
@@ -87,12 +85,7 @@ final class LogFormat {
         || input.getInt() != MAGIC) {
       return null;
     }
-    int version = input.getInt();
-    if (version < CHAINED_VERSION || version > VERSION) {
-      throw new DatabaseException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "unsupported log format: version=%d, latestVersion=%d".formatted(version, VERSION));
-    }
+    int version = DiskFormat.LOG_SEGMENT.checkVersion(input.getInt());
     Header header =
         new Header(
             version,

@@ -1,6 +1,7 @@
 package io.lepanto.storage.wal;
 
 import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.codec.DiskFormat;
 import io.lepanto.common.io.BlockingTasks;
 import io.lepanto.common.io.NodeEnvironment;
 import java.time.Duration;
@@ -521,7 +522,7 @@ public final class WriteAheadLog {
       LogPosition previous = getPosition(writtenIndex);
       LogFormat.Header header =
           new LogFormat.Header(
-              LogFormat.VERSION,
+              DiskFormat.LOG_SEGMENT.getActiveVersion(),
               ++lastSequence,
               environment.random().nextLong(),
               previous,

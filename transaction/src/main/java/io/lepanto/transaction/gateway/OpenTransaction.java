@@ -132,6 +132,11 @@ final class OpenTransaction implements Transaction {
   }
 
   @Override
+  public boolean hasSnapshot() {
+    return snapshot.isAcquired();
+  }
+
+  @Override
   public CompletableFuture<String> exportSnapshot() {
     return runOperation(snapshot::exportSnapshot);
   }

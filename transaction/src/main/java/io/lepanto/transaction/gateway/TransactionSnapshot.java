@@ -21,7 +21,7 @@ final class TransactionSnapshot {
   private final Runnable openCheck;
 
   private @Nullable CompletableFuture<Snapshot> snapshotFuture;
-  private @Nullable Snapshot snapshot;
+  private volatile @Nullable Snapshot snapshot;
   private boolean isExported;
   private boolean isImported;
 

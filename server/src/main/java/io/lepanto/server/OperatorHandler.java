@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
+import io.lepanto.common.codec.ClusterVersion;
 import io.lepanto.replication.ReplicationService;
 import io.lepanto.server.console.HttpResponses;
 import java.io.IOException;
@@ -15,18 +16,23 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Serves {@code POST /accept-loss?fragment=F}. Only the built-in superuser may use it, since other
- * roles are in the catalog, which may be unavailable or about to lose changes.
+ * Serves {@code POST /accept-loss?fragment=F} and {@code POST /finalize?version=V}. Only the
+ * built-in superuser may use them, since other roles are in the catalog, which may be unavailable
+ * or about to lose changes.
  */
-public final class AcceptLossHandler implements HttpHandler {
-  public static final String PATH = "/accept-loss";
+public final class OperatorHandler implements HttpHandler {
+  public static final String ACCEPT_LOSS_PATH = "/accept-loss";
+  public static final String FINALIZE_PATH = "/finalize";
 
-  private static final Pattern REQUEST = Pattern.compile("POST " + PATH + "\\?fragment=(\\d{1,9})");
+  private static final Pattern REQUEST =
+      Pattern.compile(
+          "POST (?:%s\\?fragment|(%s)\\?version)=(\\d{1,9})"
+              .formatted(ACCEPT_LOSS_PATH, FINALIZE_PATH));
 
   private final ReplicationService replication;
   private final byte[] expectedAuthorization;
 
-  AcceptLossHandler(ReplicationService replication, String password) {
+  OperatorHandler(ReplicationService replication, String password) {
     this.replication = replication;
     expectedAuthorization = formatAuthorization(password).getBytes(UTF_8);
   }
@@ -49,14 +55,24 @@ public final class AcceptLossHandler implements HttpHandler {
             HttpURLConnection.HTTP_UNAUTHORIZED,
             "the password of the role lepanto is required");
       } else if (!request.matches()) {
-        HttpResponses.sendText(
-            exchange, HttpURLConnection.HTTP_BAD_REQUEST, "expected POST " + PATH + "?fragment=F");
-      } else if (replication.acceptLoss(Integer.parseInt(request.group(1))).join()) {
+        HttpResponses.sendText(exchange, HttpURLConnection.HTTP_BAD_REQUEST, "expected " + REQUEST);
+      } else if (runCommand(request.group(1) != null, Integer.parseInt(request.group(2)))) {
         HttpResponses.sendText(exchange, HttpURLConnection.HTTP_OK, "accepted");
       } else {
         HttpResponses.sendText(
-            exchange, HttpURLConnection.HTTP_CONFLICT, "this node is not refusing that fragment");
+            exchange, HttpURLConnection.HTTP_CONFLICT, "the argument does not apply to this node");
       }
     }
+  }
+
+  /** Returns false for a fragment that is not refused here, or a version that is not supported. */
+  private boolean runCommand(boolean isFinalization, int argument) {
+    if (!isFinalization) {
+      return replication.acceptLoss(argument).join();
+    } else if (argument > ClusterVersion.getNewest()) {
+      return false;
+    }
+    ClusterVersion.activateVersion(argument);
+    return true;
   }
 }
