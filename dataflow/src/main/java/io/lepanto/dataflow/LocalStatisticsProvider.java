@@ -50,6 +50,15 @@ public final class LocalStatisticsProvider implements StatisticsProvider {
     return new TableEstimate((double) sample.rowCount() * scale, columns);
   }
 
+  @Override
+  public double estimateRowCount(TableDescriptor table) {
+    TableSchema schema = table.schema();
+    Long rowCount = fragments.estimateLocalRowCount(schema.tableId());
+    return rowCount == null
+        ? Double.POSITIVE_INFINITY
+        : rowCount.doubleValue() * (schema.isReplicated() ? 1 : fragmentCount);
+  }
+
   /** Finds the uniform domain that explains the sample, and draws {@code scale} times as many. */
   static double extrapolateDistinctCount(double valueCount, double distinctCount, int scale) {
     if (distinctCount == 0) {

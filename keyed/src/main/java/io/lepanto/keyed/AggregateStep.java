@@ -5,7 +5,6 @@ import io.lepanto.common.vector.RowBatch;
 import io.lepanto.operator.aggregate.AggregateFunctions;
 import io.lepanto.sql.plan.AggregateCall;
 import io.lepanto.sql.plan.Column;
-import io.lepanto.sql.plan.SortKey;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,13 +24,13 @@ final class AggregateStep implements CompiledStep {
   AggregateStep(Program.Aggregate aggregate, List<Column> layout) {
     this.aggregate = aggregate;
     this.layout = layout;
-    groupOrder = createEquivalence(aggregate.groupColumns());
+    groupOrder = Rows.createEquivalence(layout, aggregate.partitionColumns());
   }
 
   @Override
   public List<List<@Nullable Object>> apply(List<List<@Nullable Object>> rows, FragmentRun run) {
     Map<List<@Nullable Object>, List<List<@Nullable Object>>> groups = new TreeMap<>(groupOrder);
-    if (aggregate.groupColumns().isEmpty()) {
+    if (aggregate.partitionColumns().isEmpty()) {
       groups.put(Rows.createRow(layout.size(), 0), rows);
     } else {
       for (List<@Nullable Object> row : rows) {
@@ -53,7 +52,8 @@ final class AggregateStep implements CompiledStep {
     RowBatch arguments = RowBatch.create(types.stream().map(DataType::getRepresentation).toList());
     int[] argumentIndexes = Rows.findIndexes(layout, call.arguments());
     int filterIndex = call.filter() == null ? -1 : layout.indexOf(call.filter());
-    Set<List<@Nullable Object>> seenRows = new TreeSet<>(createEquivalence(call.arguments()));
+    Set<List<@Nullable Object>> seenRows =
+        new TreeSet<>(Rows.createEquivalence(layout, call.arguments()));
     for (List<@Nullable Object> row : rows) {
       boolean passesFilter = filterIndex < 0 || Objects.equals(row.get(filterIndex), 1L);
       if (passesFilter && (!call.isDistinct() || seenRows.add(row))) {
@@ -61,10 +61,5 @@ final class AggregateStep implements CompiledStep {
       }
     }
     return AggregateFunctions.aggregateRows(call.function(), types, arguments);
-  }
-
-  private Comparator<List<@Nullable Object>> createEquivalence(List<Column> columns) {
-    return Rows.createOrder(
-        layout, columns.stream().map(column -> new SortKey(column, false, false)).toList());
   }
 }

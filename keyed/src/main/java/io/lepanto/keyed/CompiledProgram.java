@@ -37,8 +37,12 @@ final class CompiledProgram {
   private final CompiledPipeline root;
 
   CompiledProgram(byte[] encodedProgram) {
-    program = RecordCodec.of(Program.class).decode(encodedProgram);
-    encodedLength = encodedProgram.length;
+    this(RecordCodec.of(Program.class).decode(encodedProgram), encodedProgram.length);
+  }
+
+  CompiledProgram(Program program, int encodedLength) {
+    this.program = program;
+    this.encodedLength = encodedLength;
     sentColumnIndexes = Rows.findIndexes(program.layout(), program.sentColumns());
     initPipelines = program.initPipelines().stream().map(this::compilePipeline).toList();
     root = compilePipeline(program.root());
@@ -64,7 +68,33 @@ final class CompiledProgram {
               program.parameterCount() + index,
               evaluateInitPipeline(initPipelines.get(index), run));
     }
-    writeResult(root.run(inputRows, run), response);
+    try {
+      writeResult(root.run(inputRows, run), response);
+    } catch (DatabaseException error) {
+      throw program.isSubquery() && DeferredError.isDeferrable(error)
+          ? new WorkMeter.BudgetExceededException()
+          : error;
+    }
+  }
+
+  /** Runs a root that uses no table, on the columns of {@code gatewayRows} at the given indexes. */
+  synchronized KeyedResult runAtGateway(
+      List<List<@Nullable Object>> gatewayRows, int[] columnIndexes, FragmentRun run) {
+    List<List<@Nullable Object>> rows = new ArrayList<>(gatewayRows.size());
+    for (List<@Nullable Object> gatewayRow : gatewayRows) {
+      List<@Nullable Object> row =
+          Rows.createRow(program.layout().size(), Rows.getOrdinal(gatewayRow));
+      for (int index = 0; index < columnIndexes.length; index++) {
+        row.set(sentColumnIndexes[index], gatewayRow.get(columnIndexes[index]));
+      }
+      rows.add(row);
+    }
+    List<List<@Nullable Object>> output = new ArrayList<>();
+    for (List<@Nullable Object> row : root.run(rows, run)) {
+      output.add(Rows.selectValues(row, root.outputIndexes()));
+      WorkMeter.addWork(Rows.countBytes(output.getLast()) / RESULT_BYTES_PER_WORK_UNIT);
+    }
+    return new KeyedResult(output.size(), output);
   }
 
   /** Returns the scalar of {@code pipeline}, or the error that is thrown if a row needs it. */

@@ -1,10 +1,16 @@
 package io.lepanto.keyed;
 
 import io.lepanto.common.io.WorkMeter;
+import io.lepanto.common.type.TimeZones;
+import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.operator.expression.LimitBounds;
 import io.lepanto.operator.expression.RowEvaluator;
 import io.lepanto.operator.function.StatementContext;
+import io.lepanto.operator.table.TableFunctions;
 import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.PlanNode;
+import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +54,10 @@ interface CompiledStep {
         };
       }
       case Program.Lookup lookup -> new LookupStep(lookup, layout);
+      case Program.Generate generate -> compileGenerate(generate.function(), layout);
+      case Program.BeginJoin join -> JoinSteps.compileBegin(join, layout);
+      case Program.EndJoin join -> JoinSteps.compileEnd(join, layout);
+      case Program.RowNumber number -> compileRowNumber(number, layout);
       case Program.Write write -> new WriteStep(write.write(), layout);
       case Program.Sort sort -> compileSort(Rows.createOrder(layout, sort.keys()));
       case Program.Aggregate aggregate -> new AggregateStep(aggregate, layout);
@@ -64,6 +74,52 @@ interface CompiledStep {
     return (List<List<@Nullable Object>> rows, FragmentRun run) -> {
       for (List<@Nullable Object> row : rows) {
         row.set(columnIndex, evaluator.evaluate(row, run.getContext()));
+      }
+      return rows;
+    };
+  }
+
+  private static CompiledStep compileGenerate(
+      PlanNode.TableFunction function, List<Column> layout) {
+    List<RowEvaluator> evaluators =
+        function.arguments().stream()
+            .map(argument -> RowEvaluator.compile(argument, layout))
+            .toList();
+    int columnIndex = layout.indexOf(function.columns().getFirst());
+    return (List<List<@Nullable Object>> rows, FragmentRun run) -> {
+      List<List<@Nullable Object>> output = new ArrayList<>();
+      ZoneId zone = TimeZones.parseZone(run.getContext().timeZone());
+      for (List<@Nullable Object> row : rows) {
+        List<@Nullable Object> arguments = new ArrayList<>();
+        evaluators.forEach(argument -> arguments.add(argument.evaluate(row, run.getContext())));
+        WorkMeter.addWork(Rows.countBytes(arguments));
+        ColumnVector values =
+            TableFunctions.generateValues(function, arguments, zone, Program.MAX_ROW_COUNT + 1);
+        Rows.checkRowCount(output.size() + values.getSize());
+        for (int index = 0; index < values.getSize(); index++) {
+          output.add(Rows.copyRow(row));
+          output.getLast().set(columnIndex, values.getValue(index));
+        }
+      }
+      return output;
+    };
+  }
+
+  private static CompiledStep compileRowNumber(Program.RowNumber number, List<Column> layout) {
+    Comparator<List<@Nullable Object>> partitions =
+        Rows.createEquivalence(layout, number.partitionColumns());
+    Comparator<List<@Nullable Object>> order =
+        partitions.thenComparing(Rows.createOrder(layout, number.order()));
+    int columnIndex = layout.indexOf(number.column());
+    return (List<List<@Nullable Object>> rows, FragmentRun _) -> {
+      List<List<@Nullable Object>> sorted = new ArrayList<>(rows);
+      sorted.sort(order);
+      long rowNumber = 0;
+      for (int index = 0; index < sorted.size(); index++) {
+        boolean isFirst =
+            index == 0 || partitions.compare(sorted.get(index - 1), sorted.get(index)) != 0;
+        rowNumber = isFirst ? 1 : rowNumber + 1;
+        sorted.get(index).set(columnIndex, rowNumber);
       }
       return rows;
     };

@@ -125,21 +125,30 @@ final class GatewayInput {
     return rows;
   }
 
-  /** Returns the fragment of the distribution keys of {@code row}, or -1 if they differ. */
+  /**
+   * Returns the fragment of the distribution keys of {@code row}, or -1 if they differ. No stored
+   * row has a key with a NULL, so such a key counts only if there is no other.
+   */
   int findFragment(List<@Nullable Object> row, StatementContext context) {
     int fragmentId = -1;
+    int keyFragmentId = -1;
     for (RowEvaluator[] key : distributionKeys) {
       long hash = Hashing.SEED;
-      for (RowEvaluator value : key) {
-        hash = Hashing.absorbValue(hash, value.evaluate(row, context));
+      boolean hasNull = false;
+      for (RowEvaluator evaluator : key) {
+        Object value = evaluator.evaluate(row, context);
+        hash = Hashing.absorbValue(hash, value);
+        hasNull |= value == null;
       }
-      int keyFragmentId = Partitioning.getFragment(hash, context.fragmentCount());
-      if (fragmentId >= 0 && keyFragmentId != fragmentId) {
-        return -1;
+      keyFragmentId = Partitioning.getFragment(hash, context.fragmentCount());
+      if (!hasNull) {
+        if (fragmentId >= 0 && keyFragmentId != fragmentId) {
+          return -1;
+        }
+        fragmentId = keyFragmentId;
       }
-      fragmentId = keyFragmentId;
     }
-    return fragmentId;
+    return fragmentId >= 0 ? fragmentId : keyFragmentId;
   }
 
   private static List<Object> listCandidates(RowEvaluator array, StatementContext context) {

@@ -7,15 +7,18 @@ import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.PlanNode;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How to find the rows of a table that satisfy a conjunction through a secondary index.
  *
- * @param entries a scan of the index. If it is covering, it has the columns of the table's scan.
+ * @param entries a scan of the index, with the columns of the table's scan
+ * @param access its residual may use columns that the entries lack, unless they are covering
  * @param isCovering whether the entries have every column that the statement reads
  */
 record IndexAccess(
@@ -35,32 +38,55 @@ record IndexAccess(
    */
   static @Nullable IndexAccess find(
       PlanNode.Scan scan, List<Expression> conjuncts, boolean locksRows) {
-    KeyAccess primary = KeyAccess.find(scan, conjuncts);
-    return scan.table().listValidIndexes().stream()
-        .map(index -> findForIndex(index, scan, conjuncts, locksRows))
-        .filter(Objects::nonNull)
-        .filter(choice -> primary == null || choice.isNarrowerThan(primary, scan.table().schema()))
+    KeyAccess primary = KeyAccess.derive(scan, conjuncts);
+    TableSchema schema = scan.table().schema();
+    return listAccesses(scan, conjuncts, locksRows)
+        .filter(choice -> choice.access.hasKey(choice.index.table().schema()))
+        .filter(choice -> !primary.hasKey(schema) || choice.isNarrowerThan(primary, schema))
         .max(PREFERENCE)
         .orElse(null);
+  }
+
+  /** Returns an access by each index that has an entry for every matching row. */
+  static Stream<IndexAccess> listAccesses(
+      PlanNode.Scan scan, List<Expression> conjuncts, boolean locksRows) {
+    return scan.table().listValidIndexes().stream()
+        .map(index -> findForIndex(index, scan, conjuncts, locksRows))
+        .filter(Objects::nonNull);
   }
 
   boolean isPoint() {
     return access.isPoint(index.table().schema());
   }
 
-  /**
-   * Returns that a row of {@code scan} equals its entry in the table columns {@code columnIndexes}.
-   */
-  List<Expression> createEqualities(PlanNode.Scan scan, List<Integer> columnIndexes) {
-    return columnIndexes.stream()
-        .<Expression>map(
-            column ->
-                new Expression.Comparison(
-                    Expression.ComparisonOperator.EQUAL,
-                    new Expression.ColumnReference(scan.tableColumns().get(column)),
-                    new Expression.ColumnReference(
-                        entries.tableColumns().get(index.storedColumns().indexOf(column)))))
-        .toList();
+  /** Returns a scan of the entries into columns of their own, beside those of the table's row. */
+  PlanNode.Scan createEntryScan() {
+    List<Column> copies =
+        entries.columns().stream()
+            .map(
+                column ->
+                    new Column(FIRST_ENTRY_COLUMN_ID - column.id(), column.name(), column.type()))
+            .toList();
+    return new PlanNode.Scan(index.table(), copies, copies, null);
+  }
+
+  /** Returns an entry's values of the table columns {@code columnIndexes}. */
+  List<Expression> listEntryValues(List<Integer> columnIndexes) {
+    return Expressions.selectReferences(
+        createEntryScan().columns(),
+        columnIndexes.stream().map(index.storedColumns()::indexOf).toList());
+  }
+
+  /** Returns that a row of {@code scan} equals its entry in the indexed columns. */
+  Expression createEntryTest(PlanNode.Scan scan) {
+    List<Expression> rowValues = Expressions.selectReferences(scan.tableColumns(), index.columns());
+    List<Expression> equalities = new ArrayList<>();
+    for (Expression value : listEntryValues(index.columns())) {
+      equalities.add(
+          new Expression.Comparison(
+              Expression.ComparisonOperator.EQUAL, rowValues.get(equalities.size()), value));
+    }
+    return Expressions.combineOperands(true, equalities);
   }
 
   private boolean isNarrowerThan(KeyAccess primary, TableSchema schema) {
@@ -86,30 +112,24 @@ record IndexAccess(
     List<Expression> usable =
         conjuncts.stream().filter(conjunct -> !Expressions.usesAny(conjunct, missing)).toList();
     PlanNode.Scan entries = new PlanNode.Scan(index.table(), stored, stored, null);
-    KeyAccess access = KeyAccess.find(entries, usable);
+    KeyAccess access = KeyAccess.derive(entries, usable);
     // A row with a NULL in an indexed column has no entry, so a bound must exclude that.
-    if (access == null
-        || index.columns().stream()
+    boolean mayLackEntry =
+        index.columns().stream()
             .skip(Math.ceilDiv(countBounds(access), 2))
-            .anyMatch(column -> table.columns().get(column).isNullable())) {
+            .anyMatch(column -> table.columns().get(column).isNullable());
+    boolean isCovering =
+        !locksRows && usable.size() == conjuncts.size() && stored.containsAll(scan.columns());
+    if (mayLackEntry
+        || !(isCovering || index.storedColumns().containsAll(table.schema().keyColumns()))) {
       return null;
     }
-    if (!locksRows && usable.size() == conjuncts.size() && stored.containsAll(scan.columns())) {
-      return new IndexAccess(index, entries, access, true);
-    }
-    if (!index.storedColumns().containsAll(table.schema().keyColumns())) {
-      return null;
-    }
-    List<Column> copies =
-        stored.stream()
-            .map(
-                column ->
-                    new Column(FIRST_ENTRY_COLUMN_ID - column.id(), column.name(), column.type()))
-            .toList();
+    List<Expression> residual = new ArrayList<>(access.residual());
+    conjuncts.stream().filter(conjunct -> !usable.contains(conjunct)).forEach(residual::add);
     return new IndexAccess(
         index,
-        new PlanNode.Scan(index.table(), copies, copies, null),
-        new KeyAccess(access.prefix(), access.low(), access.high(), List.of()),
-        false);
+        entries,
+        new KeyAccess(access.prefix(), access.low(), access.high(), residual),
+        isCovering);
   }
 }

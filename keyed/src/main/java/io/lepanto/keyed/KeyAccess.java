@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to find the rows of a table that satisfy a conjunction.
  *
- * @param prefix the values of the leading key columns, which include the distribution columns
+ * @param prefix the values of the leading key columns
  * @param low a lower bound of the next key column
  * @param high an upper bound of the next key column
  * @param residual the conjuncts that the prefix does not imply
@@ -29,8 +29,8 @@ record KeyAccess(
   /** One end of a range. */
   record Bound(Expression value, boolean isInclusive) {}
 
-  /** Returns the access to {@code scan} by {@code conjuncts}, or null if they fix too few keys. */
-  static @Nullable KeyAccess find(PlanNode.Scan scan, List<Expression> conjuncts) {
+  /** Returns the access to {@code scan} by {@code conjuncts}. */
+  static KeyAccess derive(PlanNode.Scan scan, List<Expression> conjuncts) {
     TableSchema schema = scan.table().schema();
     List<Expression> prefix = new ArrayList<>();
     List<Expression> residual = new ArrayList<>(conjuncts);
@@ -57,9 +57,27 @@ record KeyAccess(
       }
       prefix.add(equal.value());
     }
-    boolean fixesFragment =
-        schema.keyColumns().subList(0, prefix.size()).containsAll(schema.distributionColumns());
-    return fixesFragment && !prefix.isEmpty() ? new KeyAccess(prefix, low, high, residual) : null;
+    return new KeyAccess(prefix, low, high, residual);
+  }
+
+  /** {@code isLimited} says whether only the first rows are read. */
+  AccessPath.Extent getExtent(TableSchema schema, boolean isLimited) {
+    if (hasKey(schema)) {
+      return isPoint(schema) ? AccessPath.Extent.ROW : AccessPath.Extent.RANGE;
+    } else if (schema.isReplicated()) {
+      return AccessPath.Extent.REPLICATED_TABLE;
+    }
+    return isLimited ? AccessPath.Extent.TOP_ROWS : AccessPath.Extent.DISTRIBUTED_TABLE;
+  }
+
+  boolean isBounded() {
+    return !prefix.isEmpty() || (low != null && high != null);
+  }
+
+  /** Returns whether there is a prefix, and it includes the distribution columns. */
+  boolean hasKey(TableSchema schema) {
+    return !prefix.isEmpty()
+        && schema.keyColumns().subList(0, prefix.size()).containsAll(schema.distributionColumns());
   }
 
   /** Removes and returns a conjunct {@code column operator value} whose value precedes the scan. */

@@ -27,6 +27,7 @@ public final class KeyedExecutor {
   private final TransactionManager transactions;
   private final IntSupplier defaultFragment;
   private final LoadShedder shedder;
+  private final TableScanAdmission scanAdmission;
   private final Map<Integer, WritePrediction> predictionsByShapeHash = new HashMap<>();
 
   /** Reused, so that encoding a call allocates only its result. */
@@ -40,6 +41,7 @@ public final class KeyedExecutor {
       int fragmentCount) {
     this.transactions = transactions;
     shedder = new LoadShedder(clock, fragmentCount);
+    scanAdmission = new TableScanAdmission(clock);
     this.defaultFragment = defaultFragment;
   }
 
@@ -53,13 +55,13 @@ public final class KeyedExecutor {
     if (invocations.size() == 1
         && invocations.getFirst().statement().isReadOnly()
         && invocations.getFirst().statement().getStages().isUniqueLookup()) {
-      return new StagedRun(invocations.getFirst(), this::readLookupStage).runStages();
+      return new StagedRun(this::readLookupStage).runStages(invocations.getFirst());
     }
     List<RoutedStatement> statements = new ArrayList<>(invocations.size());
     boolean isReadOnly = true;
     long totalCost = 0;
     for (Invocation invocation : invocations) {
-      if (invocation.statement().getStages().isSequential()) {
+      if (invocation.statement().isSequential()) {
         return CompletableFuture.completedFuture(KeyedOutcome.DECLINED);
       }
       RoutedStatement statement;
@@ -136,22 +138,17 @@ public final class KeyedExecutor {
       return CompletableFuture.completedFuture(new KeyedOutcome(List.of(), null, false));
     }
     Invocation first = invocations.getFirst();
-    boolean isSequential = first.statement().getStages().isSequential();
     List<RoutedStatement> statements;
     try {
       statements = routeLeadingStatements(invocations);
     } catch (DatabaseException failure) {
       return CompletableFuture.completedFuture(KeyedOutcome.createFailure(failure));
     }
-    if (statements.isEmpty() && !isSequential) {
-      return CompletableFuture.completedFuture(KeyedOutcome.DECLINED);
-    }
     List<Invocation> remaining =
-        invocations.subList(isSequential ? 1 : statements.size(), invocations.size());
+        invocations.subList(Math.max(1, statements.size()), invocations.size());
     CompletableFuture<KeyedOutcome> leading =
-        isSequential
-            ? new StagedRun(first, stage -> runInTransaction(transaction, List.of(stage), trace))
-                .runStages()
+        statements.isEmpty()
+            ? runInStages(transaction, first, trace)
             : runInTransaction(transaction, statements, trace);
     return leading
         .exceptionally(KeyedOutcome::createFailure)
@@ -160,6 +157,23 @@ public final class KeyedExecutor {
                 outcome.isComplete() && !remaining.isEmpty()
                     ? execute(transaction, remaining, trace).thenApply(outcome::append)
                     : CompletableFuture.completedFuture(outcome));
+  }
+
+  private CompletableFuture<KeyedOutcome> runInStages(
+      Transaction transaction, Invocation invocation, @Nullable TransactionTrace trace) {
+    KeyedStatement statement = invocation.statement();
+    KeyedStatement staged = statement.isSequential() ? statement : statement.getStages().fallback();
+    if (staged == null || !scanAdmission.admitRun(invocation, trace != null)) {
+      return CompletableFuture.completedFuture(KeyedOutcome.DECLINED);
+    }
+    return new StagedRun(stage -> runInTransaction(transaction, List.of(stage), trace))
+        .runStages(invocation.withStatement(staged))
+        .whenComplete(
+            (outcome, _) -> {
+              if (outcome.isDeclined()) {
+                scanAdmission.recordDecline(invocation);
+              }
+            });
   }
 
   private CompletableFuture<KeyedOutcome> runInTransaction(
@@ -208,7 +222,7 @@ public final class KeyedExecutor {
     boolean isReadOnly = invocations.getFirst().statement().isReadOnly();
     long totalCost = 0;
     for (Invocation invocation : invocations) {
-      if (invocation.statement().getStages().isSequential()) {
+      if (invocation.statement().isSequential()) {
         break;
       }
       KeyedStatement.Traits traits = invocation.statement().getTraits();

@@ -17,6 +17,10 @@ public record KeyedOutcome(
     List<KeyedResult> results, @Nullable DatabaseException error, boolean isDeclined) {
   static final KeyedOutcome DECLINED = new KeyedOutcome(List.of(), null, true);
 
+  static KeyedOutcome createSuccess(KeyedResult result) {
+    return new KeyedOutcome(List.of(result), null, false);
+  }
+
   public static KeyedOutcome createFailure(Throwable failure) {
     return new KeyedOutcome(List.of(), DatabaseException.fromThrowable(failure), false);
   }

@@ -4,10 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.lepanto.catalog.RelationVersion;
 import io.lepanto.common.table.TableSchema;
-import io.lepanto.operator.function.Casts;
-import io.lepanto.operator.function.FunctionRegistry;
+import io.lepanto.common.type.DataType;
+import io.lepanto.keyed.AccessPath.Extent;
 import io.lepanto.sql.catalog.TableDescriptor;
-import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.ExpressionTrees;
@@ -16,489 +15,410 @@ import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.Plan;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanTrees;
-import io.lepanto.sql.plan.SortKey;
 import io.lepanto.transaction.LockMode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Translates a plan into a {@link GatewayInput} and a {@link Program}, if it is a chain of steps in
- * which the gateway can compute the distribution key of every row that is read or written.
- *
- * <p>To prove that, it tracks each column's <em>origin</em>: an expression over the gateway's row
- * that equals the column wherever the column is not NULL. With indexes, an origin may also use
- * columns that a fragment has read, and a {@link StageSplitter} returns the rows to the gateway
- * before such a step.
+ * Translates a plan into a chain of steps, if each of its scans has an {@link AccessPath} that
+ * reads few rows. Joins become nested loops: the steps of an inner input continue from the rows of
+ * the outer one, whose values they use as keys. Each method that adds steps returns false if the
+ * plan has no such form.
  */
 final class KeyedPlanner {
-  private static final PlanNode PLACEHOLDER = new PlanNode.Values(List.of(), List.of());
+  /** Choosing the next input of a join takes time cubic in their number. */
+  private static final int MAX_JOIN_INPUT_COUNT = 16;
 
-  private final Plan plan;
-  private final boolean locksRows;
-  private final boolean usesIndexes;
-  private final GatewayInput input;
-  private final Set<Column> layout = new LinkedHashSet<>(List.of(Program.ORDINAL));
-  private final Map<Column, Expression> origins = new HashMap<>();
+  /**
+   * What holds for all plans of one statement.
+   *
+   * @param locksRows whether the root has FOR UPDATE
+   * @param isSmall whether a table is likely to have at most {@link Program#MAX_ROW_COUNT} rows
+   */
+  record Options(
+      List<RelationVersion> relations, boolean locksRows, Predicate<TableDescriptor> isSmall) {}
+
+  /** An IN list or array that gives the keys of a scan, whose {@code conjuncts} use one of them. */
+  private record Candidates(
+      Column column, List<Expression> operands, boolean isArray, List<Expression> conjuncts) {}
+
+  private final Options options;
+  private final PipelineBuilder pipeline;
   private final Set<Long> writtenTableIds = new HashSet<>();
 
-  /** The distribution keys of each lookup and write, none of them for a replicated table. */
-  private final Map<Program.Step, List<List<Expression>>> keysByStep = new HashMap<>();
+  /** The WITH queries that have not been evaluated yet. */
+  private final Map<Integer, PlanNode> definitionsByCteId = new HashMap<>();
 
-  /** Every expression that the fragment evaluates, and every column that it reads. */
-  private final List<Expression> fragmentExpressions = new ArrayList<>();
+  /** Where every current row holds a row of a WITH query. */
+  private final Map<Integer, List<Column>> columnsByCteId = new HashMap<>();
 
-  private List<Program.Step> steps = new ArrayList<>();
-  private boolean isRoot;
+  /** Identifies the outer row, within the inner input of a join. */
+  private @Nullable Column outerRowId;
 
-  /** Whether the gateway's rows are still the pipeline's rows, so that it can compute columns. */
-  private boolean isInputOpen;
+  private boolean locksRows;
+  private boolean hasReadWholeTable;
 
-  private boolean readsDistributedTable;
-
-  KeyedPlanner(Plan plan, boolean locksRows, boolean usesIndexes) {
-    this.usesIndexes = usesIndexes;
-    this.plan = plan;
-    this.locksRows = locksRows;
-    input = new GatewayInput(plan.parameterTypes().size());
+  private KeyedPlanner(Options options, int parameterCount) {
+    this.options = options;
+    pipeline = new PipelineBuilder(parameterCount);
   }
 
   /** Returns null if the plan is not keyed. */
-  @Nullable KeyedStatement createStatement(List<RelationVersion> relations) {
-    Program program = createProgram(relations);
-    if (program == null || !program.initPipelines().stream().allMatch(this::routeFromGateway)) {
-      return null;
+  static @Nullable StageSplitter planSteps(Plan plan, Options options, boolean isSubquery) {
+    KeyedPlanner planner = new KeyedPlanner(options, plan.parameterTypes().size());
+    for (PlanNode initPlan : plan.initPlans()) {
+      if (!planner.addNode(initPlan, Restrictions.NONE, null)) {
+        return null;
+      }
+      planner.pipeline.finishInitPipeline(initPlan.getOutputs());
+      planner.columnsByCteId.clear();
+      planner.hasReadWholeTable = false;
     }
-    if (usesIndexes) {
-      return new StageSplitter(program, input, keysByStep).createStatement();
-    }
-    return routeFromGateway(program.root())
-        ? new KeyedStatement(input, program, program, Stages.NONE)
+    planner.locksRows = options.locksRows && !isSubquery;
+    planner.pipeline.beginRoot();
+    return planner.addNode(plan.root(), Restrictions.NONE, null)
+        ? planner.pipeline.finishRoot(plan.root().getOutputs(), options.relations, isSubquery)
         : null;
   }
 
-  /** Returns whether the gateway can compute all distribution keys of {@code pipeline}. */
-  private boolean routeFromGateway(Program.Pipeline pipeline) {
-    return pipeline.steps().stream()
-        .flatMap(step -> keysByStep.getOrDefault(step, List.of()).stream())
-        .allMatch(input::tryAddDistributionKey);
-  }
-
-  private @Nullable Program createProgram(List<RelationVersion> relations) {
-    List<Program.Pipeline> pipelines = new ArrayList<>();
-    boolean hasVolatileInitPipeline = false;
-    for (PlanNode node :
-        Stream.concat(plan.initPlans().stream(), Stream.of(plan.root())).toList()) {
-      isRoot = pipelines.size() == plan.initPlans().size();
-      hasVolatileInitPipeline =
-          isRoot && fragmentExpressions.stream().anyMatch(Expressions::isVolatile);
-      steps = new ArrayList<>();
-      if (!addNode(node)) {
-        return null;
+  /** Pairs each current row with the rows of {@code node}, except perhaps the unneeded ones. */
+  private boolean addNode(PlanNode node, Restrictions restrictions, @Nullable TopRows topRows) {
+    return switch (replaceDomain(node, restrictions)) {
+      case PlanNode.Scan scan -> addScan(scan, restrictions, topRows);
+      case PlanNode.Unary unary -> addUnary(unary, restrictions, topRows);
+      case PlanNode.Join join -> addJoin(JoinInputs.create(join), restrictions, join.mark());
+      case PlanNode.Values values -> addValues(values.columns(), values.rows());
+      case PlanNode.UnionAll union -> addValues(union.columns(), listLiteralRows(union));
+      case PlanNode.TableFunction function -> addStep(new Program.Generate(function));
+      case PlanNode.With with -> {
+        definitionsByCteId.put(with.cteId(), with.definition());
+        yield isRepeatable(with.definition()) && addNode(with.body(), restrictions, topRows);
       }
-      useColumns(node.getOutputs());
-      pipelines.add(new Program.Pipeline(steps, node.getOutputs()));
-    }
-    Set<Integer> parameters = new TreeSet<>();
-    Set<FunctionSignature> functions = new HashSet<>();
-    fragmentExpressions.forEach(expression -> collectLeaves(expression, parameters, functions));
-    List<Column> usedColumns = Expressions.listColumns(fragmentExpressions);
-    Program program =
-        new Program(
-            relations,
-            List.copyOf(layout),
-            plan.parameterTypes().size(),
-            parameters.stream().filter(index -> index < plan.parameterTypes().size()).toList(),
-            input.getColumns().stream().filter(usedColumns::contains).toList(),
-            functions.stream().anyMatch(FunctionRegistry::readsSettings),
-            hasVolatileInitPipeline,
-            List.copyOf(pipelines.subList(0, pipelines.size() - 1)),
-            pipelines.getLast());
-    // Every copy of a replicated table must compute the same change from what it has.
-    boolean divergesOnCopies =
-        program.writesReplicatedTable()
-            && (readsDistributedTable
-                || fragmentExpressions.stream().anyMatch(Expressions::isVolatile));
-    return relations.isEmpty() || divergesOnCopies ? null : program;
-  }
-
-  private static void collectLeaves(
-      Expression expression, Set<Integer> parameters, Set<FunctionSignature> functions) {
-    if (expression instanceof Expression.Parameter parameter) {
-      parameters.add(parameter.index());
-    } else if (expression instanceof Expression.Call call) {
-      functions.add(call.function());
-    }
-    ExpressionTrees.getOperands(expression)
-        .forEach(operand -> collectLeaves(operand, parameters, functions));
-  }
-
-  private boolean addNode(PlanNode node) {
-    if (node instanceof PlanNode.Write write) {
-      writtenTableIds.add(write.table().schema().tableId());
-    }
-    if (node instanceof PlanNode.Unary unary && !addNode(unary.input())) {
-      return false;
-    }
-    return switch (node) {
-      case PlanNode.Values _, PlanNode.UnionAll _ ->
-          addValues(node.getOutputs(), listLiteralRows(node));
-      case PlanNode.Scan scan -> addScan(scan);
-      case PlanNode.Join join -> addJoin(join);
-      case PlanNode.Write write -> addWrite(write);
-      case PlanNode.Aggregate aggregate -> addAggregate(aggregate);
-      case PlanNode.Project project -> {
-        for (int index = 0; index < project.columns().size(); index++) {
-          addColumn(project.columns().get(index), project.expressions().get(index));
-        }
-        yield true;
+      case PlanNode.CteScan scan when definitionsByCteId.containsKey(scan.cteId()) -> {
+        boolean isKeyed = addNode(inlineDefinition(scan), restrictions, topRows);
+        definitionsByCteId.remove(scan.cteId());
+        columnsByCteId.put(scan.cteId(), scan.columns());
+        yield isKeyed;
       }
-      case PlanNode.Filter filter ->
-          addStep(new Program.Filter(filter.condition()), List.of(filter.condition()));
-      case PlanNode.Sort sort -> {
-        useColumns(sort.keys().stream().map(SortKey::column).toList());
-        yield addStep(new Program.Sort(sort.keys()), List.of());
-      }
-      case PlanNode.Limit limit ->
-          addStep(
-              new Program.Limit(new PlanNode.Limit(PLACEHOLDER, limit.count(), limit.offset())),
-              PlanTrees.getExpressions(limit));
       default -> false;
     };
   }
 
-  private boolean addStep(Program.Step step, List<Expression> expressions) {
-    steps.add(step);
-    fragmentExpressions.addAll(expressions);
-    isInputOpen &= step instanceof Program.Compute || step instanceof Program.ComputeByOrdinal;
+  private boolean addUnary(
+      PlanNode.Unary node, Restrictions restrictions, @Nullable TopRows topRows) {
+    if (node instanceof PlanNode.Write write) {
+      writtenTableIds.add(write.table().schema().tableId());
+    }
+    if ((outerRowId != null && needsAllRows(node))
+        || !addNode(
+            node.input(),
+            restrictions.deriveForInput(node),
+            TopRows.deriveForInput(node, topRows))) {
+      return false;
+    }
+    return switch (node) {
+      case PlanNode.Project project -> addValues(project.columns(), List.of(project.expressions()));
+      case PlanNode.Filter filter -> addFilter(List.of(filter.condition()));
+      case PlanNode.Sort sort -> addStep(new Program.Sort(sort.keys()));
+      case PlanNode.Limit limit -> addStep(new Program.Limit(Program.detachLimit(limit)));
+      case PlanNode.Aggregate aggregate ->
+          addStep(
+              new Program.Aggregate(
+                  prependRowId(aggregate.groupColumns()), aggregate.aggregates()));
+      case PlanNode.Window window ->
+          window.calls().stream()
+              .allMatch(
+                  call ->
+                      call.function().name().equals("row_number")
+                          && addStep(
+                              new Program.RowNumber(
+                                  prependRowId(window.partitionBy()),
+                                  window.orderBy(),
+                                  call.output())));
+      case PlanNode.Write write -> {
+        pipeline.addWrite(write);
+        yield true;
+      }
+      default -> false;
+    };
+  }
+
+  private boolean addStep(Program.Step step) {
+    pipeline.addStep(step);
     return true;
   }
 
-  private void useColumns(List<Column> columns) {
-    columns.forEach(column -> fragmentExpressions.add(new Expression.ColumnReference(column)));
+  private boolean addFilter(List<Expression> conjuncts) {
+    return conjuncts.isEmpty()
+        || addStep(new Program.Filter(Expressions.combineOperands(true, conjuncts)));
   }
 
-  /** Returns the rows of a VALUES list or a union of such lists, and none for any other node. */
-  private static List<List<Expression>> listLiteralRows(PlanNode node) {
-    if (node instanceof PlanNode.Values values) {
-      return values.rows();
-    }
-    return node.getInputs().stream().allMatch(PlanNode.Values.class::isInstance)
-        ? node.getInputs().stream().flatMap(input -> listLiteralRows(input).stream()).toList()
-        : List.of();
+  private List<Column> prependRowId(List<Column> columns) {
+    return Stream.concat(Stream.ofNullable(outerRowId), columns.stream()).toList();
   }
 
   private boolean addValues(List<Column> columns, List<List<Expression>> rows) {
-    if (rows.isEmpty() || rows.size() > (isRoot ? Program.MAX_ROW_COUNT : 1)) {
-      return false;
+    boolean isSupported =
+        !rows.isEmpty()
+            && rows.size() <= (pipeline.acceptsGatewayRows() ? Program.MAX_ROW_COUNT : 1);
+    if (isSupported) {
+      pipeline.addValues(columns, rows);
     }
-    isInputOpen = isRoot;
-    if (isRoot) {
-      input.setRowCount(rows.size());
+    return isSupported;
+  }
+
+  private boolean addScan(
+      PlanNode.Scan scan, Restrictions restrictions, @Nullable TopRows topRows) {
+    List<Expression> conjuncts = listConjuncts(scan, List.of(), restrictions);
+    Candidates candidates = findCandidates(scan, conjuncts);
+    if (candidates != null) {
+      pipeline.addCandidates(candidates.column, candidates.operands, candidates.isArray);
+      conjuncts = candidates.conjuncts;
     }
-    for (int index = 0; index < columns.size(); index++) {
-      int columnIndex = index;
-      List<Expression> cells = rows.stream().map(row -> row.get(columnIndex)).toList();
-      Column column = columns.get(index);
-      if (cells.size() == 1) {
-        addColumn(column, cells.getFirst());
-      } else if (cells.stream().allMatch(input::canEvaluate)) {
-        addGatewayColumn(column, cells);
-      } else {
-
-        layout.add(column);
-        addStep(new Program.ComputeByOrdinal(column, cells), cells);
-      }
-    }
-    return true;
-  }
-
-  private void addGatewayColumn(Column column, List<Expression> cells) {
-    input.addColumn(column, cells);
-    layout.add(column);
-    Expression origin = cells.size() == 1 ? findOrigin(cells.getFirst()) : null;
-    origins.put(column, origin == null ? new Expression.ColumnReference(column) : origin);
-  }
-
-  private void addColumn(Column column, Expression expression) {
-    if (expression.equals(new Expression.ColumnReference(column))) {
-      return;
-    } else if (isInputOpen && input.canEvaluate(expression)) {
-      addGatewayColumn(column, List.of(expression));
-      return;
-    }
-    layout.add(column);
-    copyOrigin(expression, column);
-    addStep(new Program.Compute(column, expression), List.of(expression));
-  }
-
-  private void copyOrigin(Expression expression, Column column) {
-    Expression origin = findOrigin(expression);
-    if (origin != null) {
-      origins.put(column, origin);
-    }
-  }
-
-  private @Nullable Expression findOrigin(Expression expression) {
-    return switch (Casts.removeIdentityCasts(expression)) {
-      case Expression.ColumnReference reference -> origins.get(reference.column());
-      case Expression value when input.canEvaluate(value) && !Expressions.isVolatile(value) ->
-          value;
-      case Expression.Case conditional -> {
-        Expression origin = findOrigin(conditional.otherwise());
-        yield conditional.branches().stream()
-                .allMatch(branch -> Objects.equals(findOrigin(branch.result()), origin))
-            ? origin
-            : null;
-      }
-      default -> null;
-    };
-  }
-
-  /** Records the origins of the distribution key, given the columns of the whole {@code key}. */
-  private void addDistributionKey(Program.Step step, TableSchema schema, List<Column> key) {
-    List<List<Expression>> keys = keysByStep.computeIfAbsent(step, _ -> new ArrayList<>());
-    if (!schema.isReplicated()) {
-      keys.add(
-          schema.distributionColumns().stream()
-              .map(index -> key.get(schema.keyColumns().indexOf(index)))
-              .map(column -> origins.getOrDefault(column, new Expression.ColumnReference(column)))
-              .toList());
-    }
-  }
-
-  /** Adds a scan that starts a pipeline. */
-  private boolean addScan(PlanNode.Scan scan) {
-    List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(scan.filter()));
-    if (isRoot && !hasAccess(scan, conjuncts)) {
-      expandCandidates(scan, conjuncts);
-    }
-    return addLookup(JoinType.INNER, scan, conjuncts, null);
-  }
-
-  /** Replaces one IN or ANY on a key column by an equality with a column of the gateway's rows. */
-  private void expandCandidates(PlanNode.Scan scan, List<Expression> conjuncts) {
-    for (Column keyColumn : listKeyColumns(scan)) {
-      for (int index = 0; index < conjuncts.size(); index++) {
-        Expression conjunct = conjuncts.get(index);
-        boolean isArray =
-            conjunct instanceof Expression.ArrayAny any
-                && any.operator() == Expression.ComparisonOperator.EQUAL;
-        List<Expression> operands = ExpressionTrees.getOperands(conjunct);
-        if ((isArray || conjunct instanceof Expression.InList)
-            && KeyAccess.isColumn(operands.getFirst(), keyColumn)
-            && operands.stream()
-                .skip(1)
-                .allMatch(value -> input.canEvaluate(value) && !Expressions.isVolatile(value))) {
-          Column candidate = new Column(-2, "candidate", keyColumn.type());
-          Expression reference = new Expression.ColumnReference(candidate);
-          conjuncts.set(
-              index,
-              new Expression.Comparison(
-                  Expression.ComparisonOperator.EQUAL, operands.getFirst(), reference));
-          if (hasAccess(scan, conjuncts)) {
-            input.addCandidates(candidate, operands.subList(1, operands.size()), isArray);
-            layout.add(candidate);
-            origins.put(candidate, reference);
-            return;
-          }
-          conjuncts.set(index, conjunct);
-        }
-      }
-    }
-  }
-
-  /** Returns the columns of the primary key, and then those of the indexes. */
-  private static List<Column> listKeyColumns(PlanNode.Scan scan) {
-    TableDescriptor table = scan.table();
-    return Stream.concat(
-            table.schema().keyColumns().stream(),
-            table.indexes().stream().flatMap(index -> index.columns().stream()))
-        .distinct()
-        .map(scan.tableColumns()::get)
-        .toList();
-  }
-
-  private boolean hasAccess(PlanNode.Scan scan, List<Expression> conjuncts) {
-    return KeyAccess.find(scan, conjuncts) != null || findIndex(scan, conjuncts) != null;
-  }
-
-  private @Nullable IndexAccess findIndex(PlanNode.Scan scan, List<Expression> conjuncts) {
-    return usesIndexes
-        ? IndexAccess.find(scan, conjuncts, isLockedExclusively(scan.table().schema()))
-        : null;
-  }
-
-  private boolean isLockedExclusively(TableSchema schema) {
-    return writtenTableIds.contains(schema.tableId()) || (locksRows && isRoot);
-  }
-
-  /** Adds a join in which one input can be looked up by key from the rows of the other. */
-  private boolean addJoin(PlanNode.Join join) {
-    List<Expression> conditions = new ArrayList<>();
-    for (PlanNode.JoinKey key : join.keys()) {
-      conditions.add(
-          new Expression.Comparison(
-              key.nullsAreEqual()
-                  ? Expression.ComparisonOperator.NOT_DISTINCT
-                  : Expression.ComparisonOperator.EQUAL,
-              new Expression.ColumnReference(key.left()),
-              new Expression.ColumnReference(key.right())));
-    }
-    conditions.addAll(Expressions.splitConjuncts(join.condition()));
-    boolean looksUpLeft =
-        join.type() == JoinType.INNER
-            ? !isAccessible(join.right(), conditions) || needsJoinKeys(join.left(), conditions)
-            : join.type().tracksRightMatches();
-    JoinType type =
-        switch (join.type()) {
-          case RIGHT -> JoinType.LEFT;
-          case RIGHT_SEMI -> JoinType.SEMI;
-          case RIGHT_ANTI -> JoinType.ANTI;
-          default -> join.type();
-        };
-    PlanNode.Scan scan = findScan(looksUpLeft ? join.left() : join.right());
-    return scan != null
-        && type != JoinType.FULL
-        && addNode(looksUpLeft ? join.right() : join.left())
-        && addLookup(type, scan, addFilter(scan, conditions), join.mark());
-  }
-
-  /**
-   * Returns whether {@code node} is a scan that can be read by key only with {@code conditions}.
-   */
-  private boolean needsJoinKeys(PlanNode node, List<Expression> conditions) {
-    return isAccessible(node, conditions) && !isAccessible(node, List.of());
-  }
-
-  /** A replicated table is one key range, which a fragment declines if it has too many rows. */
-  private boolean canReadWholeTable(PlanNode.Scan scan) {
-    TableSchema schema = scan.table().schema();
-    return schema.isReplicated() && !locksRows && !writtenTableIds.contains(schema.tableId());
-  }
-
-  private boolean isAccessible(PlanNode node, List<Expression> conditions) {
-    PlanNode.Scan scan = findScan(node);
-    return scan != null && hasAccess(scan, addFilter(scan, conditions));
-  }
-
-  private static List<Expression> addFilter(PlanNode.Scan scan, List<Expression> conditions) {
-    return Stream.concat(Expressions.splitConjuncts(scan.filter()).stream(), conditions.stream())
-        .toList();
-  }
-
-  /** Returns the scan of which {@code node} merely selects columns, or null. */
-  private static PlanNode.@Nullable Scan findScan(PlanNode node) {
-    return switch (node) {
-      case PlanNode.Scan scan -> scan;
-      case PlanNode.Project project
-          when project.input().getOutputs().containsAll(project.columns()) ->
-          findScan(project.input());
-      default -> null;
-    };
+    AccessPath path = findPath(scan, conjuncts, topRows);
+    return path != null && addLookup(JoinType.INNER, scan, conjuncts, path, null);
   }
 
   private boolean addLookup(
-      JoinType type, PlanNode.Scan scan, List<Expression> conjuncts, @Nullable Column mark) {
-    IndexAccess index = findIndex(scan, conjuncts);
-    if (index != null) {
-      return !hasWriteStep(scan.table()) && addIndexLookup(type, scan, conjuncts, mark, index);
-    }
-    KeyAccess access = KeyAccess.find(scan, conjuncts);
-    if (access == null && canReadWholeTable(scan)) {
-      access = new KeyAccess(List.of(), null, null, conjuncts);
-    }
-    return access != null && !hasWriteStep(scan.table()) && addKeyLookup(type, scan, access, mark);
-  }
-
-  private boolean addIndexLookup(
       JoinType type,
       PlanNode.Scan scan,
       List<Expression> conjuncts,
-      @Nullable Column mark,
-      IndexAccess index) {
-    if (index.isCovering()) {
-      return addKeyLookup(type, index.entries(), index.access(), mark);
+      AccessPath path,
+      @Nullable Column mark) {
+    hasReadWholeTable |= !path.access().isBounded() && path.topRows() == null;
+    pipeline.addLookup(type, scan, conjuncts, path, mark, this::getLockMode);
+    return true;
+  }
+
+  private boolean addJoin(JoinInputs join, Restrictions restrictions, @Nullable Column mark) {
+    return switch (join.type()) {
+      case INNER -> addInnerJoin(join, restrictions.withConjuncts(join.conjuncts()));
+      case FULL -> false;
+      case LATERAL -> join.inputs().stream().allMatch(input -> addNode(input, restrictions, null));
+      default ->
+          addNode(join.inputs().getFirst(), restrictions, null)
+              && addInnerInput(
+                  join.type(),
+                  join.inputs().getLast(),
+                  join.conjuncts(),
+                  Restrictions.NONE.withConjuncts(join.conjuncts()),
+                  mark);
+    };
+  }
+
+  /** Always adds the input that the rows so far restrict most. */
+  private boolean addInnerJoin(JoinInputs join, Restrictions restrictions) {
+    Set<Column> joinedColumns = new HashSet<>();
+    List<PlanNode> inputs = join.inputs();
+    boolean isKeyed = inputs.size() <= MAX_JOIN_INPUT_COUNT;
+    for (boolean isFirst = true; isKeyed && !inputs.isEmpty(); isFirst = false) {
+      List<Integer> ranks = inputs.stream().map(input -> rankInput(input, restrictions)).toList();
+      PlanNode next = inputs.remove(ranks.indexOf(Collections.min(ranks)));
+      joinedColumns.addAll(next.getOutputs());
+      List<Expression> conjuncts =
+          join.conjuncts().stream()
+              .filter(conjunct -> Expressions.usesOnly(conjunct, joinedColumns))
+              .toList();
+      join.conjuncts().removeAll(conjuncts);
+      isKeyed =
+          isFirst
+              ? addNode(next, restrictions, null) && addFilter(conjuncts)
+              : addInnerInput(JoinType.INNER, next, conjuncts, restrictions, null);
     }
-    List<Expression> key =
-        requireNonNull(
-                KeyAccess.find(
-                    scan, index.createEqualities(scan, scan.table().schema().keyColumns())))
-            .prefix();
+    return isKeyed;
+  }
+
+  private boolean addInnerInput(
+      JoinType type,
+      PlanNode input,
+      List<Expression> conditions,
+      Restrictions restrictions,
+      @Nullable Column mark) {
+    if (JoinInputs.skipSelections(input) instanceof PlanNode.Scan scan) {
+      List<Expression> conjuncts = listConjuncts(scan, conditions, restrictions);
+      AccessPath path =
+          findPath(scan, conjuncts, type.emitsRightColumns() ? null : TopRows.ANY_ROW);
+      if (path != null && (type == JoinType.INNER || path.findsAllMatchesAtOnce())) {
+        return addLookup(type, scan, conjuncts, path, mark);
+      }
+    }
+    Column enclosingRowId = outerRowId;
+    Column rowId =
+        new Column(
+            Integer.MIN_VALUE + pipeline.getKnownColumns().size(), "row_id", DataType.BIGINT);
+    Set<Integer> outerCteIds = Set.copyOf(columnsByCteId.keySet());
+    outerRowId = rowId;
+    pipeline.addStep(new Program.BeginJoin(type, rowId));
+    boolean isKeyed =
+        isRepeatable(input) && addNode(input, restrictions, null) && addFilter(conditions);
+    outerRowId = enclosingRowId;
     if (type != JoinType.INNER) {
-      // With several entries, each would count as a separate row of the join's left input.
-      return index.isPoint()
-          && addKeyLookup(JoinType.LEFT, index.entries(), index.access(), null)
-          && addKeyLookup(type, scan, new KeyAccess(key, null, null, conjuncts), mark);
+      pipeline.addStep(new Program.EndJoin(type, rowId, mark));
+      columnsByCteId.keySet().retainAll(outerCteIds);
     }
-    List<Expression> equalities = index.createEqualities(scan, index.index().columns());
-    return addKeyLookup(JoinType.INNER, index.entries(), index.access(), null)
-        && addKeyLookup(JoinType.LEFT, scan, new KeyAccess(key, null, null, List.of()), null)
-        && addStep(new Program.Verify(Expressions.combineOperands(true, equalities)), equalities)
-        && addStep(new Program.Filter(Expressions.combineOperands(true, conjuncts)), conjuncts);
+    return isKeyed;
   }
 
-  private boolean addKeyLookup(
-      JoinType type, PlanNode.Scan scan, KeyAccess access, @Nullable Column mark) {
-    TableSchema schema = scan.table().schema();
-    List<Column> key = selectKey(schema, scan.tableColumns());
-    for (int index = 0; index < access.prefix().size(); index++) {
-      Expression value = Casts.removeIdentityCasts(access.prefix().get(index));
-      origins.put(key.get(index), Objects.requireNonNullElse(findOrigin(value), value));
-    }
-    layout.addAll(scan.tableColumns());
-    if (mark != null) {
-      layout.add(mark);
-    }
-    readsDistributedTable |= !schema.isReplicated();
-
-    LockMode lockMode = isLockedExclusively(schema) ? LockMode.EXCLUSIVE : LockMode.SHARED;
-    String indexName = scan.table().isIndex() ? scan.table().primaryKeyName() : null;
-    Program.Step step =
-        new Program.Lookup(type, schema, scan.tableColumns(), access, mark, lockMode, indexName);
-    addDistributionKey(step, schema, key);
-    return addStep(step, access.listExpressions());
+  /** Returns a number that is lower the less the first lookup of {@code input} would read. */
+  private int rankInput(PlanNode input, Restrictions restrictions) {
+    int unusableRank = Integer.MAX_VALUE;
+    return switch (replaceDomain(input, restrictions)) {
+      case PlanNode.Scan scan -> {
+        List<Expression> conjuncts = listConjuncts(scan, List.of(), restrictions);
+        Candidates candidates = findCandidates(scan, conjuncts);
+        AccessPath path =
+            findPath(scan, candidates == null ? conjuncts : candidates.conjuncts, null);
+        yield path == null ? unusableRank : path.extent().ordinal();
+      }
+      case PlanNode.Unary unary ->
+          needsAllRows(unary) ? -1 : rankInput(unary.input(), restrictions.deriveForInput(unary));
+      case PlanNode.Join node -> {
+        JoinInputs join = JoinInputs.create(node);
+        yield join.inputs().stream()
+            .limit(join.type() == JoinType.INNER ? MAX_JOIN_INPUT_COUNT : 1)
+            .mapToInt(first -> rankInput(first, restrictions))
+            .min()
+            .orElseThrow();
+      }
+      case PlanNode.With with -> rankInput(with.definition(), restrictions);
+      case PlanNode.CteScan scan when definitionsByCteId.containsKey(scan.cteId()) ->
+          rankInput(inlineDefinition(scan), restrictions);
+      case PlanNode.Values _, PlanNode.UnionAll _ -> -1;
+      case PlanNode.TableFunction _ -> Extent.RANGE.ordinal();
+      default -> unusableRank;
+    };
   }
 
-  /** A procedure reads its own writes, which a subquery in RETURNING must not see. */
-  private boolean hasWriteStep(TableDescriptor table) {
-    return steps.stream()
-        .anyMatch(
-            step ->
-                step instanceof Program.Write(PlanNode.Write write) && write.table().equals(table));
+  private List<Expression> listConjuncts(
+      PlanNode.Scan scan, List<Expression> conditions, Restrictions restrictions) {
+    return Stream.of(
+            Expressions.splitConjuncts(scan.filter()),
+            conditions,
+            restrictions.listBounds(scan.columns(), pipeline.getKnownColumns()))
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
   }
 
-  private boolean addAggregate(PlanNode.Aggregate aggregate) {
-    useColumns(aggregate.input().getOutputs());
-    layout.addAll(aggregate.getOutputs());
-    return addStep(
-        new Program.Aggregate(aggregate.groupColumns(), aggregate.aggregates()), List.of());
+  private @Nullable AccessPath findPath(
+      PlanNode.Scan scan, List<Expression> conjuncts, @Nullable TopRows topRows) {
+    boolean isExclusive = getLockMode(scan.table().schema()) == LockMode.EXCLUSIVE;
+    AccessPath path = AccessPath.choose(scan, conjuncts, topRows, isExclusive);
+    boolean readsFewRows =
+        switch (path.extent()) {
+          case ROW -> true;
+          case RANGE -> isLikelySmall(scan, path);
+          case REPLICATED_TABLE, TOP_ROWS -> !isExclusive;
+          case DISTRIBUTED_TABLE -> !isExclusive && isLikelySmall(scan, path);
+        };
+    // A procedure reads its own writes, which a subquery in RETURNING must not see.
+    return readsFewRows && !pipeline.hasWriteStep(scan.table()) ? path : null;
   }
 
-  private boolean addWrite(PlanNode.Write write) {
-    TableSchema schema = write.table().schema();
-    useColumns(write.oldKey());
-    useColumns(write.newRow());
-    Program.Step step =
-        new Program.Write((PlanNode.Write) PlanTrees.replaceInput(write, PLACEHOLDER));
-    if (!write.oldKey().isEmpty()) {
-      addDistributionKey(step, schema, write.oldKey());
+  private boolean isLikelySmall(PlanNode.Scan scan, AccessPath path) {
+    // The ranges for all rows of a small table tend to cover the large one.
+    boolean hasFewRanges =
+        !hasReadWholeTable || path.access().prefix().stream().anyMatch(Expressions::isInvariant);
+    return path.topRows() != null
+        || (path.access().isBounded() && hasFewRanges)
+        || options.isSmall.test(scan.table());
+  }
+
+  /** Finds an IN or ANY that gives a key to a scan that has none otherwise. */
+  private @Nullable Candidates findCandidates(PlanNode.Scan scan, List<Expression> conjuncts) {
+    if (!pipeline.acceptsGatewayRows() || hasKey(scan, conjuncts)) {
+      return null;
     }
-    if (!write.newRow().isEmpty()) {
-      addDistributionKey(step, schema, selectKey(schema, write.newRow()));
+    for (int index = 0; index < conjuncts.size(); index++) {
+      Expression conjunct = conjuncts.get(index);
+      boolean isArray =
+          conjunct instanceof Expression.ArrayAny any
+              && any.operator() == Expression.ComparisonOperator.EQUAL;
+      List<Expression> operands = ExpressionTrees.getOperands(conjunct);
+      if ((isArray || conjunct instanceof Expression.InList)
+          && operands.stream().skip(1).allMatch(pipeline::isGatewayConstant)) {
+        Column candidate = new Column(-2, "candidate", operands.getFirst().type());
+        List<Expression> replaced = new ArrayList<>(conjuncts);
+        replaced.set(
+            index,
+            new Expression.Comparison(
+                Expression.ComparisonOperator.EQUAL,
+                operands.getFirst(),
+                new Expression.ColumnReference(candidate)));
+        if (hasKey(scan, replaced)) {
+          return new Candidates(candidate, operands.subList(1, operands.size()), isArray, replaced);
+        }
+      }
     }
-    return addStep(step, PlanTrees.getExpressions(write));
+    return null;
   }
 
-  static List<Column> selectKey(TableSchema schema, List<Column> row) {
-    return schema.keyColumns().stream().map(row::get).toList();
+  private boolean hasKey(PlanNode.Scan scan, List<Expression> conjuncts) {
+    boolean isExclusive = getLockMode(scan.table().schema()) == LockMode.EXCLUSIVE;
+    return AccessPath.choose(scan, conjuncts, null, isExclusive).extent().hasKey();
+  }
+
+  private LockMode getLockMode(TableSchema schema) {
+    return locksRows || writtenTableIds.contains(schema.tableId())
+        ? LockMode.EXCLUSIVE
+        : LockMode.SHARED;
+  }
+
+  private PlanNode inlineDefinition(PlanNode.CteScan scan) {
+    PlanNode definition = requireNonNull(definitionsByCteId.get(scan.cteId()));
+    return new PlanNode.Project(
+        definition, scan.columns(), Expressions.createReferences(definition.getOutputs()));
+  }
+
+  /**
+   * The domain of a subquery is the distinct values of a WITH query. If only those of the current
+   * row are needed, this returns them as a single row, and otherwise {@code node}.
+   */
+  private PlanNode replaceDomain(PlanNode node, Restrictions restrictions) {
+    if (!(node instanceof PlanNode.Aggregate(PlanNode input, List<Column> keys, var calls))
+        || !calls.isEmpty()
+        || !(JoinInputs.skipSelections(input) instanceof PlanNode.CteScan scan)) {
+      return node;
+    }
+    List<Column> currentRow = columnsByCteId.get(scan.cteId());
+    List<Column> values = new ArrayList<>();
+    for (Column key : keys) {
+      Column value = currentRow == null ? null : currentRow.get(scan.columns().indexOf(key));
+      if (value == null || !restrictions.equatesColumns(key, value)) {
+        return node;
+      }
+      values.add(value);
+    }
+    return new PlanNode.Values(keys, List.of(Expressions.createReferences(values)));
+  }
+
+  /** Returns whether {@code node} has no form that treats each outer row apart. */
+  private static boolean needsAllRows(PlanNode node) {
+    return node instanceof PlanNode.Limit
+        || (node instanceof PlanNode.Aggregate aggregate && aggregate.groupColumns().isEmpty());
+  }
+
+  /** Returns whether {@code node} may run for each outer row instead of once. */
+  private static boolean isRepeatable(PlanNode node) {
+    return !(node instanceof PlanNode.Write)
+        && PlanTrees.getExpressions(node).stream().noneMatch(Expressions::isVolatile)
+        && node.getInputs().stream().allMatch(KeyedPlanner::isRepeatable);
+  }
+
+  /** Returns the rows of a union of VALUES lists, and none for any other union. */
+  private static List<List<Expression>> listLiteralRows(PlanNode.UnionAll union) {
+    return union.inputs().stream().allMatch(PlanNode.Values.class::isInstance)
+        ? union.inputs().stream()
+            .flatMap(input -> ((PlanNode.Values) input).rows().stream())
+            .toList()
+        : List.of();
   }
 }

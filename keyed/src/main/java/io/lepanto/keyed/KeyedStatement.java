@@ -3,14 +3,17 @@ package io.lepanto.keyed;
 import io.lepanto.catalog.RelationVersion;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.codec.RecordCodec;
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.operator.function.StatementContext;
 import io.lepanto.sql.catalog.TableDescriptor;
-import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.optimizer.StatisticsProvider;
 import io.lepanto.sql.plan.Plan;
-import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.transaction.LockMode;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +33,11 @@ public final class KeyedStatement {
   private final long onlyReadTableId;
   private final List<Long> writtenTableIds;
   private final Stages stages;
-  private final List<String> indexNames;
+  private final StatementSummary summary;
+
+  /** Not null if this stage uses no table. */
+  private final @Nullable CompiledProgram gatewayProgram;
+
   private final boolean readsRanges;
   private volatile boolean hasBeenSent;
   private volatile boolean wasDeclined;
@@ -39,21 +46,21 @@ public final class KeyedStatement {
    * What routing needs to know about a statement.
    *
    * @param needsAllFragments whether it writes or locks every copy of a replicated table
+   * @param readsAllFragments whether every fragment joins each row with its part of a table
    * @param isSplittable whether the result is the union of the results of the gateway's rows
    * @param changesRows whether it updates or deletes, and so is likely to meet other writers
    */
   record Traits(
-      boolean isReadOnly, boolean needsAllFragments, boolean isSplittable, boolean changesRows) {}
+      boolean isReadOnly,
+      boolean needsAllFragments,
+      boolean readsAllFragments,
+      boolean isSplittable,
+      boolean changesRows) {}
 
-  /** {@code program} is {@code wholeProgram}, or one stage of it. */
-  KeyedStatement(GatewayInput input, Program program, Program wholeProgram, Stages stages) {
+  /** {@code program} is one stage of the statement that {@code summary} describes. */
+  KeyedStatement(GatewayInput input, Program program, StatementSummary summary, Stages stages) {
     this.stages = stages;
-    indexNames =
-        wholeProgram.listSteps(Program.Lookup.class).stream()
-            .map(Program.Lookup::indexName)
-            .filter(Objects::nonNull)
-            .distinct()
-            .toList();
+    this.summary = summary;
     this.input = input;
     this.program = program;
     encodedProgram = RecordCodec.of(Program.class).encode(program);
@@ -61,13 +68,12 @@ public final class KeyedStatement {
     sentColumnIndexes = Rows.findIndexes(input.getColumns(), program.sentColumns());
     List<Program.Write> writes = program.listSteps(Program.Write.class);
     List<Program.Lookup> lookups = program.listSteps(Program.Lookup.class);
-    readsRanges = lookups.stream().anyMatch(step -> !step.access().isPoint(step.schema()));
-    shapeHash =
-        Objects.hash(
-            lookups.stream()
-                .map(step -> List.of(step.schema().tableId(), (long) step.access().prefix().size()))
-                .toList(),
-            program.root().outputs().stream().map(Column::name).toList());
+    readsRanges = program.listSteps(Program.Step.class).stream().anyMatch(Program::multipliesRows);
+    shapeHash = program.computeShapeHash();
+    gatewayProgram =
+        lookups.isEmpty() && writes.isEmpty() && program.initPipelines().isEmpty()
+            ? new CompiledProgram(program, encodedProgram.length)
+            : null;
     onlyReadTableId =
         lookups.size() == 1 && !lookups.getFirst().schema().isReplicated()
             ? lookups.getFirst().schema().tableId()
@@ -75,10 +81,10 @@ public final class KeyedStatement {
     writtenTableIds = writes.stream().map(step -> step.write().table().schema().tableId()).toList();
     traits =
         new Traits(
-            wholeProgram.listSteps(Program.Write.class).isEmpty()
-                && !takesExclusiveLocks(wholeProgram),
+            summary.isReadOnly(),
             program.writesReplicatedTable()
                 || (!input.hasDistributionKey() && takesExclusiveLocks(program)),
+            lookups.stream().anyMatch(step -> step.getExtent().readsAllFragments()),
             program.isSplittable(),
             writes.stream().anyMatch(step -> !step.write().oldKey().isEmpty()));
   }
@@ -90,26 +96,20 @@ public final class KeyedStatement {
    * @param locksRows whether a query has FOR UPDATE
    */
   public static @Nullable KeyedStatement compile(
-      Plan plan, List<RelationVersion> relations, boolean locksRows) {
-    boolean hasIndex =
-        hasIndexedTable(plan.root())
-            || plan.initPlans().stream().anyMatch(KeyedStatement::hasIndexedTable);
-    KeyedStatement indexed =
-        hasIndex ? new KeyedPlanner(plan, locksRows, true).createStatement(relations) : null;
-    return indexed != null
-        ? indexed
-        : new KeyedPlanner(plan, locksRows, false).createStatement(relations);
-  }
-
-  private static boolean hasIndexedTable(PlanNode node) {
-    TableDescriptor table =
-        switch (node) {
-          case PlanNode.Scan scan -> scan.table();
-          case PlanNode.Write write -> write.table();
-          default -> null;
-        };
-    return (table != null && !table.indexes().isEmpty())
-        || node.getInputs().stream().anyMatch(KeyedStatement::hasIndexedTable);
+      Plan plan,
+      List<RelationVersion> relations,
+      boolean locksRows,
+      StatisticsProvider statistics) {
+    Map<Long, Boolean> isSmallByTableId = new HashMap<>();
+    Predicate<TableDescriptor> isSmall =
+        table ->
+            isSmallByTableId.computeIfAbsent(
+                table.schema().tableId(),
+                _ -> statistics.estimateRowCount(table) <= Program.MAX_ROW_COUNT);
+    return relations.isEmpty()
+        ? null
+        : new KeyedCompiler(plan, new KeyedPlanner.Options(relations, locksRows, isSmall))
+            .compileStatement();
   }
 
   private static boolean takesExclusiveLocks(Program program) {
@@ -119,7 +119,45 @@ public final class KeyedStatement {
 
   /** Returns the names of the indexes that the statement reads. */
   public List<String> getIndexNames() {
-    return indexNames;
+    return summary.indexNames();
+  }
+
+  /** Returns whether it reads a distributed table without a key. */
+  public boolean readsAllFragments() {
+    return summary.extent().readsAllFragments();
+  }
+
+  StatementSummary getSummary() {
+    return summary;
+  }
+
+  /** Returns whether it needs a {@link StagedRun}, and so cannot travel with other statements. */
+  boolean isSequential() {
+    return stages.isSequential() || readsAllFragments();
+  }
+
+  boolean isSubquery() {
+    return program.isSubquery();
+  }
+
+  boolean usesTables() {
+    return gatewayProgram == null;
+  }
+
+  /** Runs a stage that uses no table. {@code rows} is null for the first stage. */
+  KeyedOutcome runAtGateway(
+      @Nullable List<List<@Nullable Object>> rows, StatementContext context, FragmentRun run) {
+    try (var _ = WorkMeter.openBudget(WorkMeter.EVENT_LOOP_BUDGET_UNITS)) {
+      List<List<@Nullable Object>> numberedRows =
+          rows == null ? input.computeRows(context) : Rows.addOrdinals(rows);
+      Rows.checkRowCount(numberedRows.size());
+      run.startStatement(context);
+      return KeyedOutcome.createSuccess(
+          Objects.requireNonNull(gatewayProgram)
+              .runAtGateway(numberedRows, sentColumnIndexes, run));
+    } catch (WorkMeter.BudgetExceededException _) {
+      return KeyedOutcome.DECLINED;
+    }
   }
 
   Stages getStages() {
@@ -131,8 +169,8 @@ public final class KeyedStatement {
     return !program.listSteps(Program.Write.class).isEmpty();
   }
 
-  boolean hasAggregate() {
-    return !program.listSteps(Program.Aggregate.class).isEmpty();
+  boolean hasGlobalAggregate() {
+    return program.root().steps().stream().anyMatch(Program::isGlobalAggregate);
   }
 
   /** Returns whether it has been declined after some of its writes. */

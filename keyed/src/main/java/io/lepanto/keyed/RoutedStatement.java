@@ -29,7 +29,7 @@ record RoutedStatement(Invocation invocation, Share[] shares, long cost) {
 
   /** Returns null if the parameters need dataflow. Errors of the gateway's expressions pass. */
   static @Nullable RoutedStatement route(Invocation invocation) {
-    return route(invocation, null);
+    return invocation.isScanForbidden() ? null : route(invocation, null);
   }
 
   /** Routes the {@code inputRows} of a later stage, or else the rows that the gateway computes. */
@@ -81,7 +81,7 @@ record RoutedStatement(Invocation invocation, Share[] shares, long cost) {
       return null;
     }
     Share[] shares;
-    if (traits.needsAllFragments()) {
+    if (traits.needsAllFragments() || traits.readsAllFragments()) {
       shares = new Share[context.fragmentCount()];
       Arrays.setAll(shares, fragmentId -> new Share(fragmentId, statement, rows));
     } else if (rows.isEmpty() || !statement.getInput().hasDistributionKey()) {

@@ -2,6 +2,7 @@ package io.lepanto.keyed;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.table.RowKeys;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
@@ -66,6 +67,20 @@ final class Rows {
       byteCount += values.get(index) instanceof ByteString bytes ? bytes.getLength() : Long.BYTES;
     }
     return byteCount;
+  }
+
+  /** Declines the statement if a step would have more than {@link Program#MAX_ROW_COUNT} rows. */
+  static void checkRowCount(long rowCount) {
+    if (rowCount > Program.MAX_ROW_COUNT) {
+      throw new WorkMeter.BudgetExceededException();
+    }
+  }
+
+  /** Returns an order in which rows are equal if they are in {@code columns}. */
+  static Comparator<List<@Nullable Object>> createEquivalence(
+      List<Column> layout, List<Column> columns) {
+    return createOrder(
+        layout, columns.stream().map(column -> new SortKey(column, false, false)).toList());
   }
 
   /** Returns the order of rows by {@code keys}. */

@@ -1,60 +1,108 @@
 package io.lepanto.keyed;
 
 import io.lepanto.common.table.TableSchema;
-import io.lepanto.sql.plan.AggregateCall;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expressions;
+import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.PlanNode;
-import io.lepanto.sql.plan.SortKey;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides a program that uses indexes into {@link Stages}. A new stage begins at each step whose
- * rows may be on another fragment than those of the preceding steps.
+ * Divides a program into {@link Stages}. A new stage begins at each step whose rows may be on
+ * another fragment than those of the preceding steps. A stage that uses no table runs at the
+ * gateway.
  */
 final class StageSplitter {
-  private record Stage(List<Program.Step> steps, Set<List<Expression>> distributionKeys) {
-    Stage() {
-      this(new ArrayList<>(), new LinkedHashSet<>());
+  private static final class Stage {
+    final List<Program.Step> steps = new ArrayList<>();
+    final Set<List<Expression>> distributionKeys = new LinkedHashSet<>();
+    final boolean startsWithSingleRow;
+    boolean readsAllFragments;
+
+    /** Whether it begins or ends a join that has further stages. */
+    boolean needsGateway;
+
+    Stage(boolean startsWithSingleRow) {
+      this.startsWithSingleRow = startsWithSingleRow;
     }
 
-    boolean hasStep(Class<? extends Program.Step> type) {
-      return steps.stream().anyMatch(type::isInstance);
+    boolean hasStep(Predicate<Program.Step> test) {
+      return steps.stream().anyMatch(test);
+    }
+
+    Set<List<Expression>> getRoutingKeys() {
+      return readsAllFragments ? Set.of() : distributionKeys;
     }
   }
 
   private final Program program;
   private final GatewayInput input;
   private final Map<Program.Step, List<List<Expression>>> keysByStep;
-  private final List<Stage> stages = new ArrayList<>(List.of(new Stage()));
+  private final List<Stage> stages = new ArrayList<>();
   private final List<PlanNode.Write> indexWrites = new ArrayList<>();
-  private boolean isSingleRow;
-  private boolean startsWithSingleRow;
 
-  /** {@code input} has only the distribution keys of the init pipelines. */
+  /** The joins that span stages, so that the gateway must keep their outer rows. */
+  private final Set<Column> gatewayRowIds = new HashSet<>();
+
+  private boolean isSingleRow;
+  private boolean assumesColocation;
+
   StageSplitter(
       Program program, GatewayInput input, Map<Program.Step, List<List<Expression>>> keysByStep) {
     this.program = program;
     this.input = input;
     this.keysByStep = keysByStep;
-    isSingleRow = input.isSingleRow();
-    startsWithSingleRow = isSingleRow;
   }
 
-  /** Returns null if the program cannot be divided. */
-  @Nullable KeyedStatement createStatement() {
+  /**
+   * Returns false if the program cannot be divided.
+   *
+   * @param mayAssumeColocation whether the first stage may need its keys to lie on one fragment
+   */
+  boolean assignSteps(boolean mayAssumeColocation) {
+    List<List<Expression>> initKeys =
+        program.initPipelines().stream()
+            .flatMap(pipeline -> pipeline.steps().stream())
+            .flatMap(step -> keysByStep.getOrDefault(step, List.of()).stream())
+            .toList();
+    assumesColocation = !initKeys.isEmpty() || program.hasVolatileInitPipeline();
+    isSingleRow = input.isSingleRow();
+    indexWrites.clear();
+    stages.clear();
+    stages.add(new Stage(isSingleRow));
     for (Program.Step step : program.root().steps()) {
-      if (!assignStep(step)) {
-        return null;
+      if (step instanceof Program.EndJoin(JoinType type, Column rowId, _)
+          && !stages.getLast().steps.contains(new Program.BeginJoin(type, rowId))
+          && gatewayRowIds.add(rowId)) {
+        return assignSteps(mayAssumeColocation);
+      } else if (!assignStep(step, mayAssumeColocation)) {
+        return false;
       }
     }
+    return program.initPipelines().isEmpty()
+        || (stages.size() == 1
+            && !stages.getFirst().readsAllFragments
+            && initKeys.stream().allMatch(input::tryAddDistributionKey));
+  }
+
+  /** Returns whether routing can fail although a division into more stages could succeed. */
+  boolean assumesColocation() {
+    return assumesColocation;
+  }
+
+  /** Requires that {@link #assignSteps} has succeeded. */
+  KeyedStatement createStatement(
+      boolean isReadOnly, List<KeyedStatement> subqueries, @Nullable KeyedStatement fallback) {
+    StatementSummary summary = StatementSummary.create(isReadOnly, program, subqueries);
     List<Column> entryColumns =
         indexWrites.stream().flatMap(write -> listColumns(write).stream()).distinct().toList();
     boolean writesAtOnce =
@@ -68,39 +116,40 @@ final class StageSplitter {
     }
     List<Column> source = writesAtOnce ? input.getColumns() : outputs;
     List<Stages.IndexWrite> writes =
-        indexWrites.stream().map(write -> createIndexWrite(write, source)).toList();
+        indexWrites.stream().map(write -> createIndexWrite(write, source, summary)).toList();
     List<KeyedStatement> successors = new ArrayList<>();
     for (int index = stages.size() - 1; index > 0; index--) {
       Stage stage = stages.get(index);
       List<Column> received = listReceivedColumns(stage, outputs);
       GatewayInput stageInput = GatewayInput.createForRows(program.parameterCount(), received);
-      if (!stage.distributionKeys().stream().allMatch(stageInput::tryAddDistributionKey)) {
-        return null;
-      }
+      stage.getRoutingKeys().forEach(stageInput::tryAddDistributionKey);
       successors.addFirst(
           new KeyedStatement(
-              stageInput,
-              program.withRoot(received, stage.steps(), outputs),
-              program,
-              Stages.NONE));
+              stageInput, program.withRoot(received, stage.steps, outputs), summary, Stages.NONE));
       outputs = received;
     }
     Stage first = stages.getFirst();
-    first.distributionKeys().forEach(input::tryAddDistributionKey);
+    first.getRoutingKeys().forEach(input::tryAddDistributionKey);
     return new KeyedStatement(
         input,
-        program.withRoot(listReceivedColumns(first, outputs), first.steps(), outputs),
-        program,
+        program.withRoot(listLiveColumns(first.steps, outputs), first.steps, outputs),
+        summary,
         new Stages(
-            successors, writes, writesAtOnce, program.root().outputs().size(), isUniqueLookup()));
+            subqueries,
+            successors,
+            writes,
+            writesAtOnce,
+            program.root().outputs().size(),
+            subqueries.isEmpty() && isUniqueLookup(),
+            fallback));
   }
 
-  private boolean assignStep(Program.Step step) {
+  private boolean assignStep(Program.Step step, boolean mayAssumeColocation) {
     Stage stage = stages.getLast();
     List<List<Expression>> keys = keysByStep.getOrDefault(step, List.of());
     if (step instanceof Program.Write(PlanNode.Write write)
         && write.table().isIndex()
-        && !stage.distributionKeys().containsAll(keys)) {
+        && !stage.distributionKeys.containsAll(keys)) {
       Stream.of(
               new PlanNode.Write(
                   write.input(), write.table(), write.oldKey(), List.of(), List.of(), null),
@@ -113,43 +162,75 @@ final class StageSplitter {
     if (!indexWrites.isEmpty() && !keepsAllRows(step)) {
       return false;
     }
-    if (needsNewStage(stage, step, keys)) {
-      if (stage.hasStep(Program.Write.class)
-          || stage.hasStep(Program.Aggregate.class)
-          || !program.initPipelines().isEmpty()
-          || program.writesReplicatedTable()) {
+    boolean needsNewStage = !canAppend(stage, step, keys);
+    if (!needsNewStage && needsColocation(stage, step, keys)) {
+      needsNewStage = !mayAssumeColocation || stages.size() > 1 || stage.readsAllFragments;
+      assumesColocation |= !needsNewStage;
+    }
+    if (needsNewStage) {
+      if (stage.hasStep(Program.Write.class::isInstance) || program.writesReplicatedTable()) {
         return false;
       }
-      stage = new Stage();
+      stage = new Stage(isSingleRow);
       stages.add(stage);
-      startsWithSingleRow = isSingleRow;
-    } else if (stages.size() > 1
-        && stage.hasStep(Program.Aggregate.class)
-        && keysByStep.containsKey(step)) {
-      return false; // Without input rows the stage runs on any fragment, and still has a row here.
     }
-    stage.steps().add(step);
-    stage.distributionKeys().addAll(keys);
-    isSingleRow &=
-        !(step instanceof Program.Lookup lookup) || lookup.access().isPoint(lookup.schema());
+    stage.steps.add(step);
+    stage.distributionKeys.addAll(keys);
+    stage.readsAllFragments |= readsAllFragments(step);
+    stage.needsGateway |= needsGateway(step);
+    isSingleRow = Program.isGlobalAggregate(step) || (isSingleRow && !Program.multipliesRows(step));
     return true;
   }
 
-  private boolean needsNewStage(Stage stage, Program.Step step, List<List<Expression>> keys) {
-    boolean isFirst = stages.size() == 1;
-    if (step instanceof Program.AllRowsStep) {
-      return !startsWithSingleRow && !stage.distributionKeys().isEmpty();
-    } else if (stage.distributionKeys().containsAll(keys)) {
-      return false;
+  /** Returns whether {@code step} can continue {@code stage}, if all keys lie on one fragment. */
+  private boolean canAppend(Stage stage, Program.Step step, List<List<Expression>> keys) {
+    if (needsGateway(step)) {
+      return !stage.hasStep(keysByStep::containsKey);
+    } else if (readsAllFragments(step)) {
+      return stage.steps.isEmpty();
+    } else if (stage.needsGateway) {
+      return !keysByStep.containsKey(step);
+    } else if (keys.isEmpty()) {
+      return true;
+    } else if (stages.size() > 1 || stage.readsAllFragments) {
+      // Without input rows a stage runs on any fragment, and a global aggregate still has a row.
+      return stage.distributionKeys.containsAll(keys) && !stage.hasStep(Program::isGlobalAggregate);
     }
-    // Two parameters for the keys of tables are likely to be equal, which routing checks.
+    // Unlike two parameters for the keys of tables, that of an index is unlikely to be equal.
     boolean comparesIndexKey =
-        !stage.distributionKeys().isEmpty()
-            && (isIndexLookup(step)
-                || stage.steps().stream().anyMatch(StageSplitter::isIndexLookup));
-    return !isFirst
-        || comparesIndexKey
-        || !keys.stream().flatMap(List::stream).allMatch(input::canEvaluate);
+        !stage.distributionKeys.isEmpty()
+            && (isIndexLookup(step) || stage.hasStep(StageSplitter::isIndexLookup));
+    return stage.distributionKeys.containsAll(keys)
+        || (!comparesIndexKey && keys.stream().flatMap(List::stream).allMatch(input::canEvaluate));
+  }
+
+  /**
+   * Returns whether {@code stage} would, with {@code step}, need different keys on one fragment.
+   */
+  private static boolean needsColocation(
+      Stage stage, Program.Step step, List<List<Expression>> keys) {
+    Set<List<Expression>> allKeys = new HashSet<>(stage.distributionKeys);
+    if (allKeys.addAll(keys) && !stage.distributionKeys.isEmpty()) {
+      return true;
+    }
+    boolean spansFragments =
+        stage.readsAllFragments
+            || (!stage.startsWithSingleRow
+                && !allKeys.stream().flatMap(List::stream).allMatch(Expressions::isInvariant));
+    // A fragment may decline a range after another one has written.
+    return spansFragments
+        && ((step instanceof Program.Write && stage.hasStep(Program::multipliesRows))
+            || Program.combinesInputRows(
+                Stream.concat(stage.steps.stream(), Stream.of(step)).toList()));
+  }
+
+  private boolean needsGateway(Program.Step step) {
+    return (step instanceof Program.BeginJoin begin && gatewayRowIds.contains(begin.rowId()))
+        || (step instanceof Program.EndJoin end && gatewayRowIds.contains(end.rowId()));
+  }
+
+  private static boolean readsAllFragments(Program.Step step) {
+    return step instanceof Program.Lookup lookup && lookup.getExtent().readsAllFragments();
   }
 
   private static boolean isIndexLookup(Program.Step step) {
@@ -163,8 +244,8 @@ final class StageSplitter {
   }
 
   private boolean isUniqueLookup() {
-    List<Program.Step> first = stages.getFirst().steps();
-    List<Program.Step> last = stages.getLast().steps();
+    List<Program.Step> first = stages.getFirst().steps;
+    List<Program.Step> last = stages.getLast().steps;
     return stages.size() == 2
         && input.isSingleRow()
         && first.size() == 1
@@ -174,50 +255,30 @@ final class StageSplitter {
         && last.get(1) instanceof Program.Verify;
   }
 
-  /** Returns the columns that {@code stage} reads or returns, and does not set itself. */
+  /** Returns the columns that {@code stage} needs of the previous one, also for routing. */
   private static List<Column> listReceivedColumns(Stage stage, List<Column> outputs) {
-    Set<Column> columns = new LinkedHashSet<>(outputs);
-    stage.distributionKeys().forEach(key -> columns.addAll(Expressions.listColumns(key)));
-    stage.steps().forEach(step -> columns.addAll(listReadColumns(step)));
-    stage.steps().forEach(step -> listSetColumns(step).forEach(columns::remove));
+    Set<Column> columns = new LinkedHashSet<>(listLiveColumns(stage.steps, outputs));
+    stage.getRoutingKeys().forEach(key -> columns.addAll(Expressions.listColumns(key)));
     return List.copyOf(columns);
   }
 
-  private static List<Column> listReadColumns(Program.Step step) {
-    return switch (step) {
-      case Program.Compute compute -> Expressions.listColumns(List.of(compute.expression()));
-      case Program.ComputeByOrdinal compute -> Expressions.listColumns(compute.expressions());
-      case Program.Filter filter -> Expressions.listColumns(List.of(filter.condition()));
-      case Program.Verify verify -> Expressions.listColumns(List.of(verify.condition()));
-      case Program.Lookup lookup -> Expressions.listColumns(lookup.access().listExpressions());
-      case Program.Write write -> listColumns(write.write());
-      case Program.Sort sort -> sort.keys().stream().map(SortKey::column).toList();
-      case Program.Limit _ -> List.of();
-      case Program.Aggregate aggregate ->
-          Stream.concat(
-                  aggregate.groupColumns().stream(),
-                  aggregate.calls().stream().flatMap(call -> call.listInputs().stream()))
-              .toList();
-    };
-  }
-
-  private static List<Column> listSetColumns(Program.Step step) {
-    return switch (step) {
-      case Program.Compute compute -> List.of(compute.column());
-      case Program.ComputeByOrdinal compute -> List.of(compute.column());
-      case Program.Lookup lookup ->
-          Stream.concat(lookup.columns().stream(), Stream.ofNullable(lookup.mark())).toList();
-      case Program.Aggregate aggregate ->
-          aggregate.calls().stream().map(AggregateCall::output).toList();
-      default -> List.of();
-    };
+  /** Returns the columns that {@code steps} read or return without having set them. */
+  private static List<Column> listLiveColumns(List<Program.Step> steps, List<Column> outputs) {
+    Set<Column> columns = new LinkedHashSet<>(outputs);
+    for (Program.Step step : steps.reversed()) {
+      List<Column> setColumns = Program.listSetColumns(step);
+      columns.addAll(Expressions.listColumns(Program.listExpressions(step)));
+      setColumns.forEach(columns::remove);
+    }
+    return List.copyOf(columns);
   }
 
   private static List<Column> listColumns(PlanNode.Write write) {
     return Stream.concat(write.oldKey().stream(), write.newRow().stream()).toList();
   }
 
-  private Stages.IndexWrite createIndexWrite(PlanNode.Write write, List<Column> source) {
+  private Stages.IndexWrite createIndexWrite(
+      PlanNode.Write write, List<Column> source, StatementSummary summary) {
     TableSchema schema = write.table().schema();
     List<Column> columns = listColumns(write);
     GatewayInput entries = GatewayInput.createForRows(0, columns);
@@ -232,10 +293,11 @@ final class StageSplitter {
             columns,
             false,
             false,
+            false,
             List.of(),
             new Program.Pipeline(List.of(new Program.Write(write)), List.of()));
     return new Stages.IndexWrite(
-        new KeyedStatement(entries, writer, writer, Stages.NONE),
+        new KeyedStatement(entries, writer, summary, Stages.NONE),
         Rows.findIndexes(source, columns),
         schema.keyColumns().size());
   }

@@ -1,11 +1,12 @@
 package io.lepanto.keyed;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The programs that follow a statement's first one, because an index is not co-located with its
- * table.
+ * The programs of a statement besides its first one, because its rows lie on several fragments.
  *
+ * @param subqueries these run first, and each adds its result to the parameters
  * @param successors each runs on the rows that the previous program has returned to the gateway
  * @param indexWrites these run together, and in this order on each fragment
  * @param writesIndexesAtOnce whether the index writes need only the gateway's own rows, and so
@@ -13,14 +14,17 @@ import java.util.List;
  * @param resultColumnCount the leading outputs of the last program that the client receives
  * @param isUniqueLookup whether the first program only reads one entry of a unique index, and the
  *     second and last one verifies that entry. The two then need no common snapshot.
+ * @param fallback runs instead of the statement if the first program cannot be routed
  */
 record Stages(
+    List<KeyedStatement> subqueries,
     List<KeyedStatement> successors,
     List<IndexWrite> indexWrites,
     boolean writesIndexesAtOnce,
     int resultColumnCount,
-    boolean isUniqueLookup) {
-  static final Stages NONE = new Stages(List.of(), List.of(), true, 0, false);
+    boolean isUniqueLookup,
+    @Nullable KeyedStatement fallback) {
+  static final Stages NONE = new Stages(List.of(), List.of(), List.of(), true, 0, false, null);
 
   /**
    * A program that only deletes or only inserts entries.
@@ -32,6 +36,6 @@ record Stages(
 
   /** Returns whether the statement takes several rounds of calls. */
   boolean isSequential() {
-    return !successors.isEmpty() || !writesIndexesAtOnce;
+    return !subqueries.isEmpty() || !successors.isEmpty() || !writesIndexesAtOnce;
   }
 }

@@ -238,8 +238,10 @@ final class InMemoryCluster implements TransactionManager {
           .subMap(
               new RowAddress(fragmentId, tableId, range.low()),
               new RowAddress(fragmentId, tableId, range.high()))
-          .values()
+          .entrySet()
           .stream()
+          .sorted(Comparator.comparing(row -> row.getKey().key(), range.getOrder()))
+          .map(Map.Entry::getValue)
           .limit(maxRowCount)
           .toList();
     }

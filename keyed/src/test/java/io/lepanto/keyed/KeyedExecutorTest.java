@@ -14,6 +14,7 @@ import io.lepanto.operator.expression.TestPlanner;
 import io.lepanto.operator.function.StatementContext;
 import io.lepanto.sql.analyzer.result.AnalyzedStatement;
 import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.optimizer.StatisticsProvider;
 import io.lepanto.transaction.Cancellation;
 import io.lepanto.transaction.Transaction;
 import java.util.Collections;
@@ -109,13 +110,55 @@ class KeyedExecutorTest {
         "SELECT * FROM items WHERE line = 1",
         "SELECT * FROM shops FOR UPDATE",
         "DELETE FROM shops WHERE state = 'closed'",
-        "UPDATE orders SET id = id + 1 WHERE id = 1",
         "UPDATE shops SET state = random() WHERE id = 1",
-        "UPDATE shops SET state = (SELECT total FROM orders WHERE id = 1) WHERE id = 1",
-        "INSERT INTO orders VALUES ((SELECT id FROM shops WHERE id = 1), 1)"
+        "UPDATE shops SET state = total FROM orders WHERE orders.id = 1 AND shops.id = 1",
+        "SELECT * FROM orders WHERE total > 0 ORDER BY id LIMIT 1",
+        "SELECT * FROM shops JOIN items USING (id)"
       })
   void leavesOtherPlansToDataflow(String sql) {
     assertThat(compile(sql)).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT count(*) FROM orders o JOIN items i ON i.id = o.shop WHERE o.id = 2 | 1 [[4]]
+          SELECT sum(total) FROM orders WHERE id IN (1, 2, 3, 4, 5)                  | 1 [[30]]
+          SELECT a.total + b.total, c.shop FROM orders a, orders b, orders c WHERE (a.id, b.id, c.id) = (1, 2, 3) | 1 [[30, 2]]
+          SELECT (SELECT sum(line * 2) FROM items WHERE id = o.shop) FROM orders o WHERE id = 2 | 1 [[20]]
+          SELECT (SELECT cents FROM prices WHERE low <= total ORDER BY low DESC LIMIT 1) FROM orders WHERE id IN (2, 3) ORDER BY id | 2 [[80], [null]]
+          SELECT sum(cents) FROM prices                                              | 1 [[240]]
+          SELECT min(id), max(id) FROM orders                                        | 1 [[1, 3]]
+          SELECT id, line FROM items ORDER BY id DESC, line DESC LIMIT 2             | 2 [[2, 1], [1, 4]]
+          INSERT INTO items SELECT n, 7 FROM generate_series(1, 9) n                 | 9 []
+          INSERT INTO orders VALUES ((SELECT max(cents) FROM prices), (SELECT shop FROM orders WHERE id = 3)) RETURNING id, shop | 1 [[90, 2]]
+          INSERT INTO orders VALUES (1, 1), (8, 1), (9, 1), (9, 2) ON CONFLICT DO NOTHING RETURNING id, shop | 2 [[8, 1], [9, 1]]
+          UPDATE shops SET state = (SELECT total FROM orders WHERE id = 1) WHERE id = 1 | 1 []
+          UPDATE orders SET total = cents FROM prices WHERE low = 15 AND id = 1 RETURNING total | 1 [[80]]
+          SELECT (SELECT cents FROM prices) FROM orders WHERE id = 9                 | declined
+          SELECT (SELECT sum(1 / (cents - 80)) FROM prices) FROM orders WHERE id = 9 | declined
+          INSERT INTO items SELECT n, 7 FROM generate_series(1, 2000) n              | declined
+          UPDATE orders SET id = id + 10 WHERE id IN (1, 2, 3)                       | declined
+          """)
+  void runsStatementInStages(String sql, String expected) {
+    createPrices();
+    Invocation invocation =
+        new Invocation(compile(sql), createContext(), null, TableScanPolicy.AGGRESSIVE);
+    assertThat(describe(execute(cluster.beginTransaction(), List.of(invocation))))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void readsAllFragmentsOnlyForAFrequentStatement() {
+    createPrices();
+    List<Invocation> batch = createBatch("SELECT sum(cents) FROM prices");
+    for (int runCount = 0; runCount < TableScanAdmission.MIN_RUN_COUNT; runCount++) {
+      assertThat(describe(execute(cluster.beginTransaction(), batch))).isEqualTo("declined");
+    }
+    assertThat(describe(execute(cluster.beginTransaction(), batch))).isEqualTo("1 [[240]]");
   }
 
   @Test
@@ -262,6 +305,8 @@ class KeyedExecutorTest {
     assertThat(run("SELECT id FROM orders WHERE id = 2")).isEqualTo("1 [[2]]");
     assertThat(run("SELECT count(*) FROM items WHERE id = 5 AND line < 1000"))
         .isEqualTo("1 [[1000]]");
+    assertThat(run("SELECT max(line) FROM items WHERE id = 5 AND line % 50 = 0"))
+        .isEqualTo("1 [[1150]]");
   }
 
   @Test
@@ -324,6 +369,11 @@ class KeyedExecutorTest {
     assertThat(cluster.calls).hasSizeGreaterThan(1);
   }
 
+  private void createPrices() {
+    createTable("CREATE TABLE prices (low integer PRIMARY KEY, cents integer)");
+    run("INSERT INTO prices VALUES (0, 90), (15, 80), (30, 70)");
+  }
+
   private TableDescriptor createTable(String sql) {
     TableDescriptor table = planner.createTable(sql);
     cluster.setVersion(table.name(), table.version());
@@ -335,7 +385,11 @@ class KeyedExecutorTest {
     return KeyedStatement.compile(
         planner.optimizeStatement(statement),
         RelationVersion.listVersions(statement.relations()),
-        statement.locksRows());
+        statement.locksRows(),
+        table ->
+            table.name().equals("prices")
+                ? new StatisticsProvider.TableEstimate(3, List.of())
+                : null);
   }
 
   private static StatementContext createContext(Object... parameters) {

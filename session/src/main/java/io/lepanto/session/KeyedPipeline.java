@@ -60,7 +60,8 @@ final class KeyedPipeline {
         new Invocation(
             requireNonNull(portal.getQuery().keyed()),
             state.createContext(portal),
-            portal.getQuery().isWrite() ? state.findFence() : null);
+            portal.getQuery().isWrite() ? state.findFence() : null,
+            state.getSettings().getTableScanPolicy());
     entries.add(new Entry(portal, invocation, state.responses.createMark()));
     parameterBytes += portal.parameterBytes();
   }

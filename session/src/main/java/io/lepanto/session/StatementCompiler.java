@@ -87,6 +87,7 @@ final class StatementCompiler {
   private final HeapBudget budget;
   private final Analyzer analyzer = new Analyzer(SIGNATURES);
   private final Optimizer optimizer;
+  private final StatisticsProvider statistics;
   private final Cache<CacheKey, List<ParsedStatement>> cache;
 
   StatementCompiler(
@@ -100,6 +101,7 @@ final class StatementCompiler {
     this.environment = environment;
     this.catalogCache = catalogCache;
     this.metrics = metrics;
+    this.statistics = statistics;
     optimizer =
         new Optimizer(
             SIGNATURES,
@@ -260,7 +262,7 @@ final class StatementCompiler {
     List<RelationVersion> relations = RelationVersion.listVersions(checkedRelations);
     KeyedStatement keyed =
         mayBeKeyed && !features.readsSettings() && !relations.isEmpty()
-            ? KeyedStatement.compile(plan, relations, analyzed.locksRows())
+            ? KeyedStatement.compile(plan, relations, analyzed.locksRows(), statistics)
             : null;
     return new CompiledQuery(
         analyzed.command(),

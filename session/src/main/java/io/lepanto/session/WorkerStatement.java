@@ -175,7 +175,10 @@ final class WorkerStatement implements OnlineAlteration.Runner {
     List<String> summary = new ArrayList<>();
     if (query.keyed() != null) {
       query.keyed().getIndexNames().forEach(name -> summary.add("Finds rows by index " + name));
-      summary.add("Runs as a procedure on known keys, without a dataflow");
+      summary.add(
+          query.keyed().readsAllFragments()
+              ? "May run as procedures on all fragments, without a dataflow"
+              : "Runs as a procedure on known keys, without a dataflow");
     }
     if (explain.isAnalyze()) {
       long startNanos = services.environment().clock().getNanos();

@@ -250,6 +250,7 @@ final class StoreModelTest {
         ByteString other = RowKeys.encodeKey(key.getBytes()[0], List.of(table.drawRow().get(2)));
         range =
             other.compareTo(key) > 0 ? new KeyRange(key, other) : KeyRange.createForPrefix(prefix);
+        range = new KeyRange(range.low(), range.high(), remaining % 2 == 0);
       }
       int limit = 1 + random.nextInt(6);
       ReadResult result;
@@ -267,7 +268,10 @@ final class StoreModelTest {
       }
       ReadResult.Rows actual = (ReadResult.Rows) result;
       List<ByteString> expectedKeys =
-          rows.subMap(range.low(), range.high()).keySet().stream().limit(limit).toList();
+          rows.subMap(range.low(), range.high()).keySet().stream()
+              .sorted(range.getOrder())
+              .limit(limit)
+              .toList();
       assertThat(actual.rows().stream().map(StoredRow::key)).isEqualTo(expectedKeys);
       for (StoredRow stored : actual.rows()) {
         Version expected = rows.get(stored.key());

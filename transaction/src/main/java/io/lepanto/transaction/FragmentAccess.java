@@ -28,4 +28,7 @@ public interface FragmentAccess {
    * null if none has the table.
    */
   @Nullable TableStatistics computeLocalStatistics(long tableId);
+
+  /** Like {@link #computeLocalStatistics}, for the row count only, which needs no rows. */
+  @Nullable Long estimateLocalRowCount(long tableId);
 }

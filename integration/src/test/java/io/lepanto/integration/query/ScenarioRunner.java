@@ -75,6 +75,7 @@ public final class ScenarioRunner {
       statementCount++;
       failedStatementCount += expected.getLast().startsWith(ERROR_PREFIX) ? 1 : 0;
     }
+    runStatement(lepanto, "SET table_scan_procedures = aggressive");
     for (ExecutionPath path : ExecutionPath.values()) {
       RandomTables.createTables(lepanto, scenario.getTables(), seed, true);
       List<String> statements = listStatements(scenario, path);
@@ -106,7 +107,7 @@ public final class ScenarioRunner {
   }
 
   /** Returns the sorted rows, the row count or the SQLSTATE of {@code sql}. */
-  private static String runStatement(Connection connection, String sql) {
+  static String runStatement(Connection connection, String sql) {
     try (Statement statement = connection.createStatement()) {
       if (!statement.execute(sql)) {
         return "count " + statement.getUpdateCount();

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 /** Session settings that change how Lepanto runs a query, and must not change its result. */
 enum Strategy {
   DEFAULT(),
+  PROCEDURES("table_scan_procedures = aggressive"),
   BROADCAST("join_distribution = broadcast"),
   BROADCAST_PROBE("join_distribution = broadcast_probe", "relay_fan_out = 0"),
   REPARTITION("join_distribution = repartition", "relay_fan_out = 1"),
@@ -31,7 +32,7 @@ enum Strategy {
       """
       RESET join_distribution; RESET runtime_filters; RESET skew_handling; RESET top_group_pruning;
       RESET shared_exchange_credit; RESET relay_fan_out; RESET query_memory_limit;
-      RESET straggler_avoidance;
+      RESET straggler_avoidance; SET table_scan_procedures = off;
       """;
 
   private final String commands;

@@ -33,20 +33,24 @@ class SqlBehaviorTest {
   static List<Arguments> listScriptRuns() throws IOException {
     List<Arguments> runs = new ArrayList<>();
     for (Path script : ScriptRunner.listScripts()) {
-      runs.add(Arguments.of(script, Placement.REPLICATED, "automatic"));
-      runs.add(Arguments.of(script, Placement.DECLUSTERED, "automatic"));
-      runs.add(Arguments.of(script, Placement.DECLUSTERED, "repartition"));
+      runs.add(Arguments.of(script, Placement.REPLICATED, "automatic", "off"));
+      runs.add(Arguments.of(script, Placement.REPLICATED, "automatic", "aggressive"));
+      runs.add(Arguments.of(script, Placement.DECLUSTERED, "automatic", "off"));
+      runs.add(Arguments.of(script, Placement.DECLUSTERED, "automatic", "aggressive"));
+      runs.add(Arguments.of(script, Placement.DECLUSTERED, "repartition", "off"));
     }
     return runs;
   }
 
-  @ParameterizedTest(name = "{0} {1} join_distribution={2}")
+  @ParameterizedTest(name = "{0} {1} join_distribution={2} table_scan_procedures={3}")
   @MethodSource("listScriptRuns")
-  void givesTheResultsOfScript(Path script, Placement placement, String joinDistribution)
+  void givesTheResultsOfScript(
+      Path script, Placement placement, String joinDistribution, String scanPolicy)
       throws Exception {
     try (Connection connection = cluster.openConnection(placement.ordinal());
         Statement statement = connection.createStatement()) {
       statement.execute("SET join_distribution = " + joinDistribution);
+      statement.execute("SET table_scan_procedures = " + scanPolicy);
       assertThat(new ScriptRunner(connection, placement).findMismatches(script, "lepanto"))
           .isEmpty();
     }

@@ -109,17 +109,31 @@ public final class TableFunctions {
       Supplier<ArgumentEvaluator> evaluators,
       ZoneId zone,
       RowSource input) {
-    Factory factory = requireNonNull(FACTORIES.get(node.function()), node.function().name());
     Representation representation = node.columns().getFirst().type().getRepresentation();
-    Function<List<@Nullable Object>, ValueGenerator> generators =
-        arguments ->
-            arguments.stream().anyMatch(Objects::isNull)
-                ? ValueGenerator.fromIterator(Collections.emptyIterator())
-                : factory.createGenerator(
-                    arguments.stream().map(Objects::requireNonNull).toList(), zone);
+    Function<List<@Nullable Object>, ValueGenerator> generators = resolveFunction(node, zone);
     return input.addOperator(
         downstream ->
             new RowExpander(context, evaluators.get(), generators, representation, downstream));
+  }
+
+  /**
+   * Returns the first {@code maxCount} values of a call with evaluated scalar {@code arguments}.
+   */
+  public static ColumnVector generateValues(
+      PlanNode.TableFunction node, List<@Nullable Object> arguments, ZoneId zone, int maxCount) {
+    ColumnVector values = ColumnVector.create(node.columns().getFirst().type().getRepresentation());
+    resolveFunction(node, zone).apply(arguments).appendValues(values, maxCount);
+    return values;
+  }
+
+  private static Function<List<@Nullable Object>, ValueGenerator> resolveFunction(
+      PlanNode.TableFunction node, ZoneId zone) {
+    Factory factory = requireNonNull(FACTORIES.get(node.function()), node.function().name());
+    return arguments ->
+        arguments.stream().anyMatch(Objects::isNull)
+            ? ValueGenerator.fromIterator(Collections.emptyIterator())
+            : factory.createGenerator(
+                arguments.stream().map(Objects::requireNonNull).toList(), zone);
   }
 
   private static ValueGenerator createElementGenerator(ByteString array) {

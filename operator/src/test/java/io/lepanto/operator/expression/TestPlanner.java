@@ -3,6 +3,8 @@ package io.lepanto.operator.expression;
 import io.lepanto.operator.aggregate.AggregateFunctions;
 import io.lepanto.operator.function.FunctionRegistry;
 import io.lepanto.operator.function.StatementContext;
+import io.lepanto.operator.table.TableFunctions;
+import io.lepanto.operator.window.WindowFunctions;
 import io.lepanto.sql.analyzer.Analyzer;
 import io.lepanto.sql.analyzer.result.AnalyzedStatement;
 import io.lepanto.sql.ast.DataStatement;
@@ -23,9 +25,12 @@ import java.util.stream.Stream;
 /** Turns SQL text into plans, against a catalog in memory. */
 public final class TestPlanner implements Catalog {
   private static final List<FunctionSignature> SIGNATURES =
-      Stream.concat(
-              FunctionRegistry.getSignatures().stream(),
-              AggregateFunctions.getSignatures().stream())
+      Stream.of(
+              FunctionRegistry.getSignatures(),
+              AggregateFunctions.getSignatures(),
+              WindowFunctions.getSignatures(),
+              TableFunctions.getSignatures())
+          .flatMap(List::stream)
           .toList();
   private static final Analyzer ANALYZER = new Analyzer(SIGNATURES);
   private static final Optimizer OPTIMIZER =

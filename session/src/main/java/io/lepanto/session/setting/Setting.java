@@ -70,6 +70,7 @@ public enum Setting {
   STANDARD_CONFORMING_STRINGS("on", acceptOnly("on")),
   STATEMENT_TIMEOUT("0", SettingValues.DURATION::normalizeValue),
   SYNCHRONOUS_COMMIT("on", acceptOnly("on")),
+  TABLE_SCAN_PROCEDURES("on", acceptBooleanOr("aggressive")),
   TIMEZONE("UTC", SettingValues::normalizeTimeZone),
   TOP_GROUP_PRUNING("on", acceptChoice("on", "off", "aggressive")),
   TRANSACTION_ISOLATION("serializable", SettingValues::normalizeIsolation),

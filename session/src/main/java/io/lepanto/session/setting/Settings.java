@@ -5,6 +5,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.SessionZone;
 import io.lepanto.dataflow.QueryOptions;
+import io.lepanto.keyed.TableScanPolicy;
 import io.lepanto.session.response.Response;
 import io.lepanto.sql.ast.AccessStatement.ChangeRoleSetting;
 import java.time.Duration;
@@ -155,6 +156,14 @@ public final class Settings {
             getValue(Setting.STRAGGLER_AVOIDANCE).toUpperCase(Locale.ROOT)),
         parseBytes(Setting.QUERY_MEMORY_LIMIT),
         collectsStatistics);
+  }
+
+  public TableScanPolicy getTableScanPolicy() {
+    return switch (getValue(Setting.TABLE_SCAN_PROCEDURES)) {
+      case "on" -> TableScanPolicy.ON;
+      case "off" -> TableScanPolicy.OFF;
+      default -> TableScanPolicy.AGGRESSIVE;
+    };
   }
 
   /** Returns a new, modifiable map of all values by {@link Setting#getKey}, in order of key. */

@@ -14,6 +14,12 @@ public interface StatisticsProvider {
    */
   @Nullable TableEstimate findEstimate(TableDescriptor table);
 
+  /** Returns the row count of {@link #findEstimate} at less cost, or infinity if it is unknown. */
+  default double estimateRowCount(TableDescriptor table) {
+    TableEstimate estimate = findEstimate(table);
+    return estimate == null ? Double.POSITIVE_INFINITY : estimate.rowCount();
+  }
+
   /**
    * The approximate content of a table over the whole cluster, counting a replicated table once.
    *

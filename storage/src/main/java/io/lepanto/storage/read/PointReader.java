@@ -25,6 +25,7 @@ import io.lepanto.storage.table.TableState;
 import io.lepanto.storage.table.Tombstones;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -129,17 +130,20 @@ public final class PointReader {
     return Collections.unmodifiableList(values);
   }
 
-  /** Collects the visible versions with the smallest keys. */
+  /** Collects the visible versions with the first keys. */
   private final class Search implements KeySeeker.RangeVisitor {
     private final TableState table;
     private final Request request;
-    private final NavigableMap<ByteString, Version> versions = new TreeMap<>();
+    private final Comparator<ByteString> order;
+    private final NavigableMap<ByteString, Version> versions;
     private long lastChangeTimestamp;
     private @Nullable Run currentRun;
 
     Search(TableState table, Request request) {
       this.table = table;
       this.request = request;
+      order = request.range().getOrder();
+      versions = new TreeMap<>(order);
     }
 
     boolean isVisible(RowCache.Entry entry) {
@@ -160,7 +164,7 @@ public final class PointReader {
 
     @Override
     public boolean visitRow(ByteString key, int group, int row) {
-      if (versions.size() == request.maxRowCount() && key.compareTo(versions.lastKey()) >= 0) {
+      if (versions.size() == request.maxRowCount() && order.compare(key, versions.lastKey()) >= 0) {
         return false;
       }
       Run run = requireNonNull(currentRun);

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * filter, and a binary search of one decoded page. It is part of a {@link SegmentReader}.
  */
 public final class KeySeeker {
-  /** Receives rows in key order. */
+  /** Receives rows in the order of their range. */
   @FunctionalInterface
   public interface RangeVisitor {
     /** Returns whether to continue. It may read other columns of the same group. */
@@ -70,6 +70,10 @@ public final class KeySeeker {
 
   public void visitRange(Segment segment, KeyRange range, RangeVisitor visitor) {
     Probe current = prepareProbe(segment, range);
+    if (range.isDescending()) {
+      visitDescending(segment, current, visitor);
+      return;
+    }
     int endGroup = segment.getFirstGroup(range.getSlice() + 1);
     for (int groupIndex = segment.findGroup(range.low()); groupIndex < endGroup; groupIndex++) {
       byte[] filter = current.filterHash() == null ? null : segment.findCachedFilter(groupIndex);
@@ -90,6 +94,28 @@ public final class KeySeeker {
       for (int row = seekRow(segment, groupIndex, range.low()); row < group.rowCount(); row++) {
         ByteString key = KeyEncoder.copyKey(encodeKey(segment, groupIndex, row), 0);
         if (key.compareTo(range.high()) >= 0 || !visitor.visitRow(key, groupIndex, row)) {
+          return;
+        }
+      }
+    }
+  }
+
+  private void visitDescending(Segment segment, Probe current, RangeVisitor visitor) {
+    KeyRange range = current.range();
+    int firstGroup = segment.findGroup(range.low());
+    int endGroup =
+        KeyEncoder.findFirst(
+            firstGroup,
+            segment.getFirstGroup(range.getSlice() + 1),
+            index -> segment.getGroup(index).getFirstKey().compareTo(range.high()) >= 0);
+    for (int groupIndex = endGroup - 1; groupIndex >= firstGroup; groupIndex--) {
+      if (current.filterHash() != null
+          && !mayContainHash(segment, groupIndex, current.filterHash())) {
+        continue;
+      }
+      for (int row = seekRow(segment, groupIndex, range.high()) - 1; row >= 0; row--) {
+        ByteString key = KeyEncoder.copyKey(encodeKey(segment, groupIndex, row), 0);
+        if (key.compareTo(range.low()) < 0 || !visitor.visitRow(key, groupIndex, row)) {
           return;
         }
       }
@@ -170,13 +196,12 @@ public final class KeySeeker {
     long tableId = segment.getSchema().tableId();
     Probe current = probe;
     if (current == null || current.range() != range || current.tableId() != tableId) {
-      boolean endsInSlice = range.high().getBytes()[0] == range.getSlice();
       current =
           new Probe(
               range,
               tableId,
               segment.getKeyEncoder().findFilterHash(range),
-              endsInSlice ? Segment.computeKeyWord(range.high()) : Long.MAX_VALUE);
+              range.endsInSlice() ? Segment.computeKeyWord(range.high()) : Long.MAX_VALUE);
       probe = current;
     }
     return current;

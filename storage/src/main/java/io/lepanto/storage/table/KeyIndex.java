@@ -1,6 +1,7 @@
 package io.lepanto.storage.table;
 
 import io.lepanto.common.type.ByteString;
+import io.lepanto.storage.KeyRange;
 import io.lepanto.storage.segment.Segment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -91,6 +92,16 @@ final class KeyIndex {
       return position < leaf.size();
     }
 
+    /** Moves to the previous entry, and returns false if there is none. */
+    boolean retreat() {
+      position--;
+      if (position < 0 && leafIndex > 0) {
+        leaf = tree.getLeaf(--leafIndex);
+        position = leaf.size() - 1;
+      }
+      return position >= 0;
+    }
+
     int getRow() {
       return leaf.rows()[position];
     }
@@ -107,6 +118,19 @@ final class KeyIndex {
   /** Returns a cursor that is just before the first key at or after {@code key}. */
   Cursor seekKey(ByteString key) {
     return new Cursor(key);
+  }
+
+  /** Returns a cursor that is just after the last key below the end of {@code range}. */
+  Cursor seekEnd(KeyRange range) {
+    Cursor cursor = new Cursor(range.high());
+    if (range.endsInSlice()) {
+      cursor.position++;
+    } else {
+      cursor.leafIndex = cursor.tree.leaves().length - 1;
+      cursor.leaf = cursor.tree.getLeaf(cursor.leafIndex);
+      cursor.position = cursor.leaf.size();
+    }
+    return cursor;
   }
 
   long getMaximumWord() {

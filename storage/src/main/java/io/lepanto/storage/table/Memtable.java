@@ -230,8 +230,13 @@ public final class Memtable extends Run implements ValueFileResolver {
   public void visitRange(
       SegmentReader reader, KeyRange range, long timestamp, KeySeeker.RangeVisitor visitor) {
     MemtableSlice slice = slices[range.getSlice()];
-    KeyIndex.Cursor cursor = slice.getIndex().seekKey(range.low());
-    while (cursor.advance() && cursor.isBefore(range.high())) {
+    KeyIndex.Cursor cursor =
+        range.isDescending()
+            ? slice.getIndex().seekEnd(range)
+            : slice.getIndex().seekKey(range.low());
+    while (range.isDescending()
+        ? cursor.retreat() && !cursor.isBefore(range.low())
+        : cursor.advance() && cursor.isBefore(range.high())) {
       int row = slice.findVersionAt(cursor.getRow(), timestamp);
       if (row != KeyIndex.NO_ROW && !visitor.visitRow(cursor.getKey(), range.getSlice(), row)) {
         return;

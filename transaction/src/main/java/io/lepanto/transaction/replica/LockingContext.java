@@ -81,13 +81,12 @@ final class LockingContext implements ProcedureContext {
     awaitPendingWrites(span);
     Map<ByteString, RowWrite> overlay =
         WriteSets.getBufferedRows(runWrites, tableId).subMap(range.low(), range.high());
-    TreeMap<ByteString, List<@Nullable Object>> rows = new TreeMap<>();
+    TreeMap<ByteString, List<@Nullable Object>> rows = new TreeMap<>(range.getOrder());
     if (!isCreatedInRun(tableId)) {
       int readCount = Math.clamp((long) maxRowCount + overlay.size(), 0, Integer.MAX_VALUE);
       checkUnchanged(
               readLocked(
-                  span,
-                  readCount,
+                  new StoreRead(span, readCount, range.isDescending()),
                   () -> store.readRange(tableId, range, readCount, LATEST, earlierWrites)))
           .forEach(row -> rows.put(row.key(), row.values()));
     }
@@ -171,8 +170,7 @@ final class LockingContext implements ProcedureContext {
     if (store.findSchema(tableId, null) != null) {
       checkUnchanged(
           readLocked(
-              span,
-              REVALIDATION,
+              new StoreRead(span, REVALIDATION, false),
               () ->
                   span.high() == null
                       ? store.readKey(tableId, span.low(), LATEST, null)
@@ -220,8 +218,7 @@ final class LockingContext implements ProcedureContext {
     return StoreReads.getOnlyRow(
         checkUnchanged(
             readLocked(
-                span,
-                needsValues ? 1 : 0,
+                new StoreRead(span, needsValues ? 1 : 0, false),
                 () ->
                     needsValues
                         ? store.readRow(tableId, key, LATEST, earlierWrites)
@@ -229,10 +226,9 @@ final class LockingContext implements ProcedureContext {
   }
 
   /** Reads a span that is locked and has no pending write, unless an earlier run has loaded it. */
-  private ReadResult readLocked(KeySpan span, int maxRowCount, Supplier<ReadResult> read) {
+  private ReadResult readLocked(StoreRead request, Supplier<ReadResult> read) {
     if (participant.coldReads != null) {
-      CompletableFuture<ReadResult.Rows> loaded =
-          participant.coldReads.get(new StoreRead(span, maxRowCount));
+      CompletableFuture<ReadResult.Rows> loaded = participant.coldReads.get(request);
       if (loaded != null && loaded.state() == Future.State.SUCCESS) {
         return loaded.resultNow();
       }
@@ -242,7 +238,7 @@ final class LockingContext implements ProcedureContext {
       if (participant.coldReads == null) {
         participant.coldReads = new HashMap<>();
       }
-      participant.coldReads.put(new StoreRead(span, maxRowCount), cold.loaded());
+      participant.coldReads.put(request, cold.loaded());
     }
     return result;
   }

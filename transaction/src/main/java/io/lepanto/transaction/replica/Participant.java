@@ -43,7 +43,7 @@ final class Participant {
   record Wait(@Nullable Participant waiter, CompletableFuture<Boolean> ended, long startNanos) {}
 
   /** A read of {@code span}. {@code maxRowCount} is 0 for one that needs only the key. */
-  record StoreRead(KeySpan span, int maxRowCount) {}
+  record StoreRead(KeySpan span, int maxRowCount, boolean isDescending) {}
 
   /** A commit record, and the future of its application. */
   record AppendedRecord(long index, CompletableFuture<Long> applied) {}

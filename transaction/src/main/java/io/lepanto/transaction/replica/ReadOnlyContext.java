@@ -9,6 +9,7 @@ import io.lepanto.storage.WriteSet;
 import io.lepanto.transaction.LockMode;
 import io.lepanto.transaction.ProcedureContext;
 import io.lepanto.transaction.protocol.KeySpan;
+import io.lepanto.transaction.replica.Participant.StoreRead;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,9 @@ record ReadOnlyContext(
     readListener.accept(span);
     return StoreReads.getOnlyRow(
         reads
-            .readRows(span, 1, timestamp -> store.readRow(tableId, key, timestamp, ownWrites))
+            .readRows(
+                new StoreRead(span, 1, false),
+                timestamp -> store.readRow(tableId, key, timestamp, ownWrites))
             .rows());
   }
 
@@ -47,16 +50,21 @@ record ReadOnlyContext(
     if (maxRowCount == 0 || range.low().compareTo(range.high()) >= 0) {
       return List.of();
     }
+    KeySpan span = KeySpan.createForRange(tableId, range);
     List<StoredRow> rows =
         reads
             .readRows(
-                KeySpan.createForRange(tableId, range),
-                maxRowCount,
+                new StoreRead(span, maxRowCount, range.isDescending()),
                 timestamp -> store.readRange(tableId, range, maxRowCount, timestamp, ownWrites))
             .rows();
-    ByteString high =
-        rows.size() < maxRowCount ? range.high() : KeySpan.computeNextKey(rows.getLast().key());
-    readListener.accept(new KeySpan(tableId, range.low(), high));
+    if (rows.size() == maxRowCount) {
+      ByteString lastKey = rows.getLast().key();
+      span =
+          range.isDescending()
+              ? new KeySpan(tableId, lastKey, range.high())
+              : new KeySpan(tableId, range.low(), KeySpan.computeNextKey(lastKey));
+    }
+    readListener.accept(span);
     return rows.stream().map(StoredRow::values).toList();
   }
 

@@ -2,7 +2,6 @@ package io.lepanto.transaction.replica;
 
 import io.lepanto.storage.FragmentStore;
 import io.lepanto.storage.ReadResult;
-import io.lepanto.transaction.protocol.KeySpan;
 import io.lepanto.transaction.replica.FragmentState.Prepared;
 import io.lepanto.transaction.replica.Participant.StoreRead;
 import java.util.HashMap;
@@ -70,7 +69,7 @@ final class RepeatedRead {
   }
 
   /** Returns what {@code reader} yields for the read's timestamp, or suspends the run. */
-  ReadResult.Rows readRows(KeySpan span, int maxRowCount, LongFunction<ReadResult> reader) {
+  ReadResult.Rows readRows(StoreRead request, LongFunction<ReadResult> reader) {
     Frozen current = frozen;
     if (current == null) {
       ReadResult result = reader.apply(requestedTimestamp);
@@ -79,7 +78,7 @@ final class RepeatedRead {
     }
     for (Prepared prepared : current.prepared()) {
       if (term.state().findPrepared(prepared.transaction().getId()) == null
-          && WriteSets.mayWriteKey(prepared.transaction().writes(), span)) {
+          && WriteSets.mayWriteKey(prepared.transaction().writes(), request.span())) {
         release();
         throw new RunSuspension(CompletableFuture.allOf());
       }
@@ -88,7 +87,7 @@ final class RepeatedRead {
         current
             .results()
             .computeIfAbsent(
-                new StoreRead(span, maxRowCount),
+                request,
                 _ ->
                     switch (reader.apply(current.timestamp())) {
                       case ReadResult.Rows cached -> CompletableFuture.completedFuture(cached);

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -138,10 +139,19 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
 
   @Override
   public @Nullable TableStatistics computeLocalStatistics(long tableId) {
+    return readLatestView(tableId, view -> view.computeStatistics(tableId));
+  }
+
+  @Override
+  public @Nullable Long estimateLocalRowCount(long tableId) {
+    return readLatestView(tableId, view -> view.estimateRowCount(tableId));
+  }
+
+  private <T> @Nullable T readLatestView(long tableId, Function<ReadView, T> reader) {
     Optional<ReadView> latest =
         awaitView(() -> CompletableFuture.completedFuture(openLatestView(tableId)));
     try (ReadView view = latest.orElse(null)) {
-      return view == null ? null : view.computeStatistics(tableId);
+      return view == null ? null : reader.apply(view);
     }
   }
 
