@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class DateTimeCodec extends LongCodec {
   private static final long NOT_ISO = Long.MIN_VALUE;
   private static final int DATE_LENGTH = "2000-01-01".length();
+  private static final int TIME_LENGTH = "00:00:00".length();
   private static final int SECONDS_LENGTH = "2000-01-01 00:00:00".length();
 
   private static final int FRACTION_DIGITS = 6;
@@ -113,7 +114,10 @@ final class DateTimeCodec extends LongCodec {
     int year = Formats.readDigits(source, offset, 4);
     int month = Formats.readDigits(source, offset + 5, 2);
     int day = Formats.readDigits(source, offset + 8, 2);
-    long time = length == DATE_LENGTH ? 0 : parseIsoTime(source, offset, length);
+    long time = length == DATE_LENGTH ? 0 : -1;
+    if (time < 0 && (source[offset + DATE_LENGTH] == ' ' || source[offset + DATE_LENGTH] == 'T')) {
+      time = parseIsoTime(source, offset + DATE_LENGTH + 1, length - DATE_LENGTH - 1);
+    }
     if (year < 1 || time < 0) {
       return NOT_ISO;
     }
@@ -124,21 +128,20 @@ final class DateTimeCodec extends LongCodec {
     }
   }
 
-  /** Returns the microseconds of the time that follows an ISO date, or -1. */
-  private static long parseIsoTime(byte[] source, int offset, int length) {
-    int fractionDigits = Math.max(0, length - SECONDS_LENGTH - 1);
-    if (length < SECONDS_LENGTH
+  /** Returns the microseconds of a valid {@code hh:mm:ss[.ffffff]}, or -1. */
+  static long parseIsoTime(byte[] source, int offset, int length) {
+    int fractionDigits = Math.max(0, length - TIME_LENGTH - 1);
+    if (length < TIME_LENGTH
         || fractionDigits > FRACTION_DIGITS
-        || (source[offset + DATE_LENGTH] != ' ' && source[offset + DATE_LENGTH] != 'T')
-        || source[offset + 13] != ':'
-        || source[offset + 16] != ':'
-        || (length > SECONDS_LENGTH && source[offset + SECONDS_LENGTH] != '.')) {
+        || source[offset + 2] != ':'
+        || source[offset + 5] != ':'
+        || (length > TIME_LENGTH && source[offset + TIME_LENGTH] != '.')) {
       return -1;
     }
-    int hour = Formats.readDigits(source, offset + 11, 2);
-    int minute = Formats.readDigits(source, offset + 14, 2);
-    int second = Formats.readDigits(source, offset + 17, 2);
-    int fraction = Formats.readDigits(source, offset + SECONDS_LENGTH + 1, fractionDigits);
+    int hour = Formats.readDigits(source, offset, 2);
+    int minute = Formats.readDigits(source, offset + 3, 2);
+    int second = Formats.readDigits(source, offset + 6, 2);
+    int fraction = Formats.readDigits(source, offset + TIME_LENGTH + 1, fractionDigits);
     if ((hour | minute | second | fraction) < 0 || hour > 23 || minute > 59 || second > 59) {
       return -1;
     }

@@ -83,6 +83,16 @@ public final class DateTimeParser {
     checkSyntax(prefix == null);
   }
 
+  /** Returns the microseconds of a time whose date is optional. Throws as the constructor does. */
+  static long parseTimeOfDay(String text, SessionZone sessionZone) {
+    List<DateTimeToken> tokens = DateTimeToken.splitText(text);
+    boolean hasDate = tokens.size() > 1 && tokens.getFirst().kind() == DateTimeToken.Kind.COMPOUND;
+    DateTimeParser fields = new DateTimeParser(hasDate ? text : "2000-01-01 " + text, sessionZone);
+    checkSyntax(fields.parts.contains(Part.TIME));
+    fields.getDate(); // Validates it.
+    return fields.getTimeMicros();
+  }
+
   /**
    * Returns the ISO 8601 offset {@code text}, or null for another syntax. One that is out of range
    * fails with {@code rangeError}.

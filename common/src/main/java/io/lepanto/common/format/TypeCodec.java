@@ -43,6 +43,8 @@ public abstract class TypeCodec {
       case UUID -> new UuidCodec(type);
       case DATE, TIMESTAMP, TIMESTAMPTZ -> new DateTimeCodec(type, timeZone);
       case INTERVAL -> new IntervalCodec(type);
+      case TIME -> new TimeCodec(type, timeZone);
+      case JSON, JSONB -> new JsonCodec(type);
       case ARRAY -> new ArrayCodec(type, timeZone);
     };
   }
@@ -109,7 +111,7 @@ public abstract class TypeCodec {
     TypeKind kind = type.kind();
     boolean isTemporal =
         switch (kind) {
-          case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> true;
+          case DATE, TIMESTAMP, TIMESTAMPTZ, TIME, INTERVAL -> true;
           default -> false;
         };
     return new DatabaseException(

@@ -27,6 +27,9 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
   public static final DataType TIMESTAMP = of(TypeKind.TIMESTAMP);
   public static final DataType TIMESTAMPTZ = of(TypeKind.TIMESTAMPTZ);
   public static final DataType INTERVAL = of(TypeKind.INTERVAL);
+  public static final DataType TIME = of(TypeKind.TIME);
+  public static final DataType JSON = of(TypeKind.JSON);
+  public static final DataType JSONB = of(TypeKind.JSONB);
 
   /**
    * The type of an expression whose values are of char(n) for several n. Such a value contains its

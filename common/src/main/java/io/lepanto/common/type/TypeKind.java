@@ -29,7 +29,13 @@ public enum TypeKind {
   TIMESTAMPTZ("timestamp with time zone", 1184, Representation.LONG),
   INTERVAL("interval", 1186, Representation.BYTES),
   /** A one-dimensional array. Its OID depends on the element type. */
-  ARRAY("anyarray", 2277, Representation.BYTES);
+  ARRAY("anyarray", 2277, Representation.BYTES),
+  /** Microseconds since midnight, up to 24 hours. */
+  TIME("time without time zone", 1083, Representation.LONG),
+  /** Valid JSON in UTF-8, as it was written. */
+  JSON("json", 114, Representation.BYTES),
+  /** Valid JSON in UTF-8, in the normal form that is also its output. */
+  JSONB("jsonb", 3802, Representation.BYTES);
 
   private final String sqlName;
   private final int oid;

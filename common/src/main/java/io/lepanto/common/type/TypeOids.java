@@ -85,6 +85,9 @@ public final class TypeOids {
       case TIMESTAMP -> new Entry("timestamp", 8, 1115);
       case TIMESTAMPTZ -> new Entry("timestamptz", 8, 1185);
       case INTERVAL -> new Entry("interval", 16, 1187);
+      case TIME -> new Entry("time", 8, 1183);
+      case JSON -> new Entry("json", -1, 199);
+      case JSONB -> new Entry("jsonb", -1, 3807);
       case ARRAY -> new Entry("anyarray", -1, TypeKind.ARRAY.getOid());
     };
   }

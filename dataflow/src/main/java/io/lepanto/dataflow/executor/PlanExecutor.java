@@ -15,6 +15,7 @@ import io.lepanto.dataflow.task.TaskState;
 import io.lepanto.dataflow.window.WindowExecutor;
 import io.lepanto.operator.Limit;
 import io.lepanto.operator.OperatorContext;
+import io.lepanto.operator.RowBuffer;
 import io.lepanto.operator.RowSource;
 import io.lepanto.operator.aggregate.AggregationSpecification;
 import io.lepanto.operator.aggregate.HashAggregation;
@@ -85,6 +86,9 @@ public final class PlanExecutor implements AutoCloseable {
   /** What the sorts that are being walked need of the aggregates below them. */
   private final IdentityHashMap<PlanNode.Aggregate, TopGroups> topGroups = new IdentityHashMap<>();
 
+  /** The rows that the limits that are being walked need of the recursive unions below them. */
+  private final Map<Integer, Long> rowLimitsByCteId = new HashMap<>();
+
   public PlanExecutor(TaskState task) {
     this.task = task;
     context = task.getContext();
@@ -142,6 +146,7 @@ public final class PlanExecutor implements AutoCloseable {
           new WindowExecutor(task, window)
               .evaluateWindow(executeGrouped(window.input(), window.partitionBy()));
       case PlanNode.UnionAll union -> executeUnion(union, demand);
+      case PlanNode.RecursiveUnion union -> executeRecursion(union);
       case PlanNode.Sort sort -> executeSort(sort, Limit.UNLIMITED, demand);
       case PlanNode.Limit limit -> executeLimit(limit, demand);
       case PlanNode.Write write ->
@@ -172,8 +177,27 @@ public final class PlanExecutor implements AutoCloseable {
 
   private DistributedRows executeWith(PlanNode.With with, Demand demand) {
     DistributedRows rows = executeGrouped(with.definition(), with.definition().getOutputs());
-    commonTables.put(with.cteId(), rows.withSource(redistributor.materialize(rows, rows.source())));
+    DistributedRows previous =
+        commonTables.put(
+            with.cteId(), rows.withSource(redistributor.materialize(rows, rows.source())));
+    if (previous != null && previous.source() instanceof RowBuffer buffer) {
+      buffer.close(); // It belongs to the previous iteration of a recursive query.
+    }
     return execute(with.body(), demand);
+  }
+
+  private DistributedRows executeRecursion(PlanNode.RecursiveUnion union) {
+    RecursionExecutor executor =
+        new RecursionExecutor(
+            task,
+            union,
+            workingRows -> {
+              commonTables.put(union.cteId(), workingRows);
+              return execute(union.step(), Demand.ALL_ROWS);
+            });
+    return executor.evaluateUnion(
+        execute(union.initial(), Demand.ALL_ROWS),
+        rowLimitsByCteId.getOrDefault(union.cteId(), Limit.UNLIMITED));
   }
 
   private DistributedRows executeJoin(PlanNode.Join join, Demand demand) {
@@ -290,6 +314,13 @@ public final class PlanExecutor implements AutoCloseable {
         PlanTrees.getExpressions(limit).stream().anyMatch(Expressions::isVolatile)
             ? Limit.UNLIMITED
             : Limit.addOffset(bounds.offset(), bounds.count());
+    PlanNode source = limit.input();
+    while (source instanceof PlanNode.Project project) {
+      source = project.input();
+    }
+    if (source instanceof PlanNode.RecursiveUnion union) {
+      rowLimitsByCteId.put(union.cteId(), inputRowLimit);
+    }
     Demand inputDemand = new Demand(List.of(), null, List.of(), demand.feedsClient());
     DistributedRows input =
         limit.input() instanceof PlanNode.Sort sort

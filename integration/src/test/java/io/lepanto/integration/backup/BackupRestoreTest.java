@@ -39,12 +39,13 @@ class BackupRestoreTest {
           price numeric(10, 2) CONSTRAINT positive CHECK (price > 0), ratio double precision,
           single real, code char(3), label varchar(20) UNIQUE, note text DEFAULT 'it''s {x}; ?',
           image bytea, day date, moment timestamp(3), instant timestamptz, span interval,
-          token uuid, numbers integer[]);
+          token uuid, numbers integer[], cutoff time(3) DEFAULT '18:00', raw json,
+          rules jsonb DEFAULT '{"a": 1}' CHECK (rules ? 'a'), parts jsonb[]);
       INSERT INTO "Odd ""name""\"
       SELECT n, n, n % 2 = 0, n % 100, n / 4.0, 1.0 / n, 1.0 / n, 'a', 'label ' || n,
           CASE WHEN n % 3 > 0 THEN E'é\\n' || n END, repeat('x', n % 700)::bytea,
           DATE '2000-01-01' + n, now(), now(), n * INTERVAL '1 minute', gen_random_uuid(),
-          ARRAY[n, NULL]
+          ARRAY[n, NULL], localtime, ' [ 1e2 ]', jsonb_build_object('a', n), ARRAY[to_jsonb(n)]
       FROM generate_series(1, 3000) AS n;
       ALTER TABLE "Odd ""name""\" DROP COLUMN dropped;
       CREATE TABLE heap (a integer, b text);

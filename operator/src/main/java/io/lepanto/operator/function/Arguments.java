@@ -6,11 +6,13 @@ import static java.util.Objects.requireNonNull;
 import io.lepanto.common.format.ArrayValues;
 import io.lepanto.common.format.TypeCodec;
 import io.lepanto.common.io.WorkMeter;
+import io.lepanto.common.json.JsonValue;
 import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.Interval;
 import io.lepanto.common.type.SessionZone;
+import io.lepanto.common.type.TypeKind;
 import io.lepanto.common.type.Values;
 import io.lepanto.common.type.ZoneReference;
 import io.lepanto.common.vector.BytesVector;
@@ -198,6 +200,13 @@ final class Arguments {
 
   Interval getInterval(int index) {
     return Interval.decode(getByteString(index));
+  }
+
+  /** Returns a view of a json or jsonb argument. Reading it reports its own work. */
+  JsonValue getJson(int index) {
+    byte[] data = ((BytesVector) vectors[index]).getData();
+    return JsonValue.wrapText(
+        data, getStart(index), getEnd(index), getType(index).kind() == TypeKind.JSONB);
   }
 
   List<@Nullable Object> getArray(int index) {

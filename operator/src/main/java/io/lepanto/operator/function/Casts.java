@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.format.TypeCodec;
+import io.lepanto.common.json.JsonValue;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.Decimal128;
@@ -82,6 +83,16 @@ public final class Casts {
       return LongKernel.createUnary(value -> value == 0 ? 0 : 1);
     } else if (isNumber(source) && isNumber(target)) {
       return createNumberKernel(source, target);
+    } else if (source.kind() == TypeKind.TIME || target.kind() == TypeKind.TIME) {
+      return new RowKernel(List.of(source), call -> TimeFunctions.convertValue(call, target));
+    } else if (source.kind() == TypeKind.JSONB && isNumber(target)) {
+      return new RowKernel(
+          List.of(source),
+          call ->
+              convertDecimal(
+                  call.getJson(0).requireKind(JsonValue.Kind.NUMBER).decodeNumber(), target));
+    } else if (source.kind() == TypeKind.JSON || source.kind() == TypeKind.JSONB) {
+      return new RowKernel(List.of(source), call -> JsonConversions.convertValue(call, target));
     } else if (isDateTime(source) && isDateTime(target)) {
       return new DateTimeCastKernel(source, target);
     }
@@ -190,6 +201,15 @@ public final class Casts {
       results[index] =
           isInRange ? value.getLowWord() : roundToInteger(source.getDecimal(index), kind);
     }
+  }
+
+  private static Object convertDecimal(BigDecimal value, DataType target) {
+    if (isInteger(target)) {
+      return roundToInteger(value, target.kind());
+    } else if (isFloat(target)) {
+      return convertToFloat(value, target.kind() == TypeKind.REAL);
+    }
+    return Numerics.applyModifiers(value, target);
   }
 
   private static double convertToFloat(BigDecimal value, boolean isReal) {

@@ -57,6 +57,9 @@ final class DateTimeFields {
     functions.define(
         "date_trunc(text, timestamptz, text) timestamptz stable",
         call -> truncateTimestamp(call, call.getZone(2).zone()));
+    functions.define("extract(text, time) numeric", DateTimeFields::extractFromTimeArgument);
+    functions.define(
+        "date_part(text, time) float8", call -> extractFromTimeArgument(call).doubleValue());
     functions.define("date_trunc(text, interval) interval", DateTimeFields::truncateInterval);
   }
 
@@ -191,6 +194,16 @@ final class DateTimeFields {
           case JULIAN -> date + DateTimes.JULIAN_DAY_OF_EPOCH;
           default -> extractFromDate(field, DateTimes.decodeDate(date));
         });
+  }
+
+  private static BigDecimal extractFromTimeArgument(Arguments call) {
+    TimeField field = getField(call);
+    if (field == TimeField.EPOCH) {
+      return BigDecimal.valueOf(call.getLong(1), 6);
+    } else if (field.compareTo(TimeField.HOUR) > 0) {
+      throw createUnsupportedUnit(call);
+    }
+    return extractFromTime(field, call.getLong(1));
   }
 
   private static @Nullable BigDecimal extractFromInfinity(TimeField field) {

@@ -104,7 +104,8 @@ final class DateTimeFunctions {
     }
     functions.define(
         "to_timestamp(float8) timestamptz", call -> convertUnixSeconds(call.getDouble(0)));
-    for (String type : List.of("timestamp", "timestamptz")) {
+    functions.define("make_time(int4, int4, float8) time", call -> createTime(call, 0));
+    for (String type : List.of("time", "timestamp", "timestamptz")) {
       functions.defineNullable(
           "overlaps(T, T, T, T) bool".replace("T", type), DateTimeFunctions::testOverlap);
     }
@@ -154,10 +155,13 @@ final class DateTimeFunctions {
   }
 
   private static long createTimestamp(Arguments call) {
-    long date = createDate(call);
-    long hour = call.getLong(3);
-    long minute = call.getLong(4);
-    double second = call.getDouble(5);
+    return DateTimes.createTimestamp(createDate(call), createTime(call, 3));
+  }
+
+  private static long createTime(Arguments call, int hourIndex) {
+    long hour = call.getLong(hourIndex);
+    long minute = call.getLong(hourIndex + 1);
+    double second = call.getDouble(hourIndex + 2);
     double time =
         (double) (hour * 60 + minute) * DateTimes.MICROS_PER_MINUTE + Math.rint(second * 1e6);
     if (!(hour >= 0
@@ -170,7 +174,7 @@ final class DateTimeFunctions {
           SqlState.DATETIME_FIELD_OVERFLOW,
           "time field value out of range: %d:%02d:%s".formatted(hour, minute, second));
     }
-    return DateTimes.createTimestamp(date, (long) time);
+    return (long) time;
   }
 
   private static Interval createInterval(Arguments call) {

@@ -33,4 +33,11 @@ public final class DeferredError {
         SqlState.CARDINALITY_VIOLATION,
         "more than one row returned by a subquery used as an expression");
   }
+
+  /** Returns whether an init plan is running in {@code context}, and has failed on this node. */
+  public static boolean hasError(StatementContext context) {
+    return !context.parameters().isEmpty()
+        && context.parameters().getLast() instanceof DeferredError deferred
+        && deferred.findError() != null;
+  }
 }

@@ -50,6 +50,10 @@ public final class FunctionRegistry {
     DateTimeFields.define(definitions);
     DateTimeFunctions.define(definitions);
     ArrayFunctions.define(definitions);
+    TimeFunctions.define(definitions);
+    JsonAccessors.define(definitions);
+    JsonConversions.define(definitions);
+    JsonEditors.define(definitions);
     FrameBoundFunctions.define(definitions);
     SystemFunctions.define(definitions);
     SignalFunctions.define(definitions);

@@ -3,6 +3,7 @@ package io.lepanto.operator.function;
 import static java.util.Objects.requireNonNull;
 
 import io.lepanto.common.format.ArrayValues;
+import io.lepanto.common.json.JsonValue;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.Interval;
@@ -14,8 +15,8 @@ import java.util.Comparator;
 
 /**
  * The SQL order of scalars. It is the order of their representation, except that intervals of equal
- * span, texts that differ in their padding, and arrays of such values or of equal numerics, are
- * equal even if their bytes differ.
+ * span, texts that differ in their padding, jsonb with equal numbers, and arrays of such values or
+ * of equal numerics, are equal even if their bytes differ.
  */
 public final class ValueOrder {
   private ValueOrder() {}
@@ -25,6 +26,8 @@ public final class ValueOrder {
       return Values::compare;
     } else if (type.equals(DataType.PADDED_CHAR)) {
       return Comparator.comparing(text -> Casts.removePadding((ByteString) text));
+    } else if (type.kind() == TypeKind.JSONB) {
+      return Comparator.comparing(value -> JsonValue.wrapScalar(value, true).encodeSortKey());
     } else if (type.kind() == TypeKind.INTERVAL) {
       return (left, right) ->
           Arrays.compareUnsigned(

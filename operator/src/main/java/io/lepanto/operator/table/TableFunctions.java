@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.format.ArrayValues;
+import io.lepanto.common.json.JsonBuilder;
+import io.lepanto.common.json.JsonValue;
 import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
@@ -17,6 +19,7 @@ import io.lepanto.operator.OperatorContext;
 import io.lepanto.operator.RowSource;
 import io.lepanto.operator.function.DateTimeArithmetic;
 import io.lepanto.sql.function.FunctionSignature;
+import io.lepanto.sql.function.JsonSetFunction;
 import io.lepanto.sql.plan.PlanNode;
 import java.math.BigDecimal;
 import java.time.ZoneId;
@@ -33,6 +36,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The set-returning functions. Each has one result column, and no rows if an argument is NULL. */
@@ -64,6 +68,18 @@ public final class TableFunctions {
         List.of(DataType.TIMESTAMPTZ, DataType.TIMESTAMPTZ, DataType.INTERVAL),
         DataType.TIMESTAMPTZ,
         TableFunctions::createTimestampSeries);
+    for (DataType type : List.of(DataType.JSON, DataType.JSONB)) {
+      for (JsonSetFunction function : JsonSetFunction.values()) {
+        register(
+            function.getName(type),
+            List.of(type),
+            type,
+            (arguments, _) ->
+                createMemberGenerator(
+                    JsonValue.wrapScalar(arguments.getFirst(), false)
+                        .requireKind(function.getArgumentKind())));
+      }
+    }
     register(
         "unnest",
         List.of(DataType.createArray(DataType.UNKNOWN)),
@@ -142,6 +158,21 @@ public final class TableFunctions {
     AllocationMeter.reserveBytes(
         elements, array.getLength() + (long) AllocationMeter.OBJECT_BYTES * elements.size());
     return ValueGenerator.fromIterator(elements.iterator());
+  }
+
+  /** Yields the tuples that {@link JsonSetFunction} describes. */
+  private static ValueGenerator createMemberGenerator(JsonValue container) {
+    return ValueGenerator.fromIterator(
+        StreamSupport.stream(container.getMembers().spliterator(), false)
+            .map(
+                member -> {
+                  JsonBuilder tuple = new JsonBuilder(false, JsonBuilder.Style.SPACED);
+                  tuple.addElement(JsonValue.createLiteral(Integer.toString(member.index() + 1)));
+                  tuple.addElement(member.key());
+                  tuple.addElement(member.value());
+                  return tuple.buildValue().copyText();
+                })
+            .iterator());
   }
 
   private static ValueGenerator createIntegerSeries(List<Object> arguments) {

@@ -58,9 +58,13 @@ public record Query(
     EXCEPT
   }
 
-  /** An element of a {@code WITH} clause. */
+  /** An element of a {@code WITH} clause. {@code isRecursive} is that clause's keyword. */
   public record CommonTable(
-      Identifier name, List<Identifier> columns, boolean isMaterialized, Query query) {}
+      Identifier name,
+      List<Identifier> columns,
+      boolean isMaterialized,
+      boolean isRecursive,
+      Query query) {}
 
   /** An element of a {@code WINDOW} clause. */
   public record NamedWindow(Identifier name, WindowSpecification window) {}

@@ -103,6 +103,9 @@ public final class PlanPrinter {
                       describeCall(call.output(), call.function(), formatColumns(call.arguments())))
               + formatClause("PARTITION BY ", window.partitionBy(), ExpressionPrinter::formatColumn)
               + formatClause("ORDER BY ", window.orderBy(), PlanPrinter::describeSortKey);
+      case PlanNode.RecursiveUnion union ->
+          "Recursive Union%s as CTE %d"
+              .formatted(union.distinctKeys().isEmpty() ? " All" : "", union.cteId());
       case PlanNode.UnionAll _ -> "Union All";
       case PlanNode.SetOperation operation ->
           operation.operator() + (operation.isAll() ? " ALL" : "");

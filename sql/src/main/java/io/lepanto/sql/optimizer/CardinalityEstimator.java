@@ -19,6 +19,7 @@ import io.lepanto.sql.plan.PlanNode.GatewayInput;
 import io.lepanto.sql.plan.PlanNode.Join;
 import io.lepanto.sql.plan.PlanNode.Limit;
 import io.lepanto.sql.plan.PlanNode.Project;
+import io.lepanto.sql.plan.PlanNode.RecursiveUnion;
 import io.lepanto.sql.plan.PlanNode.Scan;
 import io.lepanto.sql.plan.PlanNode.SetOperation;
 import io.lepanto.sql.plan.PlanNode.TableFunction;
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives an {@link Estimate} for any plan from the statistics of its tables. */
 final class CardinalityEstimator {
+  private static final int ASSUMED_ITERATION_COUNT = 10;
+
   private static final double DEFAULT_TABLE_ROW_COUNT = 100_000;
   private static final double DEFAULT_SMALL_ROW_COUNT = 1_000;
 
@@ -51,6 +54,8 @@ final class CardinalityEstimator {
     for (PlanNode node : Plans.listNodes(root)) {
       if (node instanceof With with) {
         cteDefinitions.put(with.cteId(), with.definition());
+      } else if (node instanceof RecursiveUnion union) {
+        cteDefinitions.put(union.cteId(), union.initial());
       }
     }
   }
@@ -93,6 +98,10 @@ final class CardinalityEstimator {
       case UnionAll union ->
           new Estimate(
               union.inputs().stream().mapToDouble(input -> estimatePlan(input).rowCount()).sum());
+      case RecursiveUnion union ->
+          new Estimate(
+              estimatePlan(union.initial()).rowCount()
+                  + ASSUMED_ITERATION_COUNT * estimatePlan(union.step()).rowCount());
       case Join join -> estimateJoin(join);
     };
   }

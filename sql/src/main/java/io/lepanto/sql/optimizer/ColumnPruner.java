@@ -15,6 +15,7 @@ import io.lepanto.sql.plan.PlanNode.Join;
 import io.lepanto.sql.plan.PlanNode.JoinKey;
 import io.lepanto.sql.plan.PlanNode.Limit;
 import io.lepanto.sql.plan.PlanNode.Project;
+import io.lepanto.sql.plan.PlanNode.RecursiveUnion;
 import io.lepanto.sql.plan.PlanNode.Scan;
 import io.lepanto.sql.plan.PlanNode.SetOperation;
 import io.lepanto.sql.plan.PlanNode.Sort;
@@ -94,6 +95,8 @@ final class ColumnPruner {
         usedCteColumns.computeIfAbsent(scan.cteId(), _ -> new TreeSet<>()).addAll(indexes);
         yield new Project(scan, columns, Expressions.createReferences(columns));
       }
+      case RecursiveUnion _ ->
+          PlanTrees.mapInputs(node, input -> pruneExactly(input, input.getOutputs()));
       case With with -> pruneWith(with, required);
       case Project project ->
           pruneExpressionInput(

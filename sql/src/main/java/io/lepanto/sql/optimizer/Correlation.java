@@ -26,7 +26,14 @@ import java.util.function.Predicate;
 record Correlation(PlanningContext context, List<Column> outerColumns) {
   /** Equal values of these types can differ, as 1.0 and 1.00 or '1 month' and '30 days' do. */
   private static final Set<TypeKind> KINDS_WITH_UNEQUAL_FORMS =
-      Set.of(TypeKind.NUMERIC, TypeKind.REAL, TypeKind.DOUBLE, TypeKind.INTERVAL, TypeKind.CHAR);
+      Set.of(
+          TypeKind.NUMERIC,
+          TypeKind.REAL,
+          TypeKind.DOUBLE,
+          TypeKind.INTERVAL,
+          TypeKind.CHAR,
+          TypeKind.JSON,
+          TypeKind.JSONB);
 
   /** Returns whether {@code plan} calls a volatile function anew for each outer row. */
   boolean isVolatile(PlanNode plan) {

@@ -26,6 +26,7 @@ import io.lepanto.sql.plan.PlanNode.Filter;
 import io.lepanto.sql.plan.PlanNode.Join;
 import io.lepanto.sql.plan.PlanNode.Limit;
 import io.lepanto.sql.plan.PlanNode.Project;
+import io.lepanto.sql.plan.PlanNode.RecursiveUnion;
 import io.lepanto.sql.plan.PlanNode.Sort;
 import io.lepanto.sql.plan.PlanNode.Unary;
 import io.lepanto.sql.plan.PlanNode.UnionAll;
@@ -115,6 +116,7 @@ final class DomainBinder {
       case Unary unary -> bindRowWise(unary, bindPlan(unary.input()));
       case Join join -> bindJoin(join);
       case UnionAll union -> bindUnion(union);
+      case RecursiveUnion union -> bindRecursion(union);
       case With with -> bindWith(with);
       case Values values ->
           bindPlan(
@@ -355,6 +357,20 @@ final class DomainBinder {
         new UnionAll(
             union.inputs().stream().map(this::bindByPosition).toList(),
             Plans.concatenate(union.columns(), keys)),
+        keys);
+  }
+
+  private Bound bindRecursion(RecursiveUnion union) {
+    correlatedCteIds.add(union.cteId());
+    List<Column> keys = context.copyColumns(outerColumns);
+    List<Column> columns = Plans.concatenate(union.columns(), keys);
+    return new Bound(
+        new RecursiveUnion(
+            union.cteId(),
+            bindByPosition(union.initial()),
+            bindByPosition(union.step()),
+            columns,
+            union.distinctKeys().isEmpty() ? List.of() : Expressions.createReferences(columns)),
         keys);
   }
 

@@ -1,6 +1,7 @@
 package io.lepanto.sql.optimizer;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeKind;
 import io.lepanto.sql.function.FunctionSignature;
@@ -15,6 +16,7 @@ import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.Aggregate;
 import io.lepanto.sql.plan.PlanNode.Limit;
 import io.lepanto.sql.plan.PlanNode.Project;
+import io.lepanto.sql.plan.PlanNode.RecursiveUnion;
 import io.lepanto.sql.plan.PlanNode.Sort;
 import io.lepanto.sql.plan.PlanNode.Window;
 import io.lepanto.sql.plan.PlanTrees;
@@ -38,22 +40,32 @@ final class KeyCanonicalizer {
 
   /** Returns a column whose bytes are equal for equal values of {@code value}. */
   Column defineKey(Expression value) {
-    DataType type = value.type();
-    Expression definition = value;
-    if (type.kind() == TypeKind.INTERVAL) {
-      definition =
-          new Call(context.getFunction("justify_interval", List.of(type)), List.of(value), type);
-    } else if (type.equals(DataType.PADDED_CHAR)) {
-      definition = new Expression.Cast(value, DataType.of(TypeKind.CHAR), false);
-    } else if (!KeyTypes.isCanonical(type)) {
-      throw DatabaseException.createUnsupported("grouping, sorting or joining on type " + type);
-    }
+    Expression definition = normalizeValue(value);
     if (definition instanceof ColumnReference reference) {
       return reference.column();
     }
     Column key = context.createColumn("key", definition.type());
     definitions.put(key, definition);
     return key;
+  }
+
+  private Expression normalizeValue(Expression value) {
+    DataType type = value.type();
+    if (KeyTypes.isCanonical(type)) {
+      return value;
+    }
+    return switch (type.kind()) {
+      case INTERVAL -> callFunction("justify_interval", value);
+      case JSONB -> callFunction("lepanto_jsonb_key", value);
+      case CHAR -> new Expression.Cast(value, DataType.of(TypeKind.CHAR), false);
+      default ->
+          throw DatabaseException.createUnsupported("grouping, sorting or joining on type " + type);
+    };
+  }
+
+  private Expression callFunction(String name, Expression argument) {
+    FunctionSignature function = context.getFunction(name, List.of(argument.type()));
+    return new Call(function, List.of(argument), function.resultType());
   }
 
   PlanNode appendKeys(PlanNode input) {
@@ -73,6 +85,13 @@ final class KeyCanonicalizer {
         List<SortKey> orderBy = defineSortKeys(window.orderBy());
         yield new Window(appendKeys(window.input()), partitionBy, orderBy, window.calls());
       }
+      case RecursiveUnion union ->
+          new RecursiveUnion(
+              union.cteId(),
+              union.initial(),
+              union.step(),
+              union.columns(),
+              union.distinctKeys().stream().map(this::normalizeValue).toList());
       case Aggregate aggregate -> rewriteAggregate(aggregate);
       // The executor selects the top rows only for a limit that is directly above its sort.
       case Limit limit
@@ -104,9 +123,13 @@ final class KeyCanonicalizer {
    */
   private static void checkComparable(FunctionSignature function, Column output) {
     DataType type = output.type();
-    if (List.of("min", "max").contains(function.name())
-        && type.elementType() != null
-        && !KeyTypes.isCanonical(type)) {
+    if (!List.of("min", "max").contains(function.name())) {
+      return;
+    } else if (type.kind() == TypeKind.JSON || type.kind() == TypeKind.JSONB) {
+      throw new DatabaseException(
+          SqlState.UNDEFINED_FUNCTION,
+          "function %s(%s) does not exist".formatted(function.name(), type));
+    } else if (type.elementType() != null && !KeyTypes.isCanonical(type)) {
       throw DatabaseException.createUnsupported(function.name() + " of type " + type);
     }
   }

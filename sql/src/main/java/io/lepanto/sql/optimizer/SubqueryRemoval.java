@@ -12,6 +12,7 @@ import io.lepanto.sql.plan.Expression.ScalarSubquery;
 import io.lepanto.sql.plan.ExpressionTrees;
 import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.JoinType;
+import io.lepanto.sql.plan.KeyTypes;
 import io.lepanto.sql.plan.OrderedPlan;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanNode.CteScan;
@@ -19,6 +20,7 @@ import io.lepanto.sql.plan.PlanNode.Filter;
 import io.lepanto.sql.plan.PlanNode.Join;
 import io.lepanto.sql.plan.PlanNode.Limit;
 import io.lepanto.sql.plan.PlanNode.Project;
+import io.lepanto.sql.plan.PlanNode.RecursiveUnion;
 import io.lepanto.sql.plan.PlanNode.SetOperation;
 import io.lepanto.sql.plan.PlanNode.With;
 import io.lepanto.sql.plan.PlanTrees;
@@ -42,6 +44,7 @@ final class SubqueryRemoval {
 
   /** Returns an equivalent plan with the same outputs. */
   PlanNode removeSubqueries(PlanNode plan) {
+    Plans.listNodes(plan).forEach(KeyTypes::checkComparedColumns);
     PlanNode normalized =
         Plans.rewriteBottomUp(plan, node -> RowOrders.rewriteNode(filterBeforeLateralJoin(node)));
     return Plans.rewriteBottomUp(
@@ -105,6 +108,8 @@ final class SubqueryRemoval {
     for (PlanNode node : Plans.listNodes(query)) {
       if (node instanceof With with) {
         definedCteIds.add(with.cteId());
+      } else if (node instanceof RecursiveUnion union) {
+        definedCteIds.add(union.cteId());
       } else if (node instanceof CteScan scan && !definedCteIds.contains(scan.cteId())) {
         return false;
       }

@@ -55,11 +55,17 @@ final class QueryParser {
 
   /** Parses a {@code WITH} clause if there is one. */
   List<CommonTable> parseWith() {
-    tokens.refuseKeywords("with", "recursive");
-    return tokens.acceptTokens("with") ? tokens.parseList(this::parseCommonTable) : List.of();
+    if (!tokens.acceptTokens("with")) {
+      return List.of();
+    }
+    boolean isRecursive =
+        !tokens.isAt("recursive", "as")
+            && !tokens.isAt("recursive", "(")
+            && tokens.acceptTokens("recursive");
+    return tokens.parseList(() -> parseCommonTable(isRecursive));
   }
 
-  private CommonTable parseCommonTable() {
+  private CommonTable parseCommonTable(boolean isRecursive) {
     Identifier name = tokens.readIdentifier();
     List<Identifier> columns = tokens.readOptionalIdentifierList();
     tokens.expectTokens("as");
@@ -68,7 +74,9 @@ final class QueryParser {
     tokens.refuseFeature(
         WRITE_KEYWORDS.contains(tokens.peekToken(1).getBareText()),
         "a data-modifying statement in WITH");
-    return new CommonTable(name, columns, isMaterialized, parseParenthesizedQuery());
+    Query query = parseParenthesizedQuery();
+    tokens.refuseAnyKeyword("WITH ...", "search", "cycle");
+    return new CommonTable(name, columns, isMaterialized, isRecursive, query);
   }
 
   /** Parses the rest of a query. Its clauses merge with those of a parenthesized operand. */

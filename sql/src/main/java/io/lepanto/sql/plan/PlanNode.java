@@ -225,6 +225,31 @@ public sealed interface PlanNode {
     }
   }
 
+  /**
+   * The rows of {@code initial}, and then those of {@code step} until it yields none. A {@link
+   * CteScan} of {@code cteId} in {@code step} reads the rows of the previous iteration.
+   *
+   * @param distinctKeys for UNION, expressions over {@code columns} by which a row that repeats an
+   *     earlier one is dropped; empty for UNION ALL
+   */
+  record RecursiveUnion(
+      int cteId,
+      PlanNode initial,
+      PlanNode step,
+      List<Column> columns,
+      List<Expression> distinctKeys)
+      implements PlanNode {
+    @Override
+    public List<Column> getOutputs() {
+      return columns;
+    }
+
+    @Override
+    public List<PlanNode> getInputs() {
+      return List.of(initial, step);
+    }
+  }
+
   /** The operators of a {@link SetOperation}. */
   enum SetOperator {
     INTERSECT,

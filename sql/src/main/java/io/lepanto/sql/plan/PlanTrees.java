@@ -13,6 +13,7 @@ import io.lepanto.sql.plan.PlanNode.Join;
 import io.lepanto.sql.plan.PlanNode.Leaf;
 import io.lepanto.sql.plan.PlanNode.Limit;
 import io.lepanto.sql.plan.PlanNode.Project;
+import io.lepanto.sql.plan.PlanNode.RecursiveUnion;
 import io.lepanto.sql.plan.PlanNode.Scan;
 import io.lepanto.sql.plan.PlanNode.SetOperation;
 import io.lepanto.sql.plan.PlanNode.Sort;
@@ -48,6 +49,13 @@ public final class PlanTrees {
               join.keys(),
               join.condition(),
               join.mark());
+      case RecursiveUnion union ->
+          new RecursiveUnion(
+              union.cteId(),
+              mapper.apply(union.initial()),
+              mapper.apply(union.step()),
+              union.columns(),
+              union.distinctKeys());
       case UnionAll union -> new UnionAll(mapList(union.inputs(), mapper), union.columns());
       case SetOperation operation ->
           new SetOperation(
@@ -104,6 +112,7 @@ public final class PlanTrees {
           Aggregate _,
           Window _,
           UnionAll _,
+          RecursiveUnion _,
           SetOperation _,
           Sort _ ->
           node;

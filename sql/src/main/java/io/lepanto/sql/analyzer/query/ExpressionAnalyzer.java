@@ -280,6 +280,10 @@ public final class ExpressionAnalyzer {
 
   private Expression analyzeSubscript(Subscript subscript) {
     Operand array = analyzeOperand(subscript.array());
+    if (array.getType().kind() == TypeKind.JSONB && subscript.lastIndex() == null) {
+      return new JsonAnalyzer(scope, this, functions)
+          .analyzeSubscript(array, analyzeOperand(subscript.index()));
+    }
     if (array.getType().kind() != TypeKind.ARRAY) {
       throw createError(
           SqlState.DATATYPE_MISMATCH,

@@ -24,6 +24,7 @@ import io.lepanto.sql.catalog.SystemTable;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.ViewDescriptor;
 import io.lepanto.sql.catalog.ViewDescriptor.Dependency;
+import io.lepanto.sql.function.JsonSetFunction;
 import io.lepanto.sql.parser.Parser;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
@@ -185,6 +186,13 @@ public final class FromClauseAnalyzer {
     ExpressionAnalyzer expressions = new ExpressionAnalyzer(argumentScope);
     String columnName = function.alias() == null ? call.name() : function.alias().name();
     FunctionAnalyzer functions = new FunctionAnalyzer(argumentScope, expressions);
+    JsonSetFunction jsonFunction = JsonSetFunction.findByName(call.name());
+    if (jsonFunction != null) {
+      QueryResult result =
+          new JsonAnalyzer(argumentScope, expressions, functions)
+              .analyzeSource(function, jsonFunction, columnName);
+      return createFunctionSource(call, result);
+    }
     PlanNode plan = RowSource.SINGLE_ROW;
     List<Expression> values;
     if (function.hasOrdinality()) {
@@ -218,6 +226,14 @@ public final class FromClauseAnalyzer {
         IntStream.range(0, values.size())
             .mapToObj(index -> new Output(names.get(index), values.get(index), call.position()))
             .toList();
-    return createSource(call.name(), new QueryResult(plan, outputs).createPlan(context), names);
+    return createFunctionSource(call, new QueryResult(plan, outputs));
+  }
+
+  private RowSource createFunctionSource(FunctionCall call, QueryResult result) {
+    PlanNode plan = result.createPlan(context);
+    if (plan.getOutputs().size() == 1) {
+      context.getScalarSourceColumns().addAll(plan.getOutputs());
+    }
+    return createSource(call.name(), plan, result.getNames());
   }
 }

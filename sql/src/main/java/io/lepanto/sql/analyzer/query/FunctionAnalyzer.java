@@ -97,6 +97,11 @@ public final class FunctionAnalyzer {
     if (call.isWithinGroup()) {
       return new PercentileAnalyzer(scope, expressions, this).analyzeCall(call);
     }
+    JsonAnalyzer json = new JsonAnalyzer(scope, expressions, this);
+    Expression translated = json.analyzeCall(call);
+    if (translated != null) {
+      return translated;
+    }
     Expression special = analyzeSpecialForm(call);
     if (special != null) {
       rejectAggregateClauses(call);
@@ -105,7 +110,7 @@ public final class FunctionAnalyzer {
     Call resolved = countsDistinctRows(call) ? resolveRowCount(call) : resolveArguments(call);
     return switch (resolved.function().kind()) {
       case SCALAR -> resolved;
-      case TABLE -> addSetReturningCall(call, resolved);
+      case TABLE -> json.selectOnlyField(call, addSetReturningCall(call, resolved));
       case AGGREGATE, WINDOW ->
           call.window() == null
               ? addAggregate(call, resolved)
@@ -229,7 +234,7 @@ public final class FunctionAnalyzer {
     return Expressions.createChoice(equality, new Constant(type, null), value);
   }
 
-  private static void rejectAggregateClauses(FunctionCall call) {
+  static void rejectAggregateClauses(FunctionCall call) {
     if (call.isDistinct()) {
       throw createNonAggregateError("DISTINCT", call);
     } else if (!call.orderBy().isEmpty()) {

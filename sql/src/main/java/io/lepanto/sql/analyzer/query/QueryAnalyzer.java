@@ -55,8 +55,15 @@ public final class QueryAnalyzer {
   }
 
   public QueryResult analyzeQuery(Query query) {
+    return analyzeQuery(query, null);
+  }
+
+  /** {@code recursion} is not null for the definition of an element of WITH RECURSIVE. */
+  private QueryResult analyzeQuery(Query query, @Nullable RecursionAnalyzer recursion) {
     return context.analyzeNested(
-        () -> analyzeWith(query.with(), inner -> new QueryAnalyzer(inner).analyzeBody(query)));
+        () ->
+            analyzeWith(
+                query.with(), inner -> new QueryAnalyzer(inner).analyzeBody(query, recursion)));
   }
 
   /** Analyzes a WITH clause, and then runs {@code bodyAnalysis} in the scope that it defines. */
@@ -76,7 +83,13 @@ public final class QueryAnalyzer {
       if (names.size() > SyntaxLimits.MAX_DEPTH) {
         throw SyntaxLimits.createDepthError();
       }
-      QueryResult definition = new QueryAnalyzer(bodyScope).analyzeQuery(element.query());
+      QueryResult definition =
+          element.isRecursive()
+              ? new QueryAnalyzer(
+                      RecursionAnalyzer.declareNames(
+                          bodyScope, with.subList(tables.size(), with.size())))
+                  .analyzeQuery(element.query(), new RecursionAnalyzer(context, element))
+              : new QueryAnalyzer(bodyScope).analyzeQuery(element.query());
       List<String> columnNames =
           FromClauseAnalyzer.renameColumns(definition.getNames(), element.columns(), subject);
       tables.add(
@@ -91,7 +104,7 @@ public final class QueryAnalyzer {
     return result;
   }
 
-  private QueryResult analyzeBody(Query query) {
+  private QueryResult analyzeBody(Query query, @Nullable RecursionAnalyzer recursion) {
     if (query.locking() != null && !(query.body() instanceof Query.Select)) {
       throw createError(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -102,7 +115,7 @@ public final class QueryAnalyzer {
           case Query.Select select -> SelectAnalyzer.analyzeSelect(scope, select, query);
           case Query.Values values -> sortResult(analyzeValues(values), query.orderBy());
           case Query.SetOperation operation ->
-              sortResult(analyzeSetOperation(operation), query.orderBy());
+              sortResult(analyzeSetOperation(operation, recursion), query.orderBy());
         };
     Expression count = analyzeRowCount(query.limit(), Clause.LIMIT);
     Expression offset = analyzeRowCount(query.offset(), Clause.OFFSET);
@@ -210,10 +223,15 @@ public final class QueryAnalyzer {
         columns);
   }
 
-  private QueryResult analyzeSetOperation(Query.SetOperation operation) {
+  private QueryResult analyzeSetOperation(
+      Query.SetOperation operation, @Nullable RecursionAnalyzer recursion) {
     String operator = operation.operator().name();
     QueryResult left = analyzeQuery(operation.left());
-    QueryResult right = analyzeQuery(operation.right());
+    Scope rightScope =
+        recursion != null && operation.operator() == Query.SetOperator.UNION
+            ? recursion.declareWorkingTable(scope, left)
+            : scope;
+    QueryResult right = new QueryAnalyzer(rightScope).analyzeQuery(operation.right());
     List<Output> leftOutputs = left.outputs();
     List<Output> rightOutputs = right.outputs();
     if (leftOutputs.isEmpty() && rightOutputs.isEmpty()) {
@@ -236,6 +254,15 @@ public final class QueryAnalyzer {
                       leftOutputs.get(index).name(), Coercer.chooseCommonType(values, operator));
                 })
             .toList();
+    if (recursion != null && recursion.readsWorkingTable()) {
+      List<Column> workingColumns = recursion.checkColumns(columns);
+      return QueryResult.createForPlan(
+          recursion.createPlan(
+              convertOperand(left, workingColumns),
+              convertOperand(right, workingColumns),
+              operation.isAll()),
+          leftOutputs);
+    }
     PlanNode leftPlan = convertOperand(left, columns);
     PlanNode rightPlan = convertOperand(right, columns);
     PlanNode plan;

@@ -1,6 +1,7 @@
 package io.lepanto.sql.analyzer.query;
 
 import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.TypeKind;
 import io.lepanto.common.type.Values;
 import io.lepanto.sql.analyzer.result.AnalysisErrors;
 import io.lepanto.sql.analyzer.typing.Coercer;
@@ -66,7 +67,9 @@ record RangeBounds(Coercer coercer, FunctionAnalyzer functions) {
   private Expression coerceOffset(Operand offset, DataType keyType) {
     TypeRules.Category category = TypeRules.getCategory(keyType);
     DataType offsetType = category == TypeRules.Category.NUMBER ? keyType : DataType.INTERVAL;
-    boolean hasArithmetic = offsetType.equals(keyType) || category == TypeRules.Category.DATETIME;
+    boolean hasArithmetic =
+        offsetType.equals(keyType)
+            || (category == TypeRules.Category.DATETIME && keyType.kind() != TypeKind.TIME);
     if (!hasArithmetic
         || !TypeRules.canCast(offset.getType(), offsetType, TypeRules.CastContext.IMPLICIT)) {
       throw AnalysisErrors.createUnsupported(

@@ -19,6 +19,7 @@ import io.lepanto.sql.catalog.ViewDescriptor;
 import io.lepanto.sql.parser.SyntaxLimits;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.PlanNode;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -35,6 +36,8 @@ public final class AnalysisContext {
 
   private final Catalog catalog;
   private final OverloadResolver overloads;
+  private final Set<Column> scalarSourceColumns = new HashSet<>();
+  private final OuterJoinTracker outerJoins = new OuterJoinTracker();
   private final Coercer coercer;
   private final Set<Relation> relations = new LinkedHashSet<>();
   private final DependencyTracker dependencies = new DependencyTracker();
@@ -105,6 +108,7 @@ public final class AnalysisContext {
   public PlanNode.Scan createScan(TableDescriptor table) {
     List<Column> columns = createColumns(table);
     origins.addRelation(table, columns);
+    outerJoins.addScan(table, columns);
     return new PlanNode.Scan(table, columns, columns, null);
   }
 
@@ -184,5 +188,14 @@ public final class AnalysisContext {
         privileges.listRequirements(locksRows),
         locksRows,
         nextId);
+  }
+
+  /** Returns the columns of the one-column functions in FROM, whose aliases are also values. */
+  public Set<Column> getScalarSourceColumns() {
+    return scalarSourceColumns;
+  }
+
+  public OuterJoinTracker getOuterJoins() {
+    return outerJoins;
   }
 }

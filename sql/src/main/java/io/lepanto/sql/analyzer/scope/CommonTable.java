@@ -1,5 +1,6 @@
 package io.lepanto.sql.analyzer.scope;
 
+import io.lepanto.common.error.DatabaseException;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.ExistsSubquery;
@@ -13,6 +14,8 @@ import io.lepanto.sql.plan.PlanNode.With;
 import io.lepanto.sql.plan.SortKey;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One element of a WITH clause, and the scans that read it. */
 public final class CommonTable {
@@ -22,6 +25,7 @@ public final class CommonTable {
   private final boolean isMaterialized;
   private final int id;
   private int scanCount;
+  private @Nullable Supplier<DatabaseException> scanError;
 
   public CommonTable(
       AnalysisContext context,
@@ -39,7 +43,26 @@ public final class CommonTable {
     return columnNames;
   }
 
+  /** Returns a table for a name that is in scope, but whose use fails with {@code error}. */
+  public static CommonTable createUnreadable(
+      AnalysisContext context, Supplier<DatabaseException> error) {
+    CommonTable table = new CommonTable(context, RowSource.SINGLE_ROW, List.of(), false);
+    table.scanError = error;
+    return table;
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public int getScanCount() {
+    return scanCount;
+  }
+
   public PlanNode createScan() {
+    if (scanError != null) {
+      throw scanError.get();
+    }
     scanCount++;
     return new CteScan(id, context.copyColumns(definition.getOutputs()));
   }

@@ -92,13 +92,36 @@ public record Scope(
     if (!variables.isEmpty()) {
       rejectSystemColumn(name);
     }
-    if (findVariableOwner(name.name()) != null) {
+    if (isRowReference(name)) {
       throw AnalysisErrors.createUnsupported("a whole-row reference", name.position());
+    } else if (findVariableOwner(name.name()) != null) {
+      return (ColumnReference)
+          expandWildcard(new Wildcard(List.of(name.name()), name.position()))
+              .getFirst()
+              .expression();
     }
     throw createError(
         SqlState.UNDEFINED_COLUMN,
         "column \"" + name.name() + "\" does not exist",
         name.position());
+  }
+
+  /** Returns whether {@code name} means a whole row of a FROM item, and not a column. */
+  public boolean isRowReference(ColumnName name) {
+    for (Scope scope = this; scope != null; scope = scope.parent) {
+      if (scope.hasLocalColumn(name.name())) {
+        return false;
+      }
+    }
+    Scope owner = name.qualifier().isEmpty() ? findVariableOwner(name.name()) : null;
+    return owner != null
+        && owner.listFields(name.name()).stream()
+            .noneMatch(field -> getContext().getScalarSourceColumns().contains(field.column()));
+  }
+
+  public OuterJoinTracker.NullRowMeaning getNullRowMeaning(Wildcard row) {
+    Scope owner = resolveQualifier(row.qualifier(), row.position());
+    return getContext().getOuterJoins().getMeaning(owner.listFields(row.qualifier().getLast()));
   }
 
   private static void rejectSystemColumn(ColumnName name) {

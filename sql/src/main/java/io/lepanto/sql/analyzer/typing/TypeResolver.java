@@ -21,7 +21,7 @@ public final class TypeResolver {
   /** Types that PostgreSQL has, so that their names fail with 0A000 instead of 42704. */
   private static final Pattern UNSUPPORTED_TYPES =
       Pattern.compile(
-          "time|timetz|jsonb?|jsonpath|xml|money|bit|varbit|inet|cidr|macaddr8?|point|line|lseg|box"
+          "timetz|jsonpath|xml|money|bit|varbit|inet|cidr|macaddr8?|point|line|lseg|box"
               + "|path|polygon|circle|tsvector|tsquery|(small|big)?serial[248]?|record|[cxt]id"
               + "|xid8|oidvector|_[a-z\\d]+|(pg|txid)_snapshot|aclitem|void|unknown"
               + "|pg_lsn|reg[a-z]+|(int4|int8|num|ts|tstz|date)(multi)?range");
@@ -63,6 +63,9 @@ public final class TypeResolver {
       case "date" -> DataType.DATE;
       case "timestamp" -> DataType.TIMESTAMP;
       case "timestamptz" -> DataType.TIMESTAMPTZ;
+      case "time" -> DataType.TIME;
+      case "json" -> DataType.JSON;
+      case "jsonb" -> DataType.JSONB;
       case "interval" -> DataType.INTERVAL;
       case "int2vector" -> DataType.createArray(DataType.SMALLINT);
       default -> null;
@@ -76,7 +79,7 @@ public final class TypeResolver {
     return switch (type.kind()) {
       case NUMERIC -> createNumeric(name);
       case VARCHAR, CHAR -> createString(type.kind(), name);
-      case TIMESTAMP, TIMESTAMPTZ, INTERVAL -> {
+      case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> {
         int digits = name.modifiers().getFirst();
         if (digits < 0 || name.modifiers().size() > 1) {
           throw createModifierError("invalid type modifier", name);

@@ -3,6 +3,7 @@ package io.lepanto.sql.analyzer.typing;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeKind;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,10 @@ public final class TypeRules {
     EXPLICIT
   }
 
-  /** A group of types. Its members are listed so that each casts implicitly to the later ones. */
+  /**
+   * A group of types. Its members are listed so that each but time casts implicitly to the later
+   * ones.
+   */
   public enum Category {
     NUMBER(
         TypeKind.SMALLINT,
@@ -25,7 +29,7 @@ public final class TypeRules {
         TypeKind.REAL,
         TypeKind.DOUBLE),
     STRING(TypeKind.CHAR, TypeKind.VARCHAR, TypeKind.TEXT),
-    DATETIME(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ),
+    DATETIME(TypeKind.TIME, TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ),
     BOOLEAN(TypeKind.BOOLEAN),
     TIMESPAN(TypeKind.INTERVAL),
     OTHER;
@@ -37,6 +41,17 @@ public final class TypeRules {
       this.kinds = List.of(kinds);
     }
   }
+
+  /** The casts, by source and target, that do not follow from the categories. */
+  private static final Map<List<TypeKind>, CastContext> LISTED_CASTS =
+      Map.of(
+          List.of(TypeKind.TIME, TypeKind.INTERVAL), CastContext.IMPLICIT,
+          List.of(TypeKind.INTERVAL, TypeKind.TIME), CastContext.ASSIGNMENT,
+          List.of(TypeKind.TIMESTAMP, TypeKind.TIME), CastContext.ASSIGNMENT,
+          List.of(TypeKind.TIMESTAMPTZ, TypeKind.TIME), CastContext.ASSIGNMENT,
+          List.of(TypeKind.JSON, TypeKind.JSONB), CastContext.ASSIGNMENT,
+          List.of(TypeKind.JSONB, TypeKind.JSON), CastContext.ASSIGNMENT,
+          List.of(TypeKind.JSONB, TypeKind.BOOLEAN), CastContext.EXPLICIT);
 
   private TypeRules() {}
 
@@ -87,7 +102,14 @@ public final class TypeRules {
     }
     Category sourceCategory = getCategory(source);
     Category targetCategory = getCategory(target);
-    if (sourceCategory == targetCategory && sourceCategory != Category.OTHER) {
+    CastContext listed = LISTED_CASTS.get(List.of(source.kind(), target.kind()));
+    if (listed != null) {
+      return listed;
+    } else if (source.kind() == TypeKind.JSONB && targetCategory == Category.NUMBER) {
+      return CastContext.EXPLICIT;
+    }
+    boolean hasTime = source.kind() == TypeKind.TIME || target.kind() == TypeKind.TIME;
+    if (sourceCategory == targetCategory && sourceCategory != Category.OTHER && !hasTime) {
       boolean isImplicit = sourceCategory == Category.STRING || isWider(target, source);
       return isImplicit ? CastContext.IMPLICIT : CastContext.ASSIGNMENT;
     }
@@ -121,7 +143,7 @@ public final class TypeRules {
   }
 
   /** Like {@link #getBaseType}, but returns a type in which char(n) keeps its padding. */
-  static DataType getUnconstrainedType(DataType type) {
+  public static DataType getUnconstrainedType(DataType type) {
     DataType elementType = type.elementType();
     if (elementType != null) {
       return DataType.createArray(getUnconstrainedType(elementType));
@@ -134,6 +156,9 @@ public final class TypeRules {
     DataType common = findCommonType(left, right);
     if (common == null || isUnknown(common)) {
       return common == null ? null : DataType.TEXT;
+    }
+    if (common.getScalarType().kind() == TypeKind.JSON) {
+      return null;
     }
     if (getCategory(common) == Category.STRING) {
       List<TypeKind> kinds = List.of(left.kind(), right.kind());

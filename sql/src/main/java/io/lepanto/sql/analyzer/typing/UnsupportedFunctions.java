@@ -17,7 +17,7 @@ final class UnsupportedFunctions {
           | a?(sin|cos|tan|cot)d | atan2d | a(sin|cos|tan)h | erfc? | l?gamma | min_scale | random_normal | setseed
           | casefold | convert | crc32c? | normalize | parse_ident | set_bit | string_to_table | unistr
           | to_(ascii|bin|number|oct) | (to_)?reg(class|collation|namespace|oper|operator|proc|procedure|role|type|typemod)
-          | current_time | localtime | make_time | timeofday | date_(add|subtract)
+          | current_time | @[?@] | timeofday | date_(add|subtract)
           | (next|curr|set|last)val | uuidv[47] | (int4|int8|num|ts|tstz|date)(multi)?range
           | point | line | lseg | box | path | polygon | circle | (xml|xpath)\\w* | tsquery_phrase | loread | lowrite
           | current_query | getdatabaseencoding | row_security_active
@@ -30,7 +30,8 @@ final class UnsupportedFunctions {
           """
           (!?~~|like_escape|[blr]trim|overlay|reverse)\\(bytea.* | ~[<>]=?~\\(.* | has_\\w+_privilege\\(.*
           | (random|width_bucket)\\(\\w+,\\w+\\) | unnest\\(_\\w+,.* | overlaps\\(.*interval.*
-          | generate_series\\(.*,.*,.*,.* | make_interval\\(\\) | timezone\\(\\w+\\)
+          | generate_series\\(.*,.*,.*,.* | make_interval\\(\\) | \\w+_to_json\\(.*,bool\\) | timezone\\(\\w+,time\\)
+          | timezone\\(\\w+\\)
           | pg_\\w+\\(.*
           """,
           Pattern.COMMENTS);

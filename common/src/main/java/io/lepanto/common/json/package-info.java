@@ -1,0 +1,2 @@
+/** The values of json and jsonb, which are both stored as text. */
+package io.lepanto.common.json;
