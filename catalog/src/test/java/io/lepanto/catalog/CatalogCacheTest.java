@@ -17,6 +17,7 @@ import io.lepanto.transaction.ProcedureCall;
 import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionManager;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -64,6 +65,11 @@ class CatalogCacheTest {
     @Override
     public Placement getPlacement() {
       return new Placement(List.of(new FragmentPlacement(1, 0, 1, true, true)), List.of(0, 1));
+    }
+
+    @Override
+    public boolean isSilent(int nodeId, Duration threshold) {
+      return false;
     }
 
     @Override

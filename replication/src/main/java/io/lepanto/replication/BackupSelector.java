@@ -24,7 +24,7 @@ final class BackupSelector {
   private BackupSelector() {}
 
   /**
-   * Returns the best candidate, if there is any.
+   * Returns the best candidate, if there is any. Of equally ready ones, it stalls least.
    *
    * @param currentPeer a run of a node whose log is known to be about as long as this replica's
    */
@@ -35,10 +35,12 @@ final class BackupSelector {
         .filter(Objects::nonNull)
         .min(
             Comparator.comparing(
-                candidate ->
-                    candidate.equals(currentPeer)
-                        ? Readiness.CURRENT
-                        : getReadiness(context, configuration, candidate.nodeId())));
+                    (NodeIdentity candidate) ->
+                        candidate.equals(currentPeer)
+                            ? Readiness.CURRENT
+                            : getReadiness(context, configuration, candidate.nodeId()))
+                .thenComparingLong(
+                    candidate -> context.detector().getUsualStallNanos(candidate.nodeId())));
   }
 
   /** Returns whether a node that is no member could replace one. */

@@ -1,5 +1,6 @@
 package io.lepanto.replication;
 
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /**
@@ -9,6 +10,12 @@ import java.util.function.Consumer;
 public interface PlacementMap {
   /** Returns the current view, which is immutable and cheap to get. */
   Placement getPlacement();
+
+  /**
+   * Returns whether the failure detector has had no sign of life from a node for {@code threshold}.
+   * That is evidence of a failure only if the caller sent it a request at least as long ago.
+   */
+  boolean isSilent(int nodeId, Duration threshold);
 
   /**
    * Adds a permanent listener, which receives each new view on the event loop. A paused node closes

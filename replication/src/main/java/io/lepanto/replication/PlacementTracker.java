@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,7 @@ final class PlacementTracker implements PlacementMap {
   private final List<Consumer<Placement>> listeners = new CopyOnWriteArrayList<>();
   private Consumer<FragmentConfiguration> configurationListener = _ -> {};
   private volatile Placement placement;
+  private volatile IntToLongFunction silenceNanosByNodeId = _ -> 0;
   private boolean isPublicationScheduled;
   private long nextPublicationNanos;
   private long tickCount;
@@ -87,7 +89,9 @@ final class PlacementTracker implements PlacementMap {
   }
 
   /** Starts receiving announcements. {@code listener} learns each later configuration at once. */
-  void start(NodeIdentity self, Consumer<FragmentConfiguration> listener) {
+  void start(
+      NodeIdentity self, Consumer<FragmentConfiguration> listener, IntToLongFunction silenceNanos) {
+    silenceNanosByNodeId = silenceNanos;
     liveRuns.put(self.nodeId(), self);
     markGroupsStale(self.nodeId());
     configurationListener = listener;
@@ -103,6 +107,11 @@ final class PlacementTracker implements PlacementMap {
   @Override
   public Placement getPlacement() {
     return placement;
+  }
+
+  @Override
+  public boolean isSilent(int nodeId, Duration threshold) {
+    return silenceNanosByNodeId.applyAsLong(nodeId) >= threshold.toNanos();
   }
 
   @Override

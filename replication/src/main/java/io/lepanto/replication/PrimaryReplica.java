@@ -145,6 +145,7 @@ final class PrimaryReplica implements ReplicaRole {
 
   void handleAcknowledgement(Acknowledgement acknowledgement) {
     forEachShipper(shipper -> shipper.handleAcknowledgement(acknowledgement));
+    log.expediteCompletion();
     advanceCommitIndex();
     // Once the next epoch is proposed, it may be chosen and end without this backup's knowledge.
     if (!isFenced) {
@@ -318,7 +319,7 @@ final class PrimaryReplica implements ReplicaRole {
     int backupNodeId = configuration.backup().nodeId();
     boolean isCloserToHome =
         group.isHomeNode(backupNodeId) && group.getSlot(backupNodeId) < group.getSlot(nodeId);
-    return (isCloserToHome && context.detector().isStable(backupNodeId))
+    return (isCloserToHome && context.detector().isStableAsPrimary(backupNodeId))
         || (context.detector().isLeaving(nodeId)
             && BackupSelector.hasSpareNode(context, configuration));
   }
@@ -341,7 +342,7 @@ final class PrimaryReplica implements ReplicaRole {
     if (learner == null && !group.isHomeNode(configuration.backup().nodeId())) {
       learner =
           group.getNodeIds().stream()
-              .filter(nodeId -> group.isHomeNode(nodeId) && detector.isStable(nodeId))
+              .filter(nodeId -> group.isHomeNode(nodeId) && detector.isStableAsBackup(nodeId))
               .findFirst()
               .map(detector::findReachableIdentity)
               .map(this::createShipper)

@@ -6,7 +6,7 @@ import java.time.Duration;
  * The sizes and delays of replication. None of them affects a guarantee.
  *
  * @param suspicionTimeout how late a heartbeat or log write may be on an undisturbed machine
- * @param stabilityPeriod the healthy two-way contact after which a node regains its roles
+ * @param stabilityPeriod the healthy two-way contact after which a node regains its primary role
  * @param historyCopyDelay how long a temporary backup holds only the log before it copies the state
  * @param checkpointIntervalBytes the most log growth between checkpoints
  * @param retainedLogBytes the log kept for a missing home copy, which beyond that is rebuilt

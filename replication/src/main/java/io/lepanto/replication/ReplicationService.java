@@ -213,7 +213,7 @@ public final class ReplicationService {
       store.start(replica);
     }
     new ReplicaRouter(rpc, environment.eventLoop(), replicas, tracker).registerHandlers();
-    tracker.start(self, this::deliverConfiguration);
+    tracker.start(self, this::deliverConfiguration, detector::getSilenceNanos);
     detector.start();
     new Scrubber(environment, options, files.acceptors(), files.stores()).start();
   }
@@ -248,11 +248,18 @@ public final class ReplicationService {
     private long backlogEndNanos = environment.clock().getNanos();
 
     @Override
-    public boolean isQuiet() {
+    public boolean isSettled() {
       boolean areAllSettled = isReady;
-      long indexSum = 0;
       for (Replica replica : replicas.values()) {
         areAllSettled &= replica.isSettled();
+      }
+      return areAllSettled;
+    }
+
+    @Override
+    public boolean isBusy() {
+      long indexSum = 0;
+      for (Replica replica : replicas.values()) {
         indexSum += replica.getStore().getLog().getLastPosition().index();
       }
       long nowNanos = environment.clock().getNanos();
@@ -260,7 +267,7 @@ public final class ReplicationService {
           backlogEndNanos - nowNanos + (indexSum - lastIndexSum) * QUIET_ENTRY_SPACING_NANOS;
       lastIndexSum = indexSum;
       backlogEndNanos = nowNanos + Math.clamp(backlogNanos, 0, 2 * QUIET_BURST_NANOS);
-      return areAllSettled && backlogNanos <= QUIET_BURST_NANOS;
+      return backlogNanos > QUIET_BURST_NANOS;
     }
 
     @Override

@@ -2,11 +2,14 @@ package io.lepanto.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One case for each rule that moves a threshold. All durations are simulated. */
 class FailureDetectorTest {
@@ -44,6 +47,68 @@ class FailureDetectorTest {
       cluster.waitUntilRecovered();
       runFor(1_000);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, true", "6, false"})
+  void raisesTimeoutOnlyIfMostNearbyNodesStall(int slowNodeCount, boolean expectsFailover) {
+    for (int stallIndex = 0; stallIndex < 3; stallIndex++) {
+      stallNodes(200, IntStream.range(0, slowNodeCount).toArray());
+      runFor(300);
+    }
+    runFor(3_000);
+    assertThat(causesFailover(250)).isEqualTo(expectsFailover);
+  }
+
+  @Test
+  void failsOverBetweenNeighboursThatStallInTurn() {
+    for (int stallIndex = 0; stallIndex < 8; stallIndex++) {
+      cluster.takeLongestOutage();
+      stallNodes(300, 1 + stallIndex % 2);
+      runFor(1_500);
+      assertThat(cluster.takeLongestOutage())
+          .as("stallIndex=%d", stallIndex)
+          .isLessThan(Duration.ofMillis(130));
+    }
+  }
+
+  @Test
+  void choosesTemporaryBackupThatDoesNotStall() {
+    for (int stallIndex = 0; stallIndex < 3; stallIndex++) {
+      stallNodes(200, 4);
+      runFor(300);
+    }
+    cluster.getNode(2).pause();
+    runFor(200);
+    assertThat(getPlacement().fragments().get(1).backupNodeId()).isEqualTo(5);
+  }
+
+  @Test
+  void takesCommitMessagesForSignsOfLife() {
+    runFor(5_000);
+    PlacementMap observer = cluster.getService(2).getPlacementMap();
+    for (int sampleIndex = 0; sampleIndex < 100; sampleIndex++) {
+      runFor(10);
+      assertThat(observer.isSilent(1, Duration.ofMillis(40))).isFalse();
+    }
+    cluster.getNode(1).pause();
+    runFor(50);
+    assertThat(observer.isSilent(1, Duration.ofMillis(40))).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 60, false", "5, 60, false", "0, 73, true", "5, 73, true"})
+  void suspectsBusyNodeAfter70Milliseconds(
+      int phaseMillis, int stallMillis, boolean expectsFailover) {
+    for (long value = 0; value < 500 + phaseMillis; value++) {
+      byte[] entry = ByteBuffer.allocate(Long.BYTES).putLong(value).array();
+      cluster
+          .getEnvironment(1)
+          .eventLoop()
+          .execute(() -> cluster.getCopy(1, 1).getLog().appendEntry(entry));
+      runFor(1);
+    }
+    assertThat(causesFailover(stallMillis)).isEqualTo(expectsFailover);
   }
 
   @Test

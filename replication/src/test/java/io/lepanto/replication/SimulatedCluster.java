@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -38,14 +39,21 @@ final class SimulatedCluster implements FaultInjector.Cluster {
   private record Process(
       NodeEnvironment environment, ReplicationService service, Map<Integer, ValueList> copies) {}
 
+  private final ReplicationOptions options;
   private final Simulation simulation;
   private final List<History> histories;
   private final Map<Integer, Process> processes = new TreeMap<>();
   private final long[] lastAcknowledgementNanos;
   private final long[] longestGapNanos;
   private long lastDiskFaultNanos = -1;
+  private LongConsumer gapListener = _ -> {};
 
   SimulatedCluster(long seed, int nodeCount) {
+    this(seed, nodeCount, OPTIONS);
+  }
+
+  SimulatedCluster(long seed, int nodeCount, ReplicationOptions options) {
+    this.options = options;
     simulation = new Simulation(seed, nodeCount);
     histories = IntStream.range(0, nodeCount).mapToObj(History::new).toList();
     lastAcknowledgementNanos = new long[nodeCount];
@@ -130,6 +138,11 @@ final class SimulatedCluster implements FaultInjector.Cluster {
         .toList();
   }
 
+  /** Sets the listener that receives the nanoseconds between two acknowledgements of a fragment. */
+  void setGapListener(LongConsumer listener) {
+    gapListener = listener;
+  }
+
   /** Returns the longest time that any fragment went without an acknowledgement, and resets it. */
   Duration takeLongestOutage() {
     long longestNanos = 0;
@@ -204,7 +217,7 @@ final class SimulatedCluster implements FaultInjector.Cluster {
           }
         };
     NetworkRpc rpc = new NetworkRpc(environment);
-    ReplicationService service = new ReplicationService(environment, rpc, OPTIONS, factory);
+    ReplicationService service = new ReplicationService(environment, rpc, options, factory);
     processes.put(environment.nodeId(), new Process(environment, service, copies));
     rpc.start();
     service.start();
@@ -271,6 +284,7 @@ final class SimulatedCluster implements FaultInjector.Cluster {
   private long updateGap(int fragmentId) {
     long gapNanos = simulation.getNanos() - lastAcknowledgementNanos[fragmentId];
     lastAcknowledgementNanos[fragmentId] = simulation.getNanos();
+    gapListener.accept(gapNanos);
     longestGapNanos[fragmentId] = Math.max(longestGapNanos[fragmentId], gapNanos);
     return longestGapNanos[fragmentId];
   }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -77,6 +78,7 @@ public final class NetworkRpc implements Rpc {
   private final long[][] reportedRequestIds;
 
   private volatile @Nullable AttachmentSource<?> attachmentSource;
+  private volatile IntConsumer commitTrafficListener = _ -> {};
 
   public NetworkRpc(NodeEnvironment environment) {
     this.environment = environment;
@@ -122,6 +124,11 @@ public final class NetworkRpc implements Rpc {
   @Override
   public <M> void setAttachmentSource(MessageType<M> type, IntFunction<@Nullable M> source) {
     attachmentSource = new AttachmentSource<>(type, source);
+  }
+
+  @Override
+  public void setCommitTrafficListener(IntConsumer listener) {
+    commitTrafficListener = listener;
   }
 
   @Override
@@ -238,6 +245,9 @@ public final class NetworkRpc implements Rpc {
     public void onBorrowedMessage(
         int sourceNodeId, TrafficClass trafficClass, byte[] buffer, int length) {
       try {
+        if (trafficClass == TrafficClass.COMMIT) {
+          commitTrafficListener.accept(sourceNodeId);
+        }
         int carrierBytes = length;
         if ((buffer[0] & ATTACHMENT_FLAG) != 0) {
           int endOffset = length - Integer.BYTES;

@@ -4,6 +4,7 @@ import io.lepanto.common.io.Network;
 import io.lepanto.common.io.TrafficClass;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,9 @@ public interface Rpc {
    * return a message, which is handled first. There is one source, and it may never be asked.
    */
   default <M> void setAttachmentSource(MessageType<M> type, IntFunction<@Nullable M> source) {}
+
+  /** Sets the one listener that receives the sender's id before each message of class COMMIT. */
+  default void setCommitTrafficListener(IntConsumer listener) {}
 
   /**
    * Sends a message of at most {@link Network#MAX_MESSAGE_BYTES}. It is lost only if the connection

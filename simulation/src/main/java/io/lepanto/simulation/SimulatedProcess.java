@@ -11,6 +11,7 @@ final class SimulatedProcess implements EventLoop {
 
   private final Simulation simulation;
   private final Queue<Runnable> suspendedTasks = new ArrayDeque<>();
+  private final Queue<Runnable> lazyTasks = new ArrayDeque<>();
   private boolean isAlive = true;
   private boolean isPaused;
   private boolean isEventLoopBlocked;
@@ -23,6 +24,11 @@ final class SimulatedProcess implements EventLoop {
   @Override
   public void execute(Runnable task) {
     submitTask(0, true, task);
+  }
+
+  @Override
+  public void executeLazily(Runnable task) {
+    lazyTasks.add(task);
   }
 
   @Override
@@ -61,6 +67,9 @@ final class SimulatedProcess implements EventLoop {
     if (isPaused || (usesEventLoop && isEventLoopBlocked)) {
       suspendedTasks.add(() -> runTask(usesEventLoop, task));
       return;
+    }
+    while (usesEventLoop && !lazyTasks.isEmpty()) {
+      execute(lazyTasks.remove());
     }
     isInEventLoop = usesEventLoop;
     try {

@@ -8,7 +8,7 @@ import java.util.function.Supplier;
  * Runs blocking work for event-loop code. Unlike a future's callback, a callback here runs as a
  * task of the event loop, so an exception in it stops the node and cannot go unnoticed.
  */
-public record BlockingTasks(Executor executor, EventLoop eventLoop) {
+public record BlockingTasks(Executor executor, Executor eventLoop) {
   /** Returns the runner of writes on which commits wait. */
   public static BlockingTasks createForLog(NodeEnvironment environment) {
     return new BlockingTasks(environment.logExecutor(), environment.eventLoop());

@@ -19,6 +19,9 @@ public interface EventLoop extends Executor {
   @Override
   void execute(Runnable task);
 
+  /** Like {@link #execute}, but {@code task} may wait until something else wakes the loop. */
+  void executeLazily(Runnable task);
+
   /** Runs {@code task} once, no earlier than {@code delay} from now. */
   Timer schedule(Duration delay, Runnable task);
 

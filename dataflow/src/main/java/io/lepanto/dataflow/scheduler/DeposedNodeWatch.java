@@ -18,8 +18,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Ends a query attempt that can be repeated as soon as one of its nodes has lost its replicas in a
- * failover and does not answer, which is long before that node stops being live. The more work the
- * attempt has done, the longer it waits for the answer. Thread-safe.
+ * failover and stays silent after a probe, which is long before that node stops being live. The
+ * more work the attempt has done, the longer it waits for the answer. Thread-safe.
  */
 final class DeposedNodeWatch {
   private static final Duration MIN_PROBE_TIMEOUT = Duration.ofMillis(20);
@@ -29,11 +29,13 @@ final class DeposedNodeWatch {
 
   private final Clock clock;
   private final Rpc rpc;
+  private final PlacementMap placementMap;
   private final Map<GatewayLink, Attempt> attempts = new ConcurrentHashMap<>();
 
   DeposedNodeWatch(Clock clock, Rpc rpc, PlacementMap placementMap) {
     this.clock = clock;
     this.rpc = rpc;
+    this.placementMap = placementMap;
     placementMap.addListener(
         placement -> attempts.forEach((link, attempt) -> probeNodes(link, attempt, placement)));
   }
@@ -57,7 +59,9 @@ final class DeposedNodeWatch {
             .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
             .whenComplete(
                 (_, failure) -> {
-                  if (failure != null && attempt.canRerun().getAsBoolean()) {
+                  if (failure != null
+                      && placementMap.isSilent(nodeId, timeout)
+                      && attempt.canRerun().getAsBoolean()) {
                     link.fail(
                         new DatabaseException(
                             SqlState.CONNECTION_FAILURE,

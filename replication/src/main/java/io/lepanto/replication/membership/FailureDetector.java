@@ -21,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Classifies other nodes by their heartbeats, on the event loop. That decides only when to act; no
- * guarantee of safety depends on it. {@link SuspicionThresholds} has the limits.
+ * Classifies other nodes by their signs of life, on the event loop. That decides only when to act;
+ * no guarantee of safety depends on it. {@link SuspicionThresholds} has the limits.
  *
  * <ul>
  *   <li>A node is <em>healthy</em> unless its connection closed, or its heartbeat or its log write
@@ -52,10 +52,6 @@ public final class FailureDetector {
 
   private static final int DISTANT_VISITS_PER_TICK = 4;
 
-  private static final int STABILITY_DOUBLINGS_PER_SUSPICION = 2;
-  private static final int MAX_STABILITY_DOUBLINGS = 5;
-  private static final long SUSPICION_MEMORY_NANOS = Duration.ofSeconds(20).toNanos();
-
   /** Lets nodes that stop together learn of each other, so that none of them is given a role. */
   private static final long DEPARTURE_NOTICE_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -73,8 +69,11 @@ public final class FailureDetector {
     /** Returns whether no fragment here has clients who need a fast failover. */
     boolean isIdle();
 
-    /** Returns whether no role here is changing, and the logs have taken few entries of late. */
-    boolean isQuiet();
+    /** Returns whether no role here is changing. */
+    boolean isSettled();
+
+    /** Returns whether the logs take so many entries that heartbeats are a small cost. */
+    boolean isBusy();
 
     /** Runs periodically, and at once when a connection closes. */
     void onTick();
@@ -95,7 +94,6 @@ public final class FailureDetector {
   private final Host host;
   private final SuspicionTimeout timeout;
   private final SuspicionThresholds thresholds;
-  private final long stabilityNanos;
   private final HeartbeatSchedule schedule;
   private final HeartbeatWatchdog watchdog;
   private final List<Peer> peers;
@@ -112,6 +110,7 @@ public final class FailureDetector {
 
   private EventLoop.Timer tickTimer = () -> {};
   private long lastTickNanos;
+  private long lastHostTickNanos;
   private long nextTickNanos;
   private long heartbeatCount;
   private boolean needsLongTimeout;
@@ -132,12 +131,12 @@ public final class FailureDetector {
     this.host = host;
     timeout = new SuspicionTimeout(minimumTimeout);
     thresholds = new SuspicionThresholds(timeout);
-    stabilityNanos = stabilityPeriod.toNanos();
     schedule = new HeartbeatSchedule(environment, timeout);
     int nodeCount = environment.nodeCount();
     peers =
         IntStream.range(0, nodeCount)
-            .mapToObj(nodeId -> new Peer(nodeId, self.nodeId(), nodeCount, getNanos()))
+            .mapToObj(
+                nodeId -> new Peer(nodeId, self.nodeId(), nodeCount, stabilityPeriod, getNanos()))
             .toList();
     nearbyPeers = peers.stream().filter(peer -> peer.distance > 0 && !peer.isDistant()).toList();
     IntStream.range(0, nodeCount)
@@ -152,8 +151,10 @@ public final class FailureDetector {
     rpc.registerMessageHandler(Heartbeat.ON_COMMIT_CONNECTION, this::handleCommitHeartbeat);
     silenceReports.registerHandler(this::handleSilenceReport);
     rpc.addConnectionListener(this::handleConnectionLoss);
+    rpc.setCommitTrafficListener(this::recordContact);
     rpc.setAttachmentSource(Heartbeat.ON_COMMIT_CONNECTION, this::createAttachedHeartbeat);
     lastTickNanos = getNanos();
+    lastHostTickNanos = lastTickNanos;
     nextTickNanos = lastTickNanos;
     runTick();
     watchdog.start();
@@ -185,6 +186,11 @@ public final class FailureDetector {
         >= DEPARTURE_NOTICE_NANOS;
   }
 
+  /** Returns the time since the last sign of life of a node. Any thread may call it. */
+  public long getSilenceNanos(int nodeId) {
+    return nodeId == self.nodeId() ? 0 : getNanos() - peers.get(nodeId).heardNanos;
+  }
+
   public boolean isLive(int nodeId) {
     return nodeId == self.nodeId() || peers.get(nodeId).isLive();
   }
@@ -211,16 +217,24 @@ public final class FailureDetector {
         : null;
   }
 
-  public boolean isStable(int nodeId) {
-    Peer peer = peers.get(nodeId);
-    return findReachableIdentity(nodeId) != null
-        && getNanos() - peer.contactStartNanos >= getStabilityNanos(peer);
+  /** Returns whether the node may become a backup again, which restores a fast failover. */
+  public boolean isStableAsBackup(int nodeId) {
+    return hasBeenReachable(nodeId, peers.get(nodeId).backupDelay);
   }
 
-  /** Each failover aborts open transactions, so they need a long interval without one. */
-  private long getStabilityNanos(Peer peer) {
-    long doublingCount = STABILITY_DOUBLINGS_PER_SUSPICION * (peer.recentSuspicionCount - 1L);
-    return stabilityNanos << Math.clamp(doublingCount, 0, MAX_STABILITY_DOUBLINGS);
+  public boolean isStableAsPrimary(int nodeId) {
+    return hasBeenReachable(nodeId, peers.get(nodeId).primaryDelay);
+  }
+
+  /** Returns the length of the stalls that a peer reports to have repeatedly, or 0. */
+  public long getUsualStallNanos(int nodeId) {
+    Heartbeat heartbeat = peers.get(nodeId).heartbeat;
+    return heartbeat == null ? 0 : heartbeat.usualStallNanos();
+  }
+
+  private boolean hasBeenReachable(int nodeId, ReturnDelay delay) {
+    return findReachableIdentity(nodeId) != null
+        && getNanos() - peers.get(nodeId).contactStartNanos >= delay.getNanos();
   }
 
   private long getDepartureNanos() {
@@ -254,7 +268,7 @@ public final class FailureDetector {
     long nowNanos = getNanos();
     long latenessNanos = Math.max(0, nowNanos - nextTickNanos);
     long tickCount = Math.max(1, (nextTickNanos - lastTickNanos + TICK_NANOS / 2) / TICK_NANOS);
-    timeout.decay(nowNanos - lastTickNanos);
+    timeout.updateTimeout(nowNanos, nearbyPeers);
     lastTickNanos = nowNanos;
     needsLongTimeout = host.needsLongTimeout();
     isIdle = host.isIdle();
@@ -274,19 +288,37 @@ public final class FailureDetector {
     if (departureStartNanos.isPresent()) {
       schedule.raiseAlert(nowNanos);
     }
-    schedule.setHostQuiet(
-        host.isQuiet() && host.getDiskStallNanos() < SuspicionThresholds.MIN_DISK_GRACE_NANOS);
+    schedule.setHostState(
+        host.isSettled() && host.getDiskStallNanos() < SuspicionThresholds.MIN_DISK_GRACE_NANOS,
+        host.isBusy());
     for (Peer peer : nearbyPeers) {
       peer.isPartner = peer.distance == 1 || host.isPartner(peer.nodeId);
       visitPeer(peer, nowNanos);
     }
     List.copyOf(lostPeers).forEach(peer -> visitPeer(peer, nowNanos));
     boolean hasMadeFirstContact = visitDistantPeers(DISTANT_VISITS_PER_TICK * tickCount, nowNanos);
-    host.onTick();
+    if (!schedule.isQuiet(nowNanos) || nowNanos - lastHostTickNanos >= MAX_QUIET_TICK_NANOS) {
+      lastHostTickNanos = nowNanos;
+      host.onTick();
+    }
     // A long tick lowers the admission limits at most once, and raises them for the rest of it.
     boolean isThrottling = environment.admission().getCpuShare() < 1;
     if (schedule.isQuiet(nowNanos) && !hasMadeFirstContact && !isThrottling) {
       postponeTick(nowNanos);
+    }
+    advanceTickToFailover(nowNanos);
+  }
+
+  private void advanceTickToFailover(long nowNanos) {
+    for (Peer peer : nearbyPeers) {
+      Heartbeat heartbeat = peer.heartbeat;
+      if (peer.isPartner && peer.isHealthy && heartbeat != null) {
+        long delayNanos =
+            thresholds.getFailoverNanos(heartbeat) - peer.getLatenessNanos(nowNanos) + 1;
+        if (delayNanos < nextTickNanos - nowNanos) {
+          scheduleTick(nowNanos + delayNanos);
+        }
+      }
     }
   }
 
@@ -311,7 +343,6 @@ public final class FailureDetector {
         delayNanos = Math.min(delayNanos, schedule.getNanosUntilVisit(peer, nowNanos));
       }
     }
-    // A short delay keeps the ticks after an overdue heartbeat aligned with its timeout.
     if (delayNanos > 0) {
       scheduleTick(nowNanos + delayNanos);
     }
@@ -321,7 +352,9 @@ public final class FailureDetector {
   private void visitPeer(Peer peer, long nowNanos) {
     classifyPeer(peer, nowNanos);
     schedule.checkOverdueHeartbeat(peer, nowNanos);
-    if (schedule.isHeartbeatDue(peer, nowNanos)) {
+    Heartbeat sent = peer.sentHeartbeat;
+    if (schedule.isHeartbeatDue(peer, nowNanos)
+        || (peer.isPartner && sent != null && sent.needsLongTimeout() != needsLongTimeout)) {
       sendHeartbeat(peer);
     }
   }
@@ -329,7 +362,15 @@ public final class FailureDetector {
   private @Nullable Heartbeat createAttachedHeartbeat(int peerNodeId) {
     Peer peer = peers.get(peerNodeId);
     long nowNanos = getNanos();
-    return schedule.isAttachmentDue(peer, nowNanos) ? createHeartbeat(peer, nowNanos) : null;
+    return schedule.recordCommitMessage(peer, nowNanos) ? createHeartbeat(peer, nowNanos) : null;
+  }
+
+  /** Only a heartbeat ends a suspicion, since a commit message may have been queued for long. */
+  private void recordContact(int sourceNodeId) {
+    Peer peer = peers.get(sourceNodeId);
+    if (peer.isHealthy) {
+      peer.heardNanos = getNanos();
+    }
   }
 
   /** Partners share their commit connection, where a heartbeat carries the TCP acknowledgement. */
@@ -352,6 +393,7 @@ public final class FailureDetector {
             schedule.recordSend(peer, nowNanos),
             timeout.getNanos(),
             host.getDiskStallNanos(),
+            timeout.getUsualStallNanos(),
             peer.getLatenessNanos(lastTickNanos) <= timeout.getNanos(),
             peer.isReportedSilent,
             needsLongTimeout,
@@ -378,9 +420,6 @@ public final class FailureDetector {
       handleLossOfContact(peer);
     } else if (heartbeat.sequence() < previous.sequence()) {
       return;
-    } else if (!peer.isDistant()) {
-      // Measured at the last tick, so that a delay of this event loop does not count.
-      timeout.recordPeerStall(sourceNodeId, getNanos(), peer.getLatenessNanos(lastTickNanos));
     }
     boolean wasLive = peer.isLive();
     schedule.recordReceipt(peer, heartbeat, getNanos());
@@ -433,7 +472,6 @@ public final class FailureDetector {
 
   private void handleLossOfContact(Peer peer) {
     peer.heartbeat = null;
-    peer.isSuspectedOfStall = false;
     classifyPeer(peer, getNanos());
   }
 
@@ -498,20 +536,14 @@ public final class FailureDetector {
 
   private void changeHealth(Peer peer, boolean isHealthy) {
     Heartbeat heartbeat = peer.heartbeat;
-    if (isHealthy && peer.isSuspectedOfStall) {
-      timeout.recordRecovery(getNanos() - peer.healthChangeNanos);
-    }
     if (!isHealthy && peer.isPartner) {
       environment.admission().recordConfigurationChange();
       schedule.raiseAlert(getNanos());
       expediteTick();
     }
-    peer.isSuspectedOfStall = false;
     if (!isHealthy && heartbeat != null && host.isPartner(peer.nodeId)) {
-      peer.isSuspectedOfStall = true;
-      boolean isRepeated =
-          getNanos() - peer.healthChangeNanos < SUSPICION_MEMORY_NANOS + getStabilityNanos(peer);
-      peer.recentSuspicionCount = isRepeated ? peer.recentSuspicionCount + 1 : 1;
+      peer.primaryDelay.recordSuspicion(getNanos() - peer.healthChangeNanos);
+      peer.backupDelay.recordSuspicion(getNanos() - peer.healthChangeNanos);
       LOGGER.warn(
           "Suspecting node {}: heartbeatDelayMillis={}, diskStallMillis={}, timeoutMillis={}",
           peer.nodeId,

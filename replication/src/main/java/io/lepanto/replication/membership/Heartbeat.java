@@ -4,11 +4,12 @@ import io.lepanto.common.io.TrafficClass;
 import io.lepanto.rpc.MessageType;
 
 /**
- * A sign of life.
+ * A sign of life, with the state of its sender.
  *
  * @param sequence orders the heartbeats of one sender, which travel on two connections
  * @param intervalNanos the time after which the next one is late
  * @param timeoutNanos how late the sender lets the receiver's heartbeats be
+ * @param usualStallNanos the sender's report for the {@link SuspicionTimeout}
  * @param isReceiverHealthy whether the receiver's own heartbeats arrive in time
  * @param requestsReply asks for a heartbeat at once, because the receiver is reported silent
  * @param requestsPromptHeartbeats asks the receiver for the short interval and the control class
@@ -21,6 +22,7 @@ record Heartbeat(
     long intervalNanos,
     long timeoutNanos,
     long diskStallNanos,
+    long usualStallNanos,
     boolean isReceiverHealthy,
     boolean requestsReply,
     boolean needsLongTimeout,

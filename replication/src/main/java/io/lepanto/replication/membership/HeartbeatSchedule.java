@@ -9,8 +9,8 @@ import java.time.Duration;
  * Decides when each peer gets a heartbeat, and on which connection. Confined to the event loop. See
  * journal/failure-detection.md.
  *
- * <p>A packet costs a small machine far more than its bytes do. So a heartbeat normally joins a
- * commit message, and needs a packet of its own only after a gap. Partners hear from a node often,
+ * <p>A packet costs a small machine far more than its bytes do. So any commit message stands for a
+ * heartbeat, which needs a packet of its own only after a gap. Partners hear from a node often,
  * nearby nodes seldom, and distant nodes at a bounded total rate.
  *
  * <p>Heartbeats become <em>prompt</em> whenever either node has a doubt. They then have a shorter
@@ -45,8 +45,8 @@ final class HeartbeatSchedule {
   private static final long RECONTACT_DELAY_NANOS_PER_NODE = TICK_NANOS / 2;
   private static final int RECONTACT_BACKOFF_DIVISOR = 5;
 
-  /** A heartbeat joins a commit message once this fraction of its interval has passed. */
-  private static final int ATTACHMENT_INTERVAL_DIVISOR = 8;
+  /** How often commit messages carry a whole heartbeat, to refresh the sender's state. */
+  private static final long ATTACHMENT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
   /** A nearby peer's heartbeat is overdue once it is late by this fraction of the timeout. */
   private static final int OVERDUE_TIMEOUT_DIVISOR = 3;
@@ -61,6 +61,7 @@ final class HeartbeatSchedule {
   private long alertEndNanos;
   private long nearbyRequestEndNanos;
   private boolean isHostQuiet;
+  private boolean isHostBusy;
 
   HeartbeatSchedule(NodeEnvironment environment, SuspicionTimeout timeout) {
     this.environment = environment;
@@ -76,8 +77,9 @@ final class HeartbeatSchedule {
   }
 
   /** The partners of a node that is not quiet get prompt heartbeats. */
-  void setHostQuiet(boolean isQuiet) {
-    isHostQuiet = isQuiet;
+  void setHostState(boolean isSettled, boolean isBusy) {
+    isHostBusy = isBusy;
+    isHostQuiet = isSettled && !isBusy;
   }
 
   /** Returns whether this node may tick less often. */
@@ -120,13 +122,16 @@ final class HeartbeatSchedule {
     Heartbeat sent = peer.sentHeartbeat;
     return sent == null
         || getNanosUntilSend(peer, nowNanos) < TICK_NANOS / 2
-        || (peer.isLive() && hasUnsentRequest(peer, sent, nowNanos));
+        || (peer.isLive() && hasUnsentChange(peer, sent, nowNanos));
   }
 
-  /** Returns whether a heartbeat should join a commit message that is on its way to the peer. */
-  boolean isAttachmentDue(Peer peer, long nowNanos) {
-    return nowNanos - peer.sentNanos > peer.sendIntervalNanos / ATTACHMENT_INTERVAL_DIVISOR
-        && !isPrompt(peer, nowNanos);
+  /** Records a commit message to {@code peer}, and returns whether a heartbeat should join it. */
+  boolean recordCommitMessage(Peer peer, long nowNanos) {
+    if (peer.isSentHeartbeatPrompt || isPrompt(peer, nowNanos)) {
+      return false;
+    }
+    peer.contactSentNanos = nowNanos;
+    return nowNanos - peer.sentNanos > Math.max(ATTACHMENT_INTERVAL_NANOS, peer.sendIntervalNanos);
   }
 
   /** Returns the time until a healthy {@code peer} needs a tick, for either direction. */
@@ -140,6 +145,7 @@ final class HeartbeatSchedule {
   long recordSend(Peer peer, long nowNanos) {
     long intervalNanos = getIntervalNanos(peer, nowNanos);
     peer.sentNanos = nowNanos;
+    peer.contactSentNanos = nowNanos;
     peer.isSentHeartbeatPrompt = isPrompt(peer, nowNanos);
     if (peer.isDistant()) {
       // Equal intervals would keep the heartbeats to all distant nodes in one burst.
@@ -168,9 +174,10 @@ final class HeartbeatSchedule {
             : heartbeat.intervalNanos();
   }
 
-  private boolean hasUnsentRequest(Peer peer, Heartbeat sent, long nowNanos) {
+  private boolean hasUnsentChange(Peer peer, Heartbeat sent, long nowNanos) {
     return (requestsPromptHeartbeats(peer, nowNanos) && !sent.requestsPromptHeartbeats())
-        || (!peer.isDistant() && isAlert(nowNanos) && !sent.isAlert());
+        || (!peer.isDistant() && isAlert(nowNanos) && !sent.isAlert())
+        || (!peer.isDistant() && sent.usualStallNanos() != timeout.getUsualStallNanos());
   }
 
   private boolean isPrompt(Peer peer, long nowNanos) {
@@ -206,7 +213,7 @@ final class HeartbeatSchedule {
       long backoffNanos = peer.hasBeenLive ? delayNanos / RECONTACT_BACKOFF_DIVISOR : 0;
       intervalNanos = Math.clamp(intervalNanos, backoffNanos, Math.max(0, delayNanos));
     }
-    return intervalNanos - (nowNanos - peer.sentNanos);
+    return intervalNanos - (nowNanos - peer.contactSentNanos);
   }
 
   private long getIntervalNanos(Peer peer, long nowNanos) {
@@ -219,7 +226,9 @@ final class HeartbeatSchedule {
       return isPrompt ? nearbyIntervalNanos : RELAXED_NEARBY_INTERVAL_NANOS;
     }
     long receiverTimeoutNanos = peer.heartbeat == null ? 0 : peer.heartbeat.timeoutNanos();
-    // The extra tick is free, since an overdue heartbeat aligns the ticks with its timeout.
+    if (isHostBusy && receiverTimeoutNanos <= timeout.getMinimumNanos()) {
+      return partnerIntervalNanos - TICK_NANOS;
+    }
     return Math.max(
         partnerIntervalNanos + (isPrompt ? 0 : TICK_NANOS),
         Math.min(receiverTimeoutNanos / HEARTBEATS_PER_RAISED_TIMEOUT, MAX_PARTNER_INTERVAL_NANOS));

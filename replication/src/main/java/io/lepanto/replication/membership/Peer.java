@@ -1,14 +1,22 @@
 package io.lepanto.replication.membership;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The heartbeats exchanged with another node, and its classification. Confined to the event loop,
- * except that the watchdog reads the volatile fields.
+ * except that other threads read the volatile fields.
  */
 final class Peer {
   /** The nodes of a fragment's group are at most this far apart in the ring. */
   static final int NEARBY_DISTANCE = 4;
+
+  private static final long SUSPICION_MEMORY_NANOS = Duration.ofSeconds(20).toNanos();
+
+  /**
+   * A change of backup aborts nothing, and without both copies a fragment cannot fail over fast.
+   */
+  private static final int BACKUP_DELAY_DIVISOR = 8;
 
   final int nodeId;
 
@@ -21,7 +29,8 @@ final class Peer {
   /** The last heartbeat, or null if the connection has failed since. */
   @Nullable Heartbeat heartbeat;
 
-  long heardNanos;
+  /** The arrival of the last heartbeat or commit message, plus this node's own stalls since. */
+  volatile long heardNanos;
 
   /** The time from {@link #heardNanos} after which the next heartbeat is late. */
   long expectedIntervalNanos;
@@ -29,6 +38,10 @@ final class Peer {
   volatile @Nullable Heartbeat sentHeartbeat;
   boolean isSentHeartbeatPrompt;
   long sentNanos;
+
+  /** The last send of a heartbeat, or of a commit message that stands for one. */
+  long contactSentNanos;
+
   long sendIntervalNanos;
 
   /** When this node stops asking for prompt heartbeats after an overdue one. */
@@ -41,15 +54,19 @@ final class Peer {
   long healthChangeNanos;
   long contactStartNanos;
 
-  /** Whether the peer is suspected of something that may turn out to be a mere stall. */
-  boolean isSuspectedOfStall;
+  final ReturnDelay primaryDelay;
+  final ReturnDelay backupDelay;
 
-  int recentSuspicionCount;
-
-  Peer(int nodeId, int ownNodeId, int nodeCount, long nowNanos) {
+  Peer(int nodeId, int ownNodeId, int nodeCount, Duration stabilityPeriod, long nowNanos) {
+    primaryDelay = new ReturnDelay(stabilityPeriod.toNanos(), SUSPICION_MEMORY_NANOS);
+    backupDelay =
+        new ReturnDelay(
+            stabilityPeriod.toNanos() / BACKUP_DELAY_DIVISOR,
+            SUSPICION_MEMORY_NANOS / BACKUP_DELAY_DIVISOR);
     this.nodeId = nodeId;
     int offset = Math.abs(nodeId - ownNodeId);
     distance = Math.min(offset, nodeCount - offset);
+    heardNanos = nowNanos;
     promptRequestEndNanos = nowNanos;
   }
 
@@ -61,6 +78,7 @@ final class Peer {
     return distance > NEARBY_DISTANCE;
   }
 
+  /** Returns the suspicion level: the time by which the next sign of life is late. */
   long getLatenessNanos(long nowNanos) {
     return heartbeat == null ? Long.MAX_VALUE : nowNanos - heardNanos - expectedIntervalNanos;
   }

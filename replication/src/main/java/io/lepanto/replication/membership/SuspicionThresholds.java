@@ -79,7 +79,7 @@ final class SuspicionThresholds {
             : timeout.getNanos() - timeout.getMinimumNanos());
   }
 
-  private long getFailoverNanos(Heartbeat heartbeat) {
+  long getFailoverNanos(Heartbeat heartbeat) {
     return Math.max(
         timeout.getNanos(), isFailoverDeferred(heartbeat) ? DEFERRED_FAILOVER_NANOS : 0);
   }

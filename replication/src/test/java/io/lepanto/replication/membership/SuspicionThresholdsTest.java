@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -12,14 +12,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SuspicionThresholdsTest {
   private final SuspicionTimeout timeout = new SuspicionTimeout(Duration.ofMillis(60));
   private final SuspicionThresholds thresholds = new SuspicionThresholds(timeout);
-
-  @ParameterizedTest
-  @CsvSource({"119, 90", "120, 60"})
-  void raisesTimeoutByHalfOnlyAfterFalseAlarm(long suspicionMillis, long expectedMillis) {
-    timeout.recordRecovery(MILLISECONDS.toNanos(suspicionMillis));
-
-    assertFailoverThreshold(false, expectedMillis);
-  }
 
   @ParameterizedTest
   @CsvSource({
@@ -32,35 +24,32 @@ class SuspicionThresholdsTest {
       boolean isHostIdle, boolean isPeerIdle, boolean isRaised, long expectedMillis) {
     thresholds.recordTick(isHostIdle, 0);
     if (isRaised) {
-      timeout.recordRecovery(0);
+      for (int stallIndex = 0; stallIndex < 3; stallIndex++) {
+        timeout.recordStall(0, MILLISECONDS.toNanos(50));
+      }
+      timeout.updateTimeout(0, List.of());
     }
 
     assertFailoverThreshold(isPeerIdle, expectedMillis);
-  }
-
-  @Test
-  void keepsTimeoutWithinLatencyBudgetAfterRepeatedFalseAlarms() {
-    timeout.recordRecovery(0);
-    timeout.recordRecovery(0);
-
-    assertFailoverThreshold(false, 90);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"2, 60", "3, 420"})
-  void raisesTimeoutOnlyForStallsOfThreePeers(int peerCount, long expectedMillis) {
-    for (int stallIndex = 0; stallIndex < 6; stallIndex++) {
-      timeout.recordPeerStall(stallIndex % peerCount, 0, MILLISECONDS.toNanos(100));
-    }
-
-    assertFailoverThreshold(false, expectedMillis);
   }
 
   private void assertFailoverThreshold(boolean isPeerIdle, long expectedMillis) {
     NodeIdentity peer = new NodeIdentity(1, 1, 1);
     Heartbeat heartbeat =
         new Heartbeat(
-            peer, 1, 0, 0, 0, true, false, false, isPeerIdle, false, false, Heartbeat.NO_DEPARTURE);
+            peer,
+            1,
+            0,
+            0,
+            0,
+            0,
+            true,
+            false,
+            false,
+            isPeerIdle,
+            false,
+            false,
+            Heartbeat.NO_DEPARTURE);
     long expectedNanos = MILLISECONDS.toNanos(expectedMillis);
     assertThat(thresholds.requiresFailover(heartbeat, expectedNanos)).isFalse();
     assertThat(thresholds.requiresFailover(heartbeat, expectedNanos + 1)).isTrue();

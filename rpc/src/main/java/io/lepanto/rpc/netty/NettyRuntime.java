@@ -18,6 +18,7 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.AbstractEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
@@ -210,6 +211,11 @@ public final class NettyRuntime implements AutoCloseable {
     @Override
     public void execute(Runnable task) {
       submitTask(mainGroup, task);
+    }
+
+    @Override
+    public void executeLazily(Runnable task) {
+      submitTask(((AbstractEventExecutor) mainGroup.next())::lazyExecute, task);
     }
 
     @Override

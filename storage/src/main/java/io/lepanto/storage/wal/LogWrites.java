@@ -6,6 +6,7 @@ import io.lepanto.common.io.BlockingTasks;
 import io.lepanto.common.io.DiskFile;
 import io.lepanto.common.io.NodeEnvironment;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 
 /** A log's failure policy: a write to a full disk is repeated, and any other failure is fatal. */
 final class LogWrites {
@@ -15,7 +16,13 @@ final class LogWrites {
 
   /** Runs {@code write} on the log executor, and then {@code onSuccess} on the event loop. */
   static void submitWrite(NodeEnvironment environment, Runnable write, Runnable onSuccess) {
-    BlockingTasks.createForLog(environment)
+    submitWrite(environment, write, environment.eventLoop(), onSuccess);
+  }
+
+  /** Passes the outcome to the event loop through {@code completions}. */
+  static void submitWrite(
+      NodeEnvironment environment, Runnable write, Executor completions, Runnable onSuccess) {
+    new BlockingTasks(environment.logExecutor(), completions)
         .submitAction(
             write,
             onSuccess,

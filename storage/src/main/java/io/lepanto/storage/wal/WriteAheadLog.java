@@ -83,6 +83,9 @@ public final class WriteAheadLog {
   /** Cleared by the writing thread, so that a busy event loop does not pass for a slow disk. */
   private volatile boolean isWaitingForDisk;
 
+  /** Whether the end of the write in progress must wake the event loop. */
+  private volatile boolean isWriteAwaited;
+
   private WriteAheadLog(
       NodeEnvironment environment,
       SegmentPool pool,
@@ -244,7 +247,15 @@ public final class WriteAheadLog {
     return new LogRange(outline, segments).findExtent(index, index).segment().locateEntry(index);
   }
 
-  /** Like {@link #appendEntry}, but the write may wait up to 2 ms for a larger group. */
+  /** Makes the listener learn at once when the write in progress ends. */
+  public void expediteCompletion() {
+    isWriteAwaited = true;
+  }
+
+  /**
+   * Like {@link #appendEntry}, but the write may wait up to 2 ms for a larger group. Its end does
+   * not wake the event loop, unless another entry or {@link #expediteCompletion} has followed.
+   */
   public void appendPacedEntry(LogEntry entry) {
     appendEntry(entry);
     isPaced = true;
@@ -473,6 +484,7 @@ public final class WriteAheadLog {
 
   /** Defers the write, so that the appends of the current round of tasks share one sync. */
   private void scheduleWrite() {
+    expediteCompletion();
     if (!isWriting) {
       isWriting = true;
       environment.eventLoop().execute(this::continueWriting);
@@ -497,11 +509,12 @@ public final class WriteAheadLog {
   private void startWrite(long nowNanos) {
     writeStartNanos = nowNanos;
     Runnable write = prepareGroup();
+    isWriteAwaited = !isPaced || writtenIndex < lastPosition.index();
     Runnable submission =
         () -> {
           writeStartNanos = environment.clock().getNanos();
           isWaitingForDisk = true;
-          LogWrites.submitWrite(environment, write, this::finishWrite);
+          LogWrites.submitWrite(environment, write, this::submitCompletion, this::finishWrite);
         };
     if (isPaced) {
       // On one core the write would delay the group's shipping, for which a commit waits longer.
@@ -510,6 +523,15 @@ public final class WriteAheadLog {
     } else {
       submission.run();
       syncListener.run();
+    }
+  }
+
+  /** Reads the flag last, so that an event loop which sets it later finds the task in its queue. */
+  private void submitCompletion(Runnable completion) {
+    environment.eventLoop().executeLazily(completion);
+    boolean hasFailed = isWaitingForDisk;
+    if (isWriteAwaited || hasFailed) {
+      environment.eventLoop().execute(() -> {});
     }
   }
 

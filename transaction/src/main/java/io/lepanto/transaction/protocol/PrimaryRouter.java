@@ -73,6 +73,7 @@ public final class PrimaryRouter {
   private final Set<Call<?, ?>> sentCalls = new LinkedHashSet<>();
   private final List<Call<?, ?>> waitingCalls = new ArrayList<>();
   private final BitSet timedOutFragmentIds = new BitSet();
+  private @Nullable PlacementMap placementMap;
   private @Nullable Placement placement;
 
   private EventLoop.@Nullable Timer retryTimer;
@@ -95,6 +96,7 @@ public final class PrimaryRouter {
 
   /** Starts to follow {@code placementMap}. Requests wait until then. */
   public void start(PlacementMap placementMap) {
+    this.placementMap = placementMap;
     placementMap.addListener(this::onPlacementChange);
     placement = placementMap.getPlacement();
     relay.start();
@@ -144,6 +146,11 @@ public final class PrimaryRouter {
   /** Returns false if {@code fragmentId} is known to be unavailable until a node returns. */
   public boolean canHavePrimary(int fragmentId) {
     return placement == null || placement.fragments().get(fragmentId).canHavePrimary();
+  }
+
+  /** See {@link PlacementMap#isSilent}. */
+  public boolean isSilent(int nodeId, Duration threshold) {
+    return Objects.requireNonNull(placementMap).isSilent(nodeId, threshold);
   }
 
   /** Returns the 57P03 error that names {@code fragmentId} and its nodes. */

@@ -14,9 +14,7 @@ import io.lepanto.transaction.protocol.TransactionErrors;
 import io.lepanto.transaction.replica.Participant.Phase;
 import io.lepanto.transaction.replica.Participant.Wait;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +48,6 @@ final class Supervisor {
   private final Scheduler scheduler;
   private final ParticipantTable participants;
   private final CommitService commits;
-  private final Map<Long, Long> contactTicksByIncarnation = new HashMap<>();
   private long tick;
   private EventLoop.@Nullable Timer tickTimer;
 
@@ -71,7 +68,6 @@ final class Supervisor {
 
   /** Learns that the gateway of {@code id} has sent a request for it. */
   void recordContact(TransactionId id) {
-    contactTicksByIncarnation.put(id.incarnation(), tick);
     Participant participant = participants.findParticipant(id);
     if (participant != null) {
       participant.contactTick = tick;
@@ -98,7 +94,6 @@ final class Supervisor {
   private void runTick() {
     tickTimer = null;
     if (++tick % PROBE_TICKS == 0) {
-      contactTicksByIncarnation.values().removeIf(contact -> tick - contact > 2 * PROBE_TICKS);
       for (Participant participant : List.copyOf(participants.getParticipants())) {
         if (tick - participant.contactTick >= PROBE_TICKS + participant.gracePeriodTicks) {
           probeGateway(participant);
@@ -124,7 +119,8 @@ final class Supervisor {
     }
     if (!term.node().router().canHavePrimary(getPrepared(participant).deciderFragmentId())) {
       scheduler.execute(() -> evictParticipant(participant, "an unavailable decider"));
-    } else if (participant.gracePeriodTicks == 0 && isGatewayQuiet(participant)) {
+    } else if (participant.gracePeriodTicks == 0
+        && isGatewaySilent(participant, CONTENDED_PROBE_TICKS)) {
       // Probing before anyone waits lets a hedged attempt evict its stalled twin at once. From many
       // fragments, such probes would flood a gateway that waits for the slowest to prepare.
       scheduler.execute(() -> probeGateway(participant));
@@ -180,25 +176,22 @@ final class Supervisor {
     return held != null && held.mode == LockMode.SHARED;
   }
 
-  /** A gateway that keeps sending requests is not silent, however late its answers are. */
+  /** A gateway that keeps sending anything is not silent, however late its answers are. */
   private void checkGateway(Participant blocker) {
+    int silenceTicks = CONTENDED_SILENCE_TICKS + blocker.gracePeriodTicks;
     if (blocker.probeTick < 0) {
-      if (isGatewayQuiet(blocker)) {
+      if (tick - blocker.contactTick > CONTENDED_PROBE_TICKS + blocker.gracePeriodTicks) {
         probeGateway(blocker);
       }
-    } else if (tick - Math.max(getContactTick(blocker), blocker.probeTick)
-        > CONTENDED_SILENCE_TICKS + blocker.gracePeriodTicks) {
+    } else if (tick - blocker.probeTick > silenceTicks && isGatewaySilent(blocker, silenceTicks)) {
       evictParticipant(blocker, "a silent gateway");
     }
   }
 
-  private boolean isGatewayQuiet(Participant participant) {
-    return tick - getContactTick(participant)
-        > CONTENDED_PROBE_TICKS + participant.gracePeriodTicks;
-  }
-
-  private long getContactTick(Participant participant) {
-    return contactTicksByIncarnation.getOrDefault(participant.id.incarnation(), 0L);
+  private boolean isGatewaySilent(Participant participant, int tickCount) {
+    return term.node()
+        .router()
+        .isSilent(participant.id.gatewayNodeId(), TICK.multipliedBy(tickCount));
   }
 
   private void probeGateway(Participant participant) {

@@ -142,8 +142,10 @@ class ConcurrencyControlTest {
     CompletableFuture<?> writer = cluster.startCommit(2, createAppend(FIRST, 2));
     cluster.runFor(Duration.ofMillis(5));
 
-    cluster.awaitWithin(PURCHASE_LIMIT, cluster.startCommit(3, createRead(FIRST)));
-    assertThat(writer).isCompleted();
+    CompletableFuture<List<ProcedureResult>> reader = cluster.startCommit(3, createRead(FIRST));
+    cluster.awaitWithin(PURCHASE_LIMIT, CompletableFuture.allOf(writer, reader));
+    assertThat(Ledger.decodeRows(reader.resultNow().getFirst()).getFirst().writers())
+        .containsExactly(2);
     cluster.awaitError("40001", idleReader.commit());
   }
 
