@@ -16,7 +16,7 @@ import javax.tools.ToolProvider;
 
 /**
  * Stands in for the next release, as changed copies of a few source files. It has one more cluster
- * version, in which its manifests and catalog definitions have a format that this build refuses.
+ * version, in which its log segments and catalog definitions have a format that this build refuses.
  * Its transactions, log shipping, heartbeats, plans and tables each have two more components: one
  * that is always set, and one that needs the new cluster version.
  */
@@ -42,7 +42,7 @@ final class NextBuild {
         "codec/DiskFormat",
         "int getVersion\\(int clusterVersion\\) \\{",
         _ ->
-            "$0 if (clusterVersion == %d && (this == MANIFEST || this == CATALOG)) { return %d; }"
+            "$0 if (clusterVersion == %d && (this == LOG_SEGMENT || this == CATALOG)) { return %d; }"
                 .formatted(CLUSTER_VERSION, FORMAT_VERSION));
     build.addComponents("transaction", "protocol/Messages", "Execute");
     build.addComponents("replication", "ReplicaProtocol", "Append");

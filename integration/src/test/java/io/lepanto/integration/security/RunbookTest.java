@@ -8,7 +8,6 @@ import io.lepanto.cli.cluster.NodeFiles;
 import io.lepanto.client.ClusterEndpoints;
 import io.lepanto.client.RetryPolicy;
 import io.lepanto.common.codec.DiskFormat;
-import io.lepanto.storage.file.FileFormat;
 import io.lepanto.workload.DrawNight;
 import io.lepanto.workload.Fault;
 import io.lepanto.workload.Phase;
@@ -23,7 +22,11 @@ import io.lepanto.workload.sales.SalesOptions;
 import io.lepanto.workload.sql.Dialect;
 import io.lepanto.workload.sql.ServerDatabase;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -116,7 +119,7 @@ final class RunbookTest {
             createTable(nodeId, "upgraded_" + nodeId);
           }
           rebuildNode(2, nextBuild);
-          assertThat(readManifestVersions(2)).containsOnly(DiskFormat.MANIFEST.getActiveVersion());
+          assertThat(readLogVersions(2)).containsOnly(DiskFormat.LOG_SEGMENT.getActiveVersion());
           for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
             restartNode(nodeId);
             createTable(nodeId, "rolled_back_" + nodeId);
@@ -143,7 +146,7 @@ final class RunbookTest {
           rebuildNode(2, nextBuild);
           assertThat(machines.getAccess().probeNode(2).status().orElseThrow().clusterVersion())
               .isEqualTo(NextBuild.CLUSTER_VERSION);
-          assertThat(readManifestVersions(2)).contains(NextBuild.FORMAT_VERSION);
+          assertThat(readLogVersions(2)).contains(NextBuild.FORMAT_VERSION);
         });
   }
 
@@ -176,7 +179,7 @@ final class RunbookTest {
     machines.awaitInSync();
   }
 
-  /** Starts a node on an empty disk, so that {@code build} writes all of its files. */
+  /** Starts a node on an empty disk, so that {@code build} writes all of its log segments. */
   private void rebuildNode(int nodeId, Path build) throws IOException, InterruptedException {
     machines.stopNode(nodeId);
     machines.removeDisk(nodeId);
@@ -192,10 +195,17 @@ final class RunbookTest {
     }
   }
 
-  private List<Integer> readManifestVersions(int nodeId) throws IOException {
+  private List<Integer> readLogVersions(int nodeId) throws IOException {
     List<Integer> versions = new ArrayList<>();
-    for (Path file : NodeFiles.listFiles(machines.getMachineDirectory(nodeId), "MANIFEST")) {
-      versions.add(FileFormat.getVersion(Files.readAllBytes(file)));
+    for (Path file : NodeFiles.listFiles(machines.getMachineDirectory(nodeId), ".log")) {
+      try (InputStream input = Files.newInputStream(file)) {
+        byte[] header = input.readNBytes(2 * Integer.BYTES);
+        if (new String(header, StandardCharsets.US_ASCII).startsWith("LEPL")) {
+          versions.add(ByteBuffer.wrap(header).getInt(Integer.BYTES));
+        }
+      } catch (NoSuchFileException _) {
+        // The node has deleted the segment since the listing.
+      }
     }
     return versions;
   }
