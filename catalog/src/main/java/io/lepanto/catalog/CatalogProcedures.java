@@ -74,6 +74,10 @@ public final class CatalogProcedures implements ProcedureHandler {
         definition.alteredTables().forEach(context::alterTable);
         yield SUCCESS;
       }
+      case CatalogRequest.ClaimIndexes claim ->
+          createResult(CatalogRequest.CounterState.class, SequenceCounter.runClaim(context, claim));
+      case CatalogRequest.VisitTemporary visit ->
+          createResult(Rows.class, TemporarySchemas.visitRelations(context, visit));
       case CatalogRequest.LockFence(SessionFence fence) -> {
         fence.lockRow(context);
         yield SUCCESS;
@@ -140,7 +144,7 @@ public final class CatalogProcedures implements ProcedureHandler {
       return;
     }
     List<@Nullable Object> values =
-        List.of(ByteString.encodeUtf8(row.name()), row.version(), row.definition());
+        List.of(CatalogTable.encodeName(row.name()), row.version(), row.definition());
     if (change.expectedVersion() == null) {
       context.insertRow(TABLE_ID, key, values);
     } else {

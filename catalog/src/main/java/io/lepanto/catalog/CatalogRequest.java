@@ -48,6 +48,15 @@ public sealed interface CatalogRequest {
 
   record DropTables(List<Long> tableIds) implements CatalogRequest {}
 
+  /**
+   * Proposes or accepts a range of a {@link SequenceCounter}, and returns a {@link CounterState}.
+   */
+  record ClaimIndexes(long counterId, int sourceId, long start, long count)
+      implements CatalogRequest {}
+
+  /** Returns as {@link Rows} the temporary names with {@code prefix}, or drops and returns some. */
+  record VisitTemporary(String prefix, boolean drops) implements CatalogRequest {}
+
   record LockFence(SessionFence fence) implements CatalogRequest {}
 
   record InsertFence(SessionFence fence) implements CatalogRequest {}
@@ -62,6 +71,8 @@ public sealed interface CatalogRequest {
 
   /** {@code value} is null if the row is absent. */
   record Version(@Nullable Long value) {}
+
+  record CounterState(boolean isAccepted, long end) {}
 
   record FirstId(long id) {}
 

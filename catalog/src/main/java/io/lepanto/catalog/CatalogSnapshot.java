@@ -5,6 +5,7 @@ import io.lepanto.catalog.system.SystemTables;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition.CatalogChange;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.catalog.TemporaryNames;
 import io.lepanto.sql.catalog.ViewDescriptor;
 import io.lepanto.sql.security.AccessList;
 import io.lepanto.sql.security.AccessPolicy;
@@ -25,15 +26,24 @@ public final class CatalogSnapshot implements SystemContext.CatalogState {
 
   private final Map<String, Relation> relationsByName;
   private final AccessPolicy policy;
+  private final String temporaryQualifier;
 
   CatalogSnapshot(Map<String, Relation> relationsByName, AccessPolicy policy) {
+    this(relationsByName, policy, TemporaryNames.NO_QUALIFIER);
+  }
+
+  private CatalogSnapshot(
+      Map<String, Relation> relationsByName, AccessPolicy policy, String temporaryQualifier) {
+    this.temporaryQualifier = temporaryQualifier;
     this.policy = policy;
     this.relationsByName = Collections.unmodifiableMap(relationsByName);
   }
 
   @Override
   public @Nullable Relation findRelation(String schema, String name) {
-    if (!schema.equals(USER_SCHEMA)) {
+    if (schema.startsWith(TemporaryNames.SCHEMA_ALIAS)) {
+      return relationsByName.get(temporaryQualifier + name);
+    } else if (!schema.equals(USER_SCHEMA)) {
       return SystemTables.findTable(schema, name);
     }
     Relation relation = relationsByName.get(name);
@@ -46,6 +56,29 @@ public final class CatalogSnapshot implements SystemContext.CatalogState {
   @Override
   public Collection<Relation> listUserRelations() {
     return relationsByName.values();
+  }
+
+  @Override
+  public String getTemporaryQualifier() {
+    return temporaryQualifier;
+  }
+
+  /** Returns this state as a session sees it that has the temporary {@code relations}. */
+  public CatalogSnapshot withTemporarySchema(String qualifier, Map<String, Relation> relations) {
+    Map<String, Relation> combined = relationsByName;
+    if (!relations.isEmpty()) {
+      combined = new LinkedHashMap<>(relationsByName);
+      combined.putAll(relations);
+    }
+    return new CatalogSnapshot(combined, policy, qualifier);
+  }
+
+  /** Returns whether a temporary relation has the name of one of {@code relations}. */
+  public boolean shadowsAny(List<RelationVersion> relations) {
+    return !temporaryQualifier.equals(TemporaryNames.NO_QUALIFIER)
+        && relations.stream()
+            .anyMatch(
+                relation -> relationsByName.containsKey(temporaryQualifier + relation.name()));
   }
 
   /** Returns whether a plan that depends on {@code relations} is valid in this state. */
@@ -76,13 +109,13 @@ public final class CatalogSnapshot implements SystemContext.CatalogState {
     for (CatalogChange change : changes) {
       relations.compute(change.name(), (_, _) -> change.after());
     }
-    return new CatalogSnapshot(relations, policy);
+    return new CatalogSnapshot(relations, policy, temporaryQualifier);
   }
 
   public CatalogSnapshot applySecurityChanges(List<SecurityEntry.Change> changes) {
     return changes.isEmpty()
         ? this
-        : new CatalogSnapshot(relationsByName, policy.applyChanges(changes));
+        : new CatalogSnapshot(relationsByName, policy.applyChanges(changes), temporaryQualifier);
   }
 
   public boolean hasSameRelations(CatalogSnapshot other) {
@@ -136,7 +169,8 @@ public final class CatalogSnapshot implements SystemContext.CatalogState {
         ? this
         : new CatalogSnapshot(
             relationsByName,
-            policy.restrictToSnapshot(imported.policy, imported.relationsByName.keySet()));
+            policy.restrictToSnapshot(imported.policy, imported.relationsByName.keySet()),
+            temporaryQualifier);
   }
 
   @Override

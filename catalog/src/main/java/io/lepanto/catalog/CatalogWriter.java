@@ -10,7 +10,10 @@ import io.lepanto.common.table.TableSchema;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition.CatalogChange;
 import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.catalog.TemporaryNames;
 import io.lepanto.sql.catalog.ViewDescriptor;
+import io.lepanto.sql.parser.SourceEditor;
 import io.lepanto.sql.security.SecurityEntry;
 import io.lepanto.transaction.ProcedureCall;
 import io.lepanto.transaction.ProcedureResult;
@@ -114,9 +117,9 @@ public final class CatalogWriter {
   }
 
   /**
-   * Checks what row locks cannot: that no view has come to depend on a changed relation since the
-   * analysis, and that no index has taken a new name. {@code current} must have been read after
-   * {@link #beginDefinition}.
+   * Checks what row locks cannot: that no view or default has come to depend on a changed relation
+   * since the analysis, and that no index has taken a new name. {@code current} must have been read
+   * after {@link #beginDefinition}.
    */
   public static void checkDefinition(
       AnalyzedDefinition definition, CatalogSnapshot analyzed, CatalogSnapshot current) {
@@ -132,6 +135,16 @@ public final class CatalogWriter {
           && view.dependencies().stream()
               .anyMatch(dependency -> changedNames.contains(dependency.relationName()))) {
         throw RelationVersion.createStaleError(view.name());
+      }
+      if (relation instanceof TableDescriptor table
+          && analyzed.findVersion(table.name(), table.version()) == null
+          && table.columns().stream()
+              .anyMatch(
+                  column ->
+                      changedNames.stream()
+                          .anyMatch(
+                              name -> SourceEditor.usesSequence(column.defaultSql(), name)))) {
+        throw RelationVersion.createStaleError(table.name());
       }
     }
     boolean createsRelation =
@@ -169,7 +182,9 @@ public final class CatalogWriter {
     Relation after = change.after();
     return before == null || after == null
         ? Stream.empty()
-        : after.listIndexNames().stream().filter(name -> !before.listIndexNames().contains(name));
+        : after.listIndexNames().stream()
+            .filter(name -> !before.listIndexNames().contains(name))
+            .map(name -> TemporaryNames.getQualifier(change.name()) + name);
   }
 
   private static Set<String> collectChangedNames(AnalyzedDefinition definition) {

@@ -4,6 +4,7 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.catalog.SequenceDescriptor;
 import io.lepanto.sql.catalog.SystemTable;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.ViewDescriptor;
@@ -48,6 +49,7 @@ public record RelationVersion(String name, ByteString key, long version) {
     return switch (relation) {
       case TableDescriptor table -> table.version();
       case ViewDescriptor view -> view.version();
+      case SequenceDescriptor sequence -> sequence.version();
       case SystemTable table ->
           throw new IllegalArgumentException("system table has no version: " + table.name());
     };

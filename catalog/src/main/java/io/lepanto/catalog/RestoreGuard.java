@@ -55,7 +55,7 @@ public final class RestoreGuard {
   /**
    * Returns the view of {@code catalog} through which a restore loads rows. It has no CHECK
    * constraints: the rows met them when they were written, and one that depends on the time or on a
-   * setting could refuse them now.
+   * setting could refuse them now. It has no foreign keys, since files are loaded in any order.
    */
   public static CatalogSnapshot removeGuard(CatalogSnapshot catalog) {
     Map<String, Relation> relationsByName = new LinkedHashMap<>();
@@ -66,7 +66,7 @@ public final class RestoreGuard {
                 relationsByName.put(
                     relation.name(),
                     relation instanceof TableDescriptor table
-                        ? table.withChecks(List.of())
+                        ? table.withChecks(List.of()).withForeignKeys(List.of())
                         : relation));
     relationsByName.remove(PROGRESS_TABLE_NAME);
     return new CatalogSnapshot(relationsByName, catalog.getPolicy());

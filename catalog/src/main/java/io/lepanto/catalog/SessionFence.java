@@ -1,7 +1,5 @@
 package io.lepanto.catalog;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.table.RowKeys;
@@ -20,18 +18,16 @@ import java.util.List;
  *     not use, so it follows all names of the catalog itself.
  */
 public record SessionFence(ByteString rowName) {
-  private static final byte NAME_PREFIX = (byte) 0xff;
+
   private static final long TABLE_ID = CatalogTable.SCHEMA.tableId();
 
-  /** No fence has a lower key, and no other row a higher one. */
+  /** No fence has a lower key, and no listed row a higher one. */
   static final ByteString FIRST_KEY =
-      new SessionFence(ByteString.wrap(new byte[] {NAME_PREFIX})).encodeKey();
+      new SessionFence(CatalogTable.encodeUnlistedName("")).encodeKey();
 
   /** Returns the fence of the sessions of {@code roleId} that have {@code token}. */
   public static SessionFence createForToken(long roleId, String token) {
-    byte[] name = (" " + roleId + " " + token).getBytes(UTF_8);
-    name[0] = NAME_PREFIX;
-    return new SessionFence(ByteString.wrap(name));
+    return new SessionFence(CatalogTable.encodeUnlistedName(roleId + " " + token));
   }
 
   /** Fails with 55000 if the session is fenced, and otherwise prevents that until the commit. */

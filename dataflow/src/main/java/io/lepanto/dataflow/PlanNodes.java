@@ -33,6 +33,9 @@ public final class PlanNodes {
 
   private static void addNodes(PlanNode node, List<PlanNode> nodes) {
     nodes.add(node);
+    if (node instanceof PlanNode.Write write) {
+      write.referenceChecks().forEach(check -> addNodes(check.violations(), nodes));
+    }
     node.getInputs().forEach(input -> addNodes(input, nodes));
   }
 }

@@ -2,6 +2,7 @@ package io.lepanto.dataflow;
 
 import io.lepanto.catalog.CatalogTable;
 import io.lepanto.catalog.RelationVersion;
+import io.lepanto.catalog.SequenceScope;
 import io.lepanto.operator.function.StatementContext;
 import io.lepanto.sql.plan.Plan;
 import io.lepanto.sql.plan.PlanNode;
@@ -26,11 +27,13 @@ public record QueryRequest(
     QueryOptions options,
     boolean returnsRows,
     @Nullable TargetFragment target,
-    @Nullable List<Integer> repeatedFragmentIds) {
+    @Nullable List<Integer> repeatedFragmentIds,
+    @Nullable SequenceScope sequences) {
 
   /** Returns the request that repeats this one's work on {@code fragmentIds}. */
   public QueryRequest repeatOn(List<Integer> fragmentIds) {
-    return new QueryRequest(plan, context, relations, options, returnsRows, target, fragmentIds);
+    return new QueryRequest(
+        plan, context, relations, options, returnsRows, target, fragmentIds, sequences);
   }
 
   /**

@@ -67,6 +67,7 @@ public final class SharedServers implements ParameterResolver {
           try (Connection connection = connector.call()) {
             dropRelations(connection, "VIEW");
             dropRelations(connection, "TABLE");
+            dropRelations(connection, "SEQUENCE");
           }
         };
     classContext.getStore(ExtensionContext.Namespace.GLOBAL).computeIfAbsent(server, _ -> cleanup);

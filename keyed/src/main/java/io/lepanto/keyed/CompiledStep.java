@@ -1,16 +1,21 @@
 package io.lepanto.keyed;
 
 import io.lepanto.common.io.WorkMeter;
+import io.lepanto.common.table.TableSchema;
+import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.TimeZones;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.operator.expression.LimitBounds;
 import io.lepanto.operator.expression.RowEvaluator;
 import io.lepanto.operator.function.StatementContext;
 import io.lepanto.operator.table.TableFunctions;
+import io.lepanto.operator.write.RowValidator;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.transaction.LockMode;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +64,8 @@ interface CompiledStep {
       case Program.EndJoin join -> JoinSteps.compileEnd(join, layout);
       case Program.RowNumber number -> compileRowNumber(number, layout);
       case Program.Write write -> new WriteStep(write.write(), layout);
+      case Program.CheckReference check ->
+          compileReferenceCheck(check, Rows.findIndexes(layout, check.columns()));
       case Program.Sort sort -> compileSort(Rows.createOrder(layout, sort.keys()));
       case Program.Aggregate aggregate -> new AggregateStep(aggregate, layout);
       case Program.Limit limit ->
@@ -128,6 +135,30 @@ interface CompiledStep {
   private static CompiledStep compileSort(Comparator<List<@Nullable Object>> order) {
     return (List<List<@Nullable Object>> rows, FragmentRun _) -> {
       rows.sort(order);
+      return rows;
+    };
+  }
+
+  private static CompiledStep compileReferenceCheck(
+      Program.CheckReference check, int[] columnIndexes) {
+    TableSchema parent = check.parent();
+    int[] keyIndexes = Arrays.copyOf(columnIndexes, parent.keyColumns().size());
+    return (List<List<@Nullable Object>> rows, FragmentRun run) -> {
+      ByteString previousKey = null;
+      for (List<@Nullable Object> row : rows) {
+        List<@Nullable Object> values = Rows.selectValues(row, keyIndexes);
+        ByteString key =
+            row.get(columnIndexes[columnIndexes.length - 1]) == null
+                ? null
+                : Rows.encodeKey(parent, values);
+        if (key != null
+            && !key.equals(previousKey)
+            && run.getFragment().getRow(parent.tableId(), key, LockMode.SHARED) == null) {
+          throw RowValidator.createMissingParentError(
+              check.description(), values, run.getContext());
+        }
+        previousKey = key;
+      }
       return rows;
     };
   }

@@ -1,6 +1,7 @@
 package io.lepanto.keyed;
 
 import io.lepanto.common.format.ArrayValues;
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.table.Partitioning;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Hashing;
@@ -8,12 +9,17 @@ import io.lepanto.common.type.Values;
 import io.lepanto.operator.expression.RowEvaluator;
 import io.lepanto.operator.function.Casts;
 import io.lepanto.operator.function.StatementContext;
+import io.lepanto.sql.analyzer.query.SequenceCalls;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.ExpressionTrees;
+import io.lepanto.sql.plan.Expressions;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -34,6 +40,7 @@ final class GatewayInput {
 
   private final Set<List<Expression>> keyExpressions = new HashSet<>();
   private final List<RowEvaluator[]> distributionKeys = new ArrayList<>();
+  private final List<Column> sequenceColumns = new ArrayList<>();
   private final int parameterCount;
   private int rowCount = 1;
 
@@ -74,6 +81,10 @@ final class GatewayInput {
 
   /** Adds a column with an expression for each row, or with one for all rows. */
   void addColumn(Column column, List<Expression> expressions) {
+    if (expressions.stream()
+        .anyMatch(value -> Expressions.callsFunction(value, SequenceCalls.NAMES::contains))) {
+      sequenceColumns.add(column);
+    }
     cells.add(expressions.stream().map(this::compileShared).toList());
     columns.add(column);
   }
@@ -106,8 +117,25 @@ final class GatewayInput {
     return !distributionKeys.isEmpty();
   }
 
-  /** Returns rows with the columns of {@link #getColumns}. */
-  List<List<@Nullable Object>> computeRows(StatementContext context) {
+  /** Returns, for each column that uses a sequence, its value in each row. */
+  Map<Column, List<@Nullable Object>> computeSequenceValues(StatementContext context) {
+    Map<Column, List<@Nullable Object>> values = new HashMap<>(2);
+    for (List<@Nullable Object> row : computeRows(context, Collections.emptyMap())) {
+      for (Column column : sequenceColumns) {
+        values
+            .computeIfAbsent(column, _ -> new ArrayList<>(rowCount))
+            .add(row.get(columns.indexOf(column)));
+      }
+    }
+    return values;
+  }
+
+  /**
+   * Returns rows with the columns of {@link #getColumns}, of which {@code sequenceValues} gives
+   * some.
+   */
+  List<List<@Nullable Object>> computeRows(
+      StatementContext context, Map<Column, List<@Nullable Object>> sequenceValues) {
     List<Object> values = candidates == null ? null : listCandidates(candidates, context);
     int count = values == null ? rowCount : values.size();
     List<List<@Nullable Object>> rows = new ArrayList<>(count);
@@ -118,7 +146,15 @@ final class GatewayInput {
       }
       for (int index = 0; index < cells.size(); index++) {
         List<RowEvaluator> cell = cells.get(index);
-        row.set(index + 1, cell.get(cell.size() == 1 ? 0 : ordinal).evaluate(row, context));
+        if (context.sequences() != null || !sequenceColumns.contains(columns.get(index + 1))) {
+          row.set(index + 1, cell.get(cell.size() == 1 ? 0 : ordinal).evaluate(row, context));
+          continue;
+        }
+        List<@Nullable Object> fixedValues = sequenceValues.get(columns.get(index + 1));
+        if (fixedValues == null || fixedValues.size() != count) {
+          throw new WorkMeter.BudgetExceededException();
+        }
+        row.set(index + 1, fixedValues.get(ordinal));
       }
       rows.add(row);
     }

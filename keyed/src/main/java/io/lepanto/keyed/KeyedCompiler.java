@@ -1,8 +1,10 @@
 package io.lepanto.keyed;
 
 import io.lepanto.common.type.DataType;
+import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.Plan;
 import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.PlanTrees;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,11 +51,13 @@ record KeyedCompiler(Plan plan, KeyedPlanner.Options options) {
   }
 
   private boolean isReadOnly() {
-    return !options.locksRows() && !hasWrite(plan.root());
+    return !options.locksRows() && !needsLocks(plan.root());
   }
 
-  private static boolean hasWrite(PlanNode node) {
+  /** A call of nextval locks the version of its sequence. */
+  private static boolean needsLocks(PlanNode node) {
     return node instanceof PlanNode.Write
-        || node.getInputs().stream().anyMatch(KeyedCompiler::hasWrite);
+        || PlanTrees.getExpressions(node).stream().anyMatch(Expressions::callsNextval)
+        || node.getInputs().stream().anyMatch(KeyedCompiler::needsLocks);
   }
 }

@@ -146,10 +146,13 @@ public final class KeyedStatement {
 
   /** Runs a stage that uses no table. {@code rows} is null for the first stage. */
   KeyedOutcome runAtGateway(
-      @Nullable List<List<@Nullable Object>> rows, StatementContext context, FragmentRun run) {
+      @Nullable List<List<@Nullable Object>> rows, Invocation invocation, FragmentRun run) {
+    StatementContext context = invocation.context();
     try (var _ = WorkMeter.openBudget(WorkMeter.EVENT_LOOP_BUDGET_UNITS)) {
       List<List<@Nullable Object>> numberedRows =
-          rows == null ? input.computeRows(context) : Rows.addOrdinals(rows);
+          rows == null
+              ? input.computeRows(context, invocation.sequenceValues())
+              : Rows.addOrdinals(rows);
       Rows.checkRowCount(numberedRows.size());
       run.startStatement(context);
       return KeyedOutcome.createSuccess(

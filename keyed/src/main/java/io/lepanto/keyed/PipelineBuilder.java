@@ -4,6 +4,7 @@ import io.lepanto.catalog.RelationVersion;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.operator.function.Casts;
 import io.lepanto.operator.function.FunctionRegistry;
+import io.lepanto.sql.analyzer.query.SequenceCalls;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.Column;
@@ -13,6 +14,7 @@ import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanTrees;
+import io.lepanto.sql.plan.ReferenceCheck;
 import io.lepanto.transaction.LockMode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,6 +50,7 @@ final class PipelineBuilder {
   private final List<Program.Pipeline> initPipelines = new ArrayList<>();
   private List<Program.Step> steps = new ArrayList<>();
   private boolean hasVolatileInitPipeline;
+  private boolean isRoot;
 
   /** Whether the gateway's rows are still the pipeline's rows, so that it can compute columns. */
   private boolean isInputOpen;
@@ -70,10 +73,14 @@ final class PipelineBuilder {
   }
 
   void beginRoot() {
+    isRoot = true;
     isInputOpen = true;
   }
 
-  /** Returns null if the copies of a replicated table could compute different changes. */
+  /**
+   * Returns null if the copies of a replicated table could compute different changes, or if a
+   * fragment would need a sequence.
+   */
   @Nullable StageSplitter finishRoot(
       List<Column> outputs, List<RelationVersion> relations, boolean isSubquery) {
     useColumns(outputs);
@@ -96,7 +103,9 @@ final class PipelineBuilder {
     boolean divergesOnCopies =
         program.writesReplicatedTable()
             && (isVolatile() || !keysByStep.values().stream().allMatch(List::isEmpty));
-    return divergesOnCopies ? null : new StageSplitter(program, input, keysByStep);
+    boolean needsSequence =
+        functions.stream().map(FunctionSignature::name).anyMatch(SequenceCalls.NAMES::contains);
+    return divergesOnCopies || needsSequence ? null : new StageSplitter(program, input, keysByStep);
   }
 
   /** Returns whether the root has no row source yet, so that the gateway can supply one. */
@@ -180,7 +189,9 @@ final class PipelineBuilder {
   void addWrite(PlanNode.Write write) {
     TableSchema schema = write.table().schema();
     Program.Step step =
-        new Program.Write((PlanNode.Write) PlanTrees.replaceInput(write, Program.PLACEHOLDER));
+        new Program.Write(
+            (PlanNode.Write)
+                PlanTrees.replaceInput(write.withReferenceChecks(List.of()), Program.PLACEHOLDER));
     if (!write.oldKey().isEmpty()) {
       addDistributionKey(step, schema, write.oldKey());
     }
@@ -188,6 +199,12 @@ final class PipelineBuilder {
       addDistributionKey(step, schema, selectKey(schema, write.newRow()));
     }
     addStep(step);
+    for (ReferenceCheck check : write.referenceChecks()) {
+      Program.Step lookup =
+          new Program.CheckReference(check.description(), check.parent(), check.columns());
+      addDistributionKey(lookup, check.parent(), check.getKey());
+      addStep(lookup);
+    }
   }
 
   boolean hasWriteStep(TableDescriptor table) {
@@ -245,7 +262,14 @@ final class PipelineBuilder {
     if (expression.equals(new Expression.ColumnReference(column))) {
       return;
     }
-    if (isInputOpen && input.canEvaluate(expression)) {
+    // A row of the gateway that has become at most one row can bring its value with it.
+    boolean drawsInAdvance =
+        isRoot
+            && Expressions.callsNextval(expression)
+            && steps.stream()
+                .noneMatch(
+                    step -> step instanceof Program.AllRowsStep || Program.multipliesRows(step));
+    if ((isInputOpen || drawsInAdvance) && input.canEvaluate(expression)) {
       addGatewayColumn(column, List.of(expression));
     } else {
       copyOrigin(expression, column);

@@ -10,6 +10,7 @@ import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanTrees;
+import io.lepanto.sql.plan.ReferenceCheck;
 import io.lepanto.sql.plan.SortKey;
 import io.lepanto.transaction.LockMode;
 import java.util.ArrayList;
@@ -77,6 +78,7 @@ record Program(
         columns.addAll(write.oldKey());
         columns.addAll(write.newRow());
       }
+      case CheckReference check -> columns.addAll(check.columns());
       case Sort sort -> sort.keys().forEach(key -> columns.add(key.column()));
       case RowNumber number -> number.order().forEach(key -> columns.add(key.column()));
       case Aggregate aggregate ->
@@ -237,6 +239,11 @@ record Program(
 
   /** Applies a write, whose own input is a placeholder. */
   record Write(PlanNode.Write write) implements Step {}
+
+  /** Locks the parent row of each row, or fails. See {@link ReferenceCheck}. */
+  record CheckReference(
+      ReferenceCheck.Description description, TableSchema parent, List<Column> columns)
+      implements Step {}
 
   /** Makes one row of each group, and exactly one row if there are no {@code partitionColumns}. */
   record Aggregate(List<Column> partitionColumns, List<AggregateCall> calls)

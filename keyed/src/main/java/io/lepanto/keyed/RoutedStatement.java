@@ -40,7 +40,10 @@ record RoutedStatement(Invocation invocation, Share[] shares, long cost) {
         return computeRoute(invocation, Rows.addOrdinals(inputRows));
       }
       List<List<@Nullable Object>> rows =
-          invocation.statement().getInput().computeRows(invocation.context());
+          invocation
+              .statement()
+              .getInput()
+              .computeRows(invocation.context(), invocation.sequenceValues());
       return rows.isEmpty() ? null : computeRoute(invocation, rows);
     } catch (WorkMeter.BudgetExceededException _) {
       return null;

@@ -44,11 +44,16 @@ final class StageSplitter {
     }
   }
 
+  /** A step on {@code table}, whose key is in the leading {@code columns}. */
+  private record RemoteStep(Program.Step step, TableSchema table, List<Column> columns) {}
+
   private final Program program;
   private final GatewayInput input;
   private final Map<Program.Step, List<List<Expression>>> keysByStep;
   private final List<Stage> stages = new ArrayList<>();
-  private final List<PlanNode.Write> indexWrites = new ArrayList<>();
+
+  /** The index writes and reference checks whose keys may be on other fragments. */
+  private final List<RemoteStep> indexWrites = new ArrayList<>();
 
   /** The joins that span stages, so that the gateway must keep their outer rows. */
   private final Set<Column> gatewayRowIds = new HashSet<>();
@@ -104,7 +109,7 @@ final class StageSplitter {
       boolean isReadOnly, List<KeyedStatement> subqueries, @Nullable KeyedStatement fallback) {
     StatementSummary summary = StatementSummary.create(isReadOnly, program, subqueries);
     List<Column> entryColumns =
-        indexWrites.stream().flatMap(write -> listColumns(write).stream()).distinct().toList();
+        indexWrites.stream().flatMap(write -> write.columns().stream()).distinct().toList();
     boolean writesAtOnce =
         indexWrites.isEmpty()
             || (stages.size() == 1
@@ -156,7 +161,17 @@ final class StageSplitter {
               new PlanNode.Write(
                   write.input(), write.table(), List.of(), write.newRow(), List.of(), null))
           .filter(part -> !listColumns(part).isEmpty())
-          .forEach(indexWrites::add);
+          .forEach(
+              part ->
+                  indexWrites.add(
+                      new RemoteStep(
+                          new Program.Write(part), part.table().schema(), listColumns(part))));
+      return true;
+    }
+    if (step instanceof Program.CheckReference check
+        && (!stage.distributionKeys.containsAll(keys)
+            || indexWrites.stream().anyMatch(write -> write.table().equals(check.parent())))) {
+      indexWrites.add(new RemoteStep(check, check.parent(), check.columns()));
       return true;
     }
     if (!indexWrites.isEmpty() && !keepsAllRows(step)) {
@@ -240,6 +255,7 @@ final class StageSplitter {
   private static boolean keepsAllRows(Program.Step step) {
     return step instanceof Program.Compute
         || step instanceof Program.ComputeByOrdinal
+        || step instanceof Program.CheckReference
         || step instanceof Program.Write;
   }
 
@@ -278,12 +294,14 @@ final class StageSplitter {
   }
 
   private Stages.IndexWrite createIndexWrite(
-      PlanNode.Write write, List<Column> source, StatementSummary summary) {
-    TableSchema schema = write.table().schema();
-    List<Column> columns = listColumns(write);
+      RemoteStep write, List<Column> source, StatementSummary summary) {
+    TableSchema schema = write.table();
+    List<Column> columns = write.columns();
     GatewayInput entries = GatewayInput.createForRows(0, columns);
     entries.tryAddDistributionKey(
-        Expressions.selectReferences(columns, schema.distributionColumns()));
+        Expressions.selectReferences(
+            columns,
+            schema.distributionColumns().stream().map(schema.keyColumns()::indexOf).toList()));
     Program writer =
         new Program(
             program.relations(),
@@ -295,7 +313,7 @@ final class StageSplitter {
             false,
             false,
             List.of(),
-            new Program.Pipeline(List.of(new Program.Write(write)), List.of()));
+            new Program.Pipeline(List.of(write.step()), List.of()));
     return new Stages.IndexWrite(
         new KeyedStatement(entries, writer, summary, Stages.NONE),
         Rows.findIndexes(source, columns),

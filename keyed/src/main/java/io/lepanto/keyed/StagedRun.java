@@ -60,8 +60,7 @@ final class StagedRun {
     try {
       if (!stage.usesTables() && (hasCheckedVersions || !stages.successors().isEmpty())) {
         outcome =
-            CompletableFuture.completedFuture(
-                stage.runAtGateway(rows, invocation.context(), gatewayRun));
+            CompletableFuture.completedFuture(stage.runAtGateway(rows, invocation, gatewayRun));
       } else if (hasCheckedVersions
           && rows != null
           && rows.isEmpty()

@@ -27,7 +27,7 @@ record Stages(
   static final Stages NONE = new Stages(List.of(), List.of(), List.of(), true, 0, false, null);
 
   /**
-   * A program that only deletes or only inserts entries.
+   * A program that only deletes entries, only inserts them, or checks a foreign key.
    *
    * @param sourceIndexes where the rows that it takes have its columns
    * @param keyLength the leading columns that form the key of an entry

@@ -3,6 +3,7 @@ package io.lepanto.server;
 import io.lepanto.catalog.CatalogProcedures;
 import io.lepanto.catalog.CatalogTable;
 import io.lepanto.catalog.CopySelector;
+import io.lepanto.catalog.SequenceAllocator;
 import io.lepanto.catalog.audit.AuditWriter;
 import io.lepanto.catalog.monitor.ClusterMonitor;
 import io.lepanto.common.codec.ClusterVersion;
@@ -129,6 +130,7 @@ public final class Node implements AutoCloseable {
             rpc,
             replication.getPlacementMap(),
             transactions.getFragmentAccess(),
+            new SequenceAllocator(environment, transactions.getTransactionManager()),
             memory.createMemoryPool(),
             memory.driverCount(),
             limits.getExchangeCreditBytes());

@@ -4,6 +4,7 @@ import io.lepanto.catalog.RelationVersion;
 import io.lepanto.catalog.security.PlanPermits;
 import io.lepanto.keyed.KeyedStatement;
 import io.lepanto.sql.analyzer.result.AnalyzedStatement.Command;
+import io.lepanto.sql.analyzer.result.ReferentialAction;
 import io.lepanto.sql.plan.Plan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ record CompiledQuery(
     PlanFeatures features,
     List<RelationVersion> relations,
     PlanPermits permits,
+    List<ReferentialAction> actions,
     @Nullable KeyedStatement keyed,
     long compiledNanos) {
   boolean isWrite() {

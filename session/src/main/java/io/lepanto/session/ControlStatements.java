@@ -18,6 +18,7 @@ import io.lepanto.sql.plan.Expression;
 import io.lepanto.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -96,7 +97,13 @@ final class ControlStatements {
         state.getTransaction().replaceSettings(state.startupSettings);
         state.statements.removeNamedStatements();
         state.portals.closeAllPortals();
+        state.sequences.setValues(Map.of());
+        state.dropTemporarySchema();
         yield "DISCARD ALL";
+      }
+      case SessionStatement.DiscardSequences _ -> {
+        state.sequences.setValues(Map.of());
+        yield "DISCARD SEQUENCES";
       }
     };
   }

@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,11 @@ final class KeyedPipeline {
 
   private static final long MAX_PARAMETER_BYTES = 1 << 20;
 
-  private record Entry(Portal portal, Invocation invocation, ResponseQueue.Mark mark) {}
+  private record Entry(
+      Portal portal,
+      Invocation invocation,
+      ResponseQueue.Mark mark,
+      Map<Long, Long> earlierSequenceValues) {}
 
   private final SessionState state;
   private final KeyedExecutor executor;
@@ -54,7 +59,7 @@ final class KeyedPipeline {
     return entries.size() >= MAX_STATEMENT_COUNT || parameterBytes >= MAX_PARAMETER_BYTES;
   }
 
-  void addStatement(Portal portal) {
+  CompletableFuture<Void> addStatement(Portal portal) {
     state.services.metrics().countEvent(SessionMetrics.Event.KEYED_STATEMENTS);
     Invocation invocation =
         new Invocation(
@@ -62,7 +67,19 @@ final class KeyedPipeline {
             state.createContext(portal),
             portal.getQuery().isWrite() ? state.findFence() : null,
             state.getSettings().getTableScanPolicy());
-    entries.add(new Entry(portal, invocation, state.responses.createMark()));
+    Map<Long, Long> earlierValues = state.sequences.getValues();
+    if (portal.getQuery().features().usesSequences()) {
+      return state
+          .sequences
+          .drawValues(state, portal.getQuery(), invocation)
+          .thenAccept(computed -> addEntry(portal, computed, earlierValues));
+    }
+    addEntry(portal, invocation, earlierValues);
+    return Session.DONE;
+  }
+
+  private void addEntry(Portal portal, Invocation invocation, Map<Long, Long> earlierValues) {
+    entries.add(new Entry(portal, invocation, state.responses.createMark(), earlierValues));
     parameterBytes += portal.parameterBytes();
   }
 
@@ -152,6 +169,7 @@ final class KeyedPipeline {
     }
     for (int index = batch.size() - 1; index >= resultCount; index--) {
       Portal portal = batch.get(index).portal();
+      state.sequences.setValues(batch.get(index).earlierSequenceValues());
       state.steps.addFirst(new Step.Restore(tails.removeLast()));
       state.steps.addFirst(
           index == resultCount ? new Step.RunAsDataflow(portal) : new Step.Requeue(portal));

@@ -52,8 +52,8 @@ final class OnlineAlteration {
 
   /** Runs queries and DDL with the settings of the statement's session. */
   interface Runner {
-    /** Returns the bigint in the only row of {@code plan}, or 0 if it has no row. */
-    long queryNumber(Transaction reader, Plan plan);
+    /** Returns the only row of {@code plan}, or an empty list if it has none. */
+    List<@Nullable Object> queryRow(Transaction reader, Plan plan);
 
     void runValidation(Transaction reader, Validation validation);
 
@@ -184,8 +184,9 @@ final class OnlineAlteration {
    * entry.
    */
   private void verifyIndex(TableDescriptor table, IndexDescriptor index, Transaction reader) {
-    if (runner.queryNumber(reader, planCount(table, index.columns()))
-        != runner.queryNumber(reader, planCount(index.table(), List.of()))) {
+    if (!runner
+        .queryRow(reader, planCount(table, index.columns()))
+        .equals(runner.queryRow(reader, planCount(index.table(), List.of())))) {
       throw createConflict();
     }
   }

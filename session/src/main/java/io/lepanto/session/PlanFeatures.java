@@ -1,17 +1,23 @@
 package io.lepanto.session;
 
 import io.lepanto.catalog.system.SystemTables;
+import io.lepanto.common.type.ByteString;
 import io.lepanto.operator.function.CatalogFunctions;
 import io.lepanto.operator.function.FunctionRegistry;
 import io.lepanto.operator.function.SignalFunctions;
+import io.lepanto.sql.analyzer.query.SequenceCalls;
+import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.catalog.SequenceDescriptor;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.ExpressionTrees;
 import io.lepanto.sql.plan.Plan;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanTrees;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** What an optimized plan needs from its session. */
@@ -21,13 +27,17 @@ final class PlanFeatures {
 
   private final List<Expression.Call> settingChanges;
   private final Set<String> systemTableNames = new HashSet<>();
+  private final Map<String, SequenceDescriptor> sequencesByName = new HashMap<>();
+  private boolean usesSequences;
+  private boolean needsWorkerForSequences;
   private boolean readsSettings;
   private boolean readsDescriptions;
   private boolean exportsSnapshot;
   private boolean signalsSessions;
   private boolean hasJoin;
 
-  PlanFeatures(Plan plan) {
+  PlanFeatures(Plan plan, List<Relation> relations) {
+    SessionSequences.addSequences(relations, sequencesByName);
     plan.initPlans().forEach(this::visitNode);
     visitNode(plan.root());
     settingChanges = findSettingChanges(plan);
@@ -48,6 +58,20 @@ final class PlanFeatures {
 
   boolean readsDescriptions() {
     return readsDescriptions;
+  }
+
+  boolean usesSequences() {
+    return usesSequences;
+  }
+
+  /** Returns the sequences that constants name, by the text of those constants. */
+  Map<String, SequenceDescriptor> getSequences() {
+    return sequencesByName;
+  }
+
+  /** Returns whether it computes the name of a sequence, or reads or sets the position of one. */
+  boolean needsWorkerForSequences() {
+    return needsWorkerForSequences;
   }
 
   boolean signalsSessions() {
@@ -104,7 +128,20 @@ final class PlanFeatures {
       readsDescriptions |= CatalogFunctions.DESCRIPTION_READERS.contains(call.function().name());
       signalsSessions |= SignalFunctions.NAMES.contains(call.function().name());
       exportsSnapshot |= call.function().name().equals(EXPORT_SNAPSHOT);
+      if (SequenceCalls.NAMES.contains(call.function().name())) {
+        visitSequenceCall(call);
+      }
     }
     ExpressionTrees.getOperands(expression).forEach(this::visitExpression);
+  }
+
+  private void visitSequenceCall(Expression.Call call) {
+    usesSequences = true;
+    needsWorkerForSequences |=
+        Set.of("setval", "pg_sequence_last_value").contains(call.function().name());
+    needsWorkerForSequences |=
+        !call.arguments().isEmpty()
+            && !(call.arguments().getFirst() instanceof Expression.Constant(_, ByteString name)
+                && sequencesByName.containsKey(name.decodeUtf8()));
   }
 }

@@ -64,7 +64,7 @@ final class PortalRunner {
     if (isKeyed) {
       portal.getQuery().beginStatement(state.getTransaction());
       CompletableFuture<Void> ready = portal.getQuery().isWrite() ? prepareWrite() : Session.DONE;
-      return ready.thenRun(() -> keyedPipeline.addStatement(portal));
+      return ready.thenCompose(_ -> keyedPipeline.addStatement(portal));
     }
     return startStatement(portal, syntax).thenCompose(_ -> deliverOutput(portal));
   }
@@ -85,6 +85,7 @@ final class PortalRunner {
   private static boolean isKeyed(Portal portal) {
     return portal.prepared().statement().getSyntax() instanceof DataStatement
         && portal.getQuery().keyed() != null
+        && portal.getQuery().actions().isEmpty()
         && !portal.output().isStarted();
   }
 
@@ -134,6 +135,7 @@ final class PortalRunner {
         yield startWorker(portal, isWrite, statement -> statement.copyToClient(copy));
       }
       case DefinitionStatement definition -> {
+        state.openTemporarySchema();
         boolean isOnlyStatement =
             state.getTransaction().getState() == SessionTransaction.State.IMPLICIT
                 && !state.getTransaction().hasStatement()
@@ -189,6 +191,9 @@ final class PortalRunner {
    */
   private CompletableFuture<Void> prepareWrite() {
     state.getTransaction().markWritten();
+    if (state.getTransaction().hasCommitAction()) {
+      state.getTransaction().openTransaction(); // It cannot commit in one exchange.
+    }
     return state.registerCancellable(state.portals.materializePortals());
   }
 

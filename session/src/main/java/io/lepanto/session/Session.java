@@ -125,6 +125,7 @@ public final class Session {
       state.portals.closeAllPortals();
       state.audit.endTransaction(state.getTransaction());
       state.closeTimers();
+      state.dropTemporarySchema();
       state.statements.releaseStatements();
       state.requests.discardRequests();
       statementTimer.close();
@@ -283,7 +284,7 @@ public final class Session {
       case Request.CloseStatement(String name) -> binder.closeStatement(name);
       case Request.Flush _ -> runAtOnce(state::sendResponses);
       case Step.RunAsDataflow(Portal portal) -> runner.runAsDataflow(portal);
-      case Step.Requeue(Portal portal) -> runAtOnce(() -> keyedPipeline.addStatement(portal));
+      case Step.Requeue(Portal portal) -> keyedPipeline.addStatement(portal);
       case Step.Restore(ResponseQueue.Tail tail) ->
           runAtOnce(() -> state.responses.restoreTail(tail));
       case Step.Fail(DatabaseException error) -> throw error;

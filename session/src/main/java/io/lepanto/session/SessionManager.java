@@ -3,6 +3,7 @@ package io.lepanto.session;
 import io.lepanto.catalog.CatalogCache;
 import io.lepanto.catalog.CatalogWriter;
 import io.lepanto.catalog.CopySelector;
+import io.lepanto.catalog.TemporarySchemas;
 import io.lepanto.catalog.audit.AuditCategory;
 import io.lepanto.catalog.audit.AuditRecord;
 import io.lepanto.catalog.audit.AuditSink;
@@ -77,6 +78,8 @@ public final class SessionManager {
             transactions,
             catalogCache,
             new CatalogWriter(transactions, copies, environment.nodeCount()),
+            coordinator.getSequences(),
+            new TemporarySchemas(environment, transactions, copies),
             new StatementCompiler(
                 environment,
                 catalogCache,
@@ -102,6 +105,7 @@ public final class SessionManager {
 
   public void startServing() {
     isServing = true;
+    services.temporarySchemas().dropAbandonedSchemas();
   }
 
   /**

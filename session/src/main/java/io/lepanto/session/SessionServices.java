@@ -2,6 +2,8 @@ package io.lepanto.session;
 
 import io.lepanto.catalog.CatalogCache;
 import io.lepanto.catalog.CatalogWriter;
+import io.lepanto.catalog.SequenceAllocator;
+import io.lepanto.catalog.TemporarySchemas;
 import io.lepanto.catalog.audit.AuditSink;
 import io.lepanto.catalog.monitor.ClusterMonitor;
 import io.lepanto.common.io.NodeEnvironment;
@@ -16,6 +18,8 @@ record SessionServices(
     TransactionManager transactions,
     CatalogCache catalogCache,
     CatalogWriter catalogWriter,
+    SequenceAllocator sequences,
+    TemporarySchemas temporarySchemas,
     StatementCompiler compiler,
     KeyedExecutor keyedExecutor,
     QueryCoordinator coordinator,

@@ -39,6 +39,7 @@ final class SessionState {
   final TransactionTrace trace = new TransactionTrace();
   final ResponseQueue responses;
   final ReplayLog replayLog;
+  final SessionSequences sequences;
   final SessionActivity activity;
   final SessionAudit audit;
 
@@ -56,6 +57,7 @@ final class SessionState {
   private boolean isCountingClientWait;
   private long clientWaitStartNanos;
   private SessionTransaction transaction;
+  private Map<Long, Long> initialSequenceValues = Map.of();
   private String fenceToken = "";
   private @Nullable SessionFence fence;
   private @Nullable CopyInput copyInput;
@@ -71,6 +73,7 @@ final class SessionState {
     this.cancelKey = cancelKey;
     this.startupSettings = startupSettings;
     requests = new RequestQueue(connection);
+    sequences = new SessionSequences(services);
     responses = new ResponseQueue(connection, statements);
     replayLog = new ReplayLog(responses, services.environment().clock());
     portals = new Portals(replayLog);
@@ -119,8 +122,27 @@ final class SessionState {
 
   /** Returns what the session's role may see of {@code error}. */
   ErrorReport filterError(DatabaseException error) {
-    return ErrorFilter.hideRowValues(
-        error.getReport(), transaction.getRole(), services.catalogCache().getLastPolicy());
+    ErrorReport report =
+        ErrorFilter.hideRowValues(
+            error.getReport(), transaction.getRole(), services.catalogCache().getLastPolicy());
+    return transaction.findTemporarySchema() instanceof TemporarySchema schema
+        ? schema.removeQualifier(report)
+        : report;
+  }
+
+  void openTemporarySchema() {
+    if (transaction.findTemporarySchema() == null) {
+      transaction.setTemporarySchema(
+          new TemporarySchema(services.temporarySchemas().allocateQualifier()));
+    }
+  }
+
+  /** Drops the session's temporary relations in the background. No rollback undoes that. */
+  void dropTemporarySchema() {
+    if (transaction.findTemporarySchema() instanceof TemporarySchema schema) {
+      schema.dropRelations(services.temporarySchemas());
+      transaction.setTemporarySchema(null);
+    }
   }
 
   void sendResponses() {
@@ -222,12 +244,19 @@ final class SessionState {
   /** Commits. After a failure, the caller ends or retries the transaction. */
   CompletableFuture<Void> commitTransaction() {
     return portals.hasCursors()
-        ? portals.materializeHoldableCursors().thenCompose(_ -> sendCommit())
+        ? portals.materializeHoldableCursors().thenCompose(_ -> runCommitActions())
+        : runCommitActions();
+  }
+
+  private CompletableFuture<Void> runCommitActions() {
+    portals.closeNonHoldablePortals();
+    return transaction.hasCommitAction()
+        ? registerCancellable(TemporarySchema.runCommitActions(services, transaction))
+            .thenCompose(_ -> sendCommit())
         : sendCommit();
   }
 
   private CompletableFuture<Void> sendCommit() {
-    portals.closeNonHoldablePortals();
     CompletableFuture<Void> commit = transaction.commit();
     if (transaction.hasCatalogChanges()) {
       commit = commit.thenCompose(_ -> services.catalogCache().invalidateCluster());
@@ -245,6 +274,7 @@ final class SessionState {
     trace.discardTransaction(transaction.hasWritten());
     audit.endTransaction(transaction);
     transaction = transaction.createRetry();
+    sequences.setValues(initialSequenceValues);
   }
 
   private void endTransaction(boolean isCommitted) {
@@ -263,5 +293,6 @@ final class SessionState {
     }
     audit.endTransaction(transaction);
     transaction = transaction.createSuccessor(isCommitted);
+    initialSequenceValues = sequences.getValues();
   }
 }

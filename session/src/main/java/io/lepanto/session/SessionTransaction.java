@@ -91,6 +91,7 @@ public final class SessionTransaction {
   private @Nullable Transaction transaction;
   private volatile @Nullable Runnable rollbackTask;
   private volatile @Nullable CatalogSnapshot importedCatalog;
+  private volatile @Nullable TemporarySchema temporarySchema;
   private volatile List<CatalogChange> catalogChanges = List.of();
   private volatile List<SecurityEntry.Change> securityChanges = List.of();
 
@@ -104,7 +105,14 @@ public final class SessionTransaction {
 
   /** Returns the transaction that follows this one. */
   SessionTransaction createSuccessor(boolean isCommitted) {
-    return new SessionTransaction(manager, isCommitted ? sessionSettings : initialSettings);
+    SessionTransaction successor =
+        new SessionTransaction(manager, isCommitted ? sessionSettings : initialSettings);
+    TemporarySchema schema = temporarySchema;
+    if (schema != null) {
+      successor.temporarySchema = schema;
+      schema.commitChanges(isCommitted ? catalogChanges : List.of());
+    }
+    return successor;
   }
 
   /** Returns a new attempt of this transaction, which keeps its priority in lock conflicts. */
@@ -261,6 +269,7 @@ public final class SessionTransaction {
       finishCommit(true);
       return Session.DONE;
     }
+    hasWritten |= !catalogChanges.isEmpty(); // A query may have called setval.
     commitPhase = CommitPhase.SENT;
     return openTransaction().commit().whenComplete((_, failure) -> finishCommit(failure == null));
   }
@@ -425,7 +434,25 @@ public final class SessionTransaction {
     currentSettings = settings;
   }
 
+  @Nullable TemporarySchema findTemporarySchema() {
+    return temporarySchema;
+  }
+
+  void setTemporarySchema(@Nullable TemporarySchema schema) {
+    temporarySchema = schema;
+  }
+
+  /** Returns whether the ON COMMIT clause of a temporary table applies to it. */
+  boolean hasCommitAction() {
+    return hasWritten
+        && temporarySchema instanceof TemporarySchema schema
+        && schema.hasCommitAction(catalogChanges);
+  }
+
   void addCatalogChanges(AnalyzedDefinition definition) {
+    if (temporarySchema instanceof TemporarySchema schema) {
+      schema.expectChanges(definition.changes());
+    }
     securityChanges =
         Stream.concat(securityChanges.stream(), definition.securityChanges().stream()).toList();
     catalogChanges = Stream.concat(catalogChanges.stream(), definition.changes().stream()).toList();
@@ -458,8 +485,11 @@ public final class SessionTransaction {
     return transaction != null && transaction.hasSnapshot();
   }
 
+  /** Returns whether it has made a change that other sessions can see. */
   boolean hasCatalogChanges() {
-    return !catalogChanges.isEmpty() || !securityChanges.isEmpty();
+    return (!catalogChanges.isEmpty()
+            && !catalogChanges.stream().allMatch(TemporarySchema::isTemporary))
+        || !securityChanges.isEmpty();
   }
 
   /** Returns {@code committedCatalog} together with this transaction's own DDL. */
@@ -467,7 +497,9 @@ public final class SessionTransaction {
     if (!hasSnapshot()) {
       snapshotSchema.setPresumed(committedCatalog);
     }
-    return committedCatalog
+    return (temporarySchema instanceof TemporarySchema schema
+            ? schema.addTo(committedCatalog)
+            : committedCatalog)
         .applyChanges(catalogChanges)
         .applySecurityChanges(securityChanges)
         .restrictToSnapshot(importedCatalog);

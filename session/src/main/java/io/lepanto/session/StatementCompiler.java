@@ -33,7 +33,6 @@ import io.lepanto.sql.optimizer.Optimizer;
 import io.lepanto.sql.optimizer.StatisticsProvider;
 import io.lepanto.sql.parser.Parser;
 import io.lepanto.sql.parser.StatementSummary;
-import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Plan;
 import io.lepanto.transaction.protocol.Futures;
 import java.nio.IntBuffer;
@@ -206,6 +205,14 @@ final class StatementCompiler {
     return createQuery(analyzed, relations, describeShape(analyzed), false);
   }
 
+  /**
+   * Returns the cached plan of a statement that the server has generated. It checks no privilege.
+   */
+  CompiledQuery compileText(String text, List<DataType> parameterTypes, CatalogSnapshot catalog) {
+    int[] typeOids = parameterTypes.stream().mapToInt(TypeOids::getOid).toArray();
+    return getOrCompile(Futures.awaitResult(parseText(text, typeOids)).getFirst(), catalog);
+  }
+
   private CompiledQuery getPermittedQuery(
       ParsedStatement statement, CatalogSnapshot catalog, SessionRole role) {
     CompiledQuery query = getOrCompile(statement, catalog);
@@ -258,10 +265,13 @@ final class StatementCompiler {
       boolean mayBeKeyed) {
     metrics.countEvent(SessionMetrics.Event.PLANS_COMPILED);
     Plan plan = optimizer.optimizeStatement(analyzed);
-    PlanFeatures features = new PlanFeatures(plan);
+    PlanFeatures features = new PlanFeatures(plan, analyzed.relations());
     List<RelationVersion> relations = RelationVersion.listVersions(checkedRelations);
     KeyedStatement keyed =
-        mayBeKeyed && !features.readsSettings() && !relations.isEmpty()
+        mayBeKeyed
+                && !features.readsSettings()
+                && !features.needsWorkerForSequences()
+                && !relations.isEmpty()
             ? KeyedStatement.compile(plan, relations, analyzed.locksRows(), statistics)
             : null;
     return new CompiledQuery(
@@ -272,6 +282,7 @@ final class StatementCompiler {
         features,
         relations,
         new PlanPermits(analyzed.requirements()),
+        analyzed.actions(),
         keyed,
         environment.clock().getNanos());
   }
@@ -281,7 +292,9 @@ final class StatementCompiler {
         query.keyed() == null
             && query.features().hasJoin()
             && environment.clock().getNanos() - query.compiledNanos() > JOIN_PLAN_LIFETIME_NANOS;
-    return !hasExpired && catalog.containsVersions(query.relations());
+    return !hasExpired
+        && catalog.containsVersions(query.relations())
+        && !catalog.shadowsAny(query.relations());
   }
 
   private List<ParsedStatement> parseStatements(CacheKey key) {
@@ -329,9 +342,7 @@ final class StatementCompiler {
         analyzed.parameterTypes(),
         analyzed.returnsRows(),
         analyzed.columnNames(),
-        analyzed.returnsRows()
-            ? analyzed.root().getOutputs().stream().map(Column::type).toList()
-            : List.of(),
+        analyzed.listColumnTypes(),
         analyzed.columnOrigins());
   }
 

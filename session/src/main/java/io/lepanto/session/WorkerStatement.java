@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.lepanto.catalog.CatalogSnapshot;
 import io.lepanto.catalog.CatalogWriter;
 import io.lepanto.catalog.RestoreGuard;
+import io.lepanto.catalog.SequenceAllocator;
+import io.lepanto.catalog.SequenceScope;
 import io.lepanto.catalog.monitor.CursorStatus;
 import io.lepanto.catalog.security.AccessPrecedence;
 import io.lepanto.catalog.security.PlanPermits;
@@ -24,6 +26,7 @@ import io.lepanto.operator.RowSource;
 import io.lepanto.operator.expression.ExpressionEvaluator;
 import io.lepanto.operator.function.SignalFunctions;
 import io.lepanto.operator.function.StatementContext;
+import io.lepanto.operator.write.RowValidator;
 import io.lepanto.session.backup.BackupService;
 import io.lepanto.session.copy.CopyFormat;
 import io.lepanto.session.copy.CopyOptions;
@@ -32,6 +35,7 @@ import io.lepanto.session.copy.CopySource;
 import io.lepanto.session.response.ParallelRowFormatter;
 import io.lepanto.session.response.Response;
 import io.lepanto.session.response.RowChunkBuilder;
+import io.lepanto.session.setting.Setting;
 import io.lepanto.session.setting.Settings;
 import io.lepanto.sql.analyzer.AccessAnalyzer;
 import io.lepanto.sql.analyzer.Analyzer;
@@ -45,6 +49,7 @@ import io.lepanto.sql.ast.RelationName;
 import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.catalog.TemporaryNames;
 import io.lepanto.sql.explain.PlanPrinter;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Plan;
@@ -60,7 +65,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +88,7 @@ final class WorkerStatement implements OnlineAlteration.Runner {
       SessionServices services,
       SessionTransaction session,
       SessionAudit audit,
+      SessionSequences sequences,
       Transaction transaction,
       Settings settings,
       StatementContext context,
@@ -116,6 +121,7 @@ final class WorkerStatement implements OnlineAlteration.Runner {
         state.services,
         session,
         state.audit,
+        state.sequences,
         session.openTransaction(),
         session.describeSettings(),
         state.createContext(portal),
@@ -127,6 +133,11 @@ final class WorkerStatement implements OnlineAlteration.Runner {
 
   String runQuery(CompiledQuery query) {
     RowChunkBuilder rows = inputs.portal().createRowBuilder(inputs.settings(), sink);
+    if (!query.actions().isEmpty()) {
+      long rowCount = createActions().runWrite(query, rows::addRows);
+      rows.finishRows();
+      return query.formatTag(rowCount);
+    }
     AtomicBoolean hasRows = new AtomicBoolean();
     Consumer<RowBatch> results =
         batch -> {
@@ -317,14 +328,17 @@ final class WorkerStatement implements OnlineAlteration.Runner {
 
   @Override
   public void runValidation(Transaction reader, AnalyzedDefinition.Validation validation) {
-    if (queryNumber(reader, compiler.optimizeStatement(validation.violations(), List.of()).plan())
-        != 0) {
-      throw new DatabaseException(validation.error());
+    List<@Nullable Object> row =
+        queryRow(reader, compiler.optimizeStatement(validation.violations(), List.of()).plan());
+    if (!row.isEmpty()) {
+      throw validation.foreignKey() == null
+          ? new DatabaseException(requireNonNull(validation.error()))
+          : RowValidator.createMissingParentError(validation.foreignKey(), row, inputs.context());
     }
   }
 
   @Override
-  public long queryNumber(Transaction reader, Plan plan) {
+  public List<@Nullable Object> queryRow(Transaction reader, Plan plan) {
     QueryRequest request =
         new QueryRequest(
             plan,
@@ -333,17 +347,14 @@ final class WorkerStatement implements OnlineAlteration.Runner {
             inputs.settings().createQueryOptions(false),
             true,
             null,
+            null,
             null);
-    AtomicLong number = new AtomicLong();
+    List<@Nullable Object> row = new ArrayList<>();
     services
         .coordinator()
         .executeQuery(
-            request,
-            describeOrigin(),
-            reader,
-            Map.of(),
-            batch -> number.set((Long) requireNonNull(batch.getRow(0).getFirst())));
-    return number.get();
+            request, describeOrigin(), reader, Map.of(), batch -> row.addAll(batch.getRow(0)));
+    return row;
   }
 
   private QueryOrigin describeOrigin() {
@@ -368,6 +379,7 @@ final class WorkerStatement implements OnlineAlteration.Runner {
     writer.beginDefinition(transaction, definition);
     CatalogWriter.checkDefinition(definition, catalog, readCatalog());
     inputs.session().addCatalogChanges(definition);
+    applyChanges(inputs.sequences().continueAlteredSequences(definition));
     AnalyzedStatement load = definition.load();
     // The load needs no version check: its relations are locked, and some already replaced.
     long rowCount = load == null ? 0 : runWrite(load, List.of(), Map.of());
@@ -382,7 +394,11 @@ final class WorkerStatement implements OnlineAlteration.Runner {
     CatalogSnapshot catalog = readCatalog();
     for (RelationName name : maintenance.tables()) {
       String schema = Objects.requireNonNullElse(name.schema(), Catalog.USER_SCHEMA);
-      if (catalog.findRelation(schema, name.name()) == null) {
+      if (catalog.findRelation(schema, name.name()) == null
+          && catalog.findRelation(
+                  Objects.requireNonNullElse(name.schema(), TemporaryNames.SCHEMA_ALIAS),
+                  name.name())
+              == null) {
         throw new DatabaseException(
             SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
       }
@@ -402,6 +418,60 @@ final class WorkerStatement implements OnlineAlteration.Runner {
       boolean collectsStatistics,
       boolean returnsRows,
       Consumer<RowBatch> results) {
+    List<@Nullable Object> parameters = inputs.context().parameters();
+    return query.actions().isEmpty()
+        ? runPlan(query, parameters, sources, collectsStatistics, returnsRows, results)
+        : createActions()
+            .runWithActions(
+                query,
+                results,
+                outputs -> runPlan(query, parameters, sources, collectsStatistics, true, outputs));
+  }
+
+  private ReferentialActions createActions() {
+    return new ReferentialActions(
+        inputs,
+        getCachedCatalog(),
+        (query, parameters, sources, results) ->
+            runPlan(
+                    query,
+                    parameters,
+                    sources,
+                    false,
+                    !query.isWrite() || !query.actions().isEmpty(),
+                    results)
+                .writtenRowCount());
+  }
+
+  private CatalogSnapshot getCachedCatalog() {
+    return inputs.session().viewCatalog(Futures.awaitResult(services.catalogCache().getCatalog()));
+  }
+
+  private void applyChanges(List<AnalyzedDefinition.CatalogChange> changes) {
+    if (!changes.isEmpty()) {
+      applyDefinition(
+          new AnalyzedDefinition("", changes, List.of(), List.of(), List.of()), readCatalog());
+    }
+  }
+
+  private QueryResult runPlan(
+      CompiledQuery query,
+      List<@Nullable Object> parameters,
+      Map<String, RowSource> sources,
+      boolean collectsStatistics,
+      boolean returnsRows,
+      Consumer<RowBatch> results) {
+    PlanFeatures features = query.features();
+    SequenceScope sequences =
+        features.usesSequences()
+            ? inputs
+                .sequences()
+                .createScope(
+                    query,
+                    features.needsWorkerForSequences() ? readCatalog() : getCachedCatalog(),
+                    getRoleId(),
+                    inputs.settings().isOn(Setting.TRANSACTION_READ_ONLY))
+            : null;
     services.metrics().countEvent(SessionMetrics.Event.DATAFLOW_STATEMENTS);
     if (query.isWrite()) {
       services.catalogWriter().lockRelations(transaction, query.relations());
@@ -430,15 +500,24 @@ final class WorkerStatement implements OnlineAlteration.Runner {
       QueryRequest request =
           new QueryRequest(
               query.plan(),
-              createContext(settings),
+              createContext(settings).withParameters(parameters),
               query.relations(),
               inputs.settings().createQueryOptions(collectsStatistics),
               returnsRows,
               targetFragment,
-              null);
-      return services
-          .coordinator()
-          .executeQuery(request, describeOrigin(), transaction, allSources, results);
+              null,
+              sequences);
+      QueryResult result =
+          services
+              .coordinator()
+              .executeQuery(request, describeOrigin(), transaction, allSources, results);
+      if (sequences != null) {
+        applyChanges(
+            inputs
+                .sequences()
+                .applyEffects(result.sequenceEffects(), sequences, query, transaction));
+      }
+      return result;
     }
   }
 
@@ -516,6 +595,11 @@ final class WorkerStatement implements OnlineAlteration.Runner {
     @Override
     public CatalogSnapshot readSnapshotCatalog() {
       return Futures.awaitResult(services.catalogCache().readSnapshotCatalog(transaction));
+    }
+
+    @Override
+    public SequenceAllocator getSequences() {
+      return services.sequences();
     }
 
     @Override

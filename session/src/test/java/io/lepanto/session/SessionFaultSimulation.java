@@ -30,13 +30,7 @@ public final class SessionFaultSimulation implements LongConsumer {
   /** Returns the number of simulated tasks, which identifies the run. */
   static long runSeed(long seed) {
     int nodeCount = NODE_COUNTS[Math.floorMod(seed, NODE_COUNTS.length)];
-    TransactionCluster cluster =
-        new TransactionCluster(
-            seed,
-            nodeCount,
-            ReplicationOptions.DEFAULTS.scrubInterval(),
-            CatalogTable.SCHEMA,
-            () -> new CatalogProcedures(new KeyedProcedures()));
+    TransactionCluster cluster = createCluster(seed, nodeCount);
     Simulation simulation = cluster.getSimulation();
     Map<Integer, SimulatedGateway> gateways = startGateways(cluster, nodeCount);
     AnswerHistory history = new AnswerHistory();
@@ -67,9 +61,17 @@ public final class SessionFaultSimulation implements LongConsumer {
     return simulation.getTaskCount();
   }
 
+  static TransactionCluster createCluster(long seed, int nodeCount) {
+    return new TransactionCluster(
+        seed,
+        nodeCount,
+        ReplicationOptions.DEFAULTS.scrubInterval(),
+        CatalogTable.SCHEMA,
+        () -> new CatalogProcedures(new KeyedProcedures()));
+  }
+
   /** Returns, by node, the gateway that began to serve last. Its process may have ended since. */
-  private static Map<Integer, SimulatedGateway> startGateways(
-      TransactionCluster cluster, int nodeCount) {
+  static Map<Integer, SimulatedGateway> startGateways(TransactionCluster cluster, int nodeCount) {
     SimulatedGateway first = new SimulatedGateway(cluster.getProcess(0));
     first.createTables(cluster);
     TransactionCluster.Process firstProcess = cluster.getProcess(0);
@@ -85,7 +87,7 @@ public final class SessionFaultSimulation implements LongConsumer {
   }
 
   /** Repeats a refused statement, since a read of a damaged file starts a repair. */
-  private static List<Long> runStatement(
+  static List<Long> runStatement(
       TransactionCluster cluster, SimulatedClient client, List<Request> requests) {
     SimulatedConnection.Answer answer = cluster.awaitResult(client.sendSeparately(requests));
     if (!answer.isSuccess() && cluster.hasDiskFault()) {

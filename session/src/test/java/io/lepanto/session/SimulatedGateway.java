@@ -6,6 +6,8 @@ import io.lepanto.catalog.CatalogCache;
 import io.lepanto.catalog.CatalogSnapshot;
 import io.lepanto.catalog.CatalogWriter;
 import io.lepanto.catalog.CopySelector;
+import io.lepanto.catalog.SequenceAllocator;
+import io.lepanto.catalog.TemporarySchemas;
 import io.lepanto.catalog.security.SessionRole;
 import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.io.NodeEnvironment;
@@ -50,6 +52,8 @@ final class SimulatedGateway {
             transactions,
             catalog,
             new CatalogWriter(transactions, copies, environment.nodeCount()),
+            new SequenceAllocator(environment, transactions),
+            new TemporarySchemas(environment, transactions, copies),
             new StatementCompiler(
                 createPlanningEnvironment(environment),
                 catalog,
@@ -90,14 +94,15 @@ final class SimulatedGateway {
               return result;
             });
     AtomicLong lastId = new AtomicLong(20_000);
+    CatalogSnapshot catalog = CatalogSnapshot.EMPTY;
     for (Statement statement : Parser.parseStatements(SimulatedSql.SCHEMA)) {
       AnalyzedDefinition definition =
           services
               .compiler()
               .getAnalyzer()
-              .analyzeDefinition(
-                  (DefinitionStatement) statement, CatalogSnapshot.EMPTY, lastId::incrementAndGet);
+              .analyzeDefinition((DefinitionStatement) statement, catalog, lastId::incrementAndGet);
       services.catalogWriter().beginDefinition(synchronous, definition);
+      catalog = catalog.applyChanges(definition.changes());
     }
     cluster.awaitResult(transaction.commit());
   }

@@ -24,6 +24,8 @@ enum SimulatedSql {
   UPDATE_BY_ALIAS(
       "UPDATE accounts SET balance = balance + $2, version = version + 1 WHERE alias = $1::bigint + 100 RETURNING version"),
   INSERT_ACCOUNT("INSERT INTO accounts VALUES ($1, 0, 0, $1::bigint + 100)"),
+  INSERT_ORDER("INSERT INTO orders (account_id) VALUES ($1) RETURNING id"),
+  DRAW_VALUE("SELECT nextval('orders_id_seq')"),
   MOVE_ENTRY("UPDATE entries SET attempt = $2 WHERE id = $1"),
   READ_BY_ATTEMPT("SELECT id + payload FROM entries WHERE attempt = $1"),
   READ_ATTEMPT("SELECT attempt FROM entries WHERE id = $1"),
@@ -34,7 +36,8 @@ enum SimulatedSql {
       """
       CREATE TABLE entries (id bigint PRIMARY KEY, attempt bigint UNIQUE, payload bigint DEFAULT 0);
       CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint CHECK (balance >= 0), version bigint,
-        alias bigint UNIQUE)
+        alias bigint UNIQUE);
+      CREATE TABLE orders (id bigserial PRIMARY KEY, account_id bigint REFERENCES accounts)
       """;
 
   private final String text;

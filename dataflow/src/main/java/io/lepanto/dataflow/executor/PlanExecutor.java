@@ -1,5 +1,6 @@
 package io.lepanto.dataflow.executor;
 
+import io.lepanto.common.error.DatabaseException;
 import io.lepanto.dataflow.distribution.DistributedRows;
 import io.lepanto.dataflow.distribution.Distribution;
 import io.lepanto.dataflow.distribution.Distribution.Fixed;
@@ -13,6 +14,7 @@ import io.lepanto.dataflow.scan.ScanExecutor;
 import io.lepanto.dataflow.scan.ScanFilter;
 import io.lepanto.dataflow.task.TaskState;
 import io.lepanto.dataflow.window.WindowExecutor;
+import io.lepanto.operator.BatchSink;
 import io.lepanto.operator.Limit;
 import io.lepanto.operator.OperatorContext;
 import io.lepanto.operator.RowBuffer;
@@ -22,11 +24,13 @@ import io.lepanto.operator.aggregate.HashAggregation;
 import io.lepanto.operator.expression.LimitBounds;
 import io.lepanto.operator.sort.Sort;
 import io.lepanto.operator.sort.SortColumn;
+import io.lepanto.operator.write.RowValidator;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.Plan;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanTrees;
+import io.lepanto.sql.plan.ReferenceCheck;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -149,8 +153,7 @@ public final class PlanExecutor implements AutoCloseable {
       case PlanNode.RecursiveUnion union -> executeRecursion(union);
       case PlanNode.Sort sort -> executeSort(sort, Limit.UNLIMITED, demand);
       case PlanNode.Limit limit -> executeLimit(limit, demand);
-      case PlanNode.Write write ->
-          writeExecutor.writeRows(write, execute(write.input(), Demand.ALL_ROWS));
+      case PlanNode.Write write -> executeWrite(write);
       case PlanNode.SetOperation _ ->
           throw new IllegalArgumentException("the optimizer must lower set operations");
     };
@@ -173,6 +176,34 @@ public final class PlanExecutor implements AutoCloseable {
   private DistributedRows executeGrouped(PlanNode node, List<Column> keyColumns) {
     return redistributor.allowStealingUnlessGrouped(
         execute(node, new Demand(List.of(), null, keyColumns, false)), keyColumns);
+  }
+
+  private DistributedRows executeWrite(PlanNode.Write write) {
+    if (task.getRequest().target() != null && !write.referenceChecks().isEmpty()) {
+      throw DatabaseException.createUnsupported(
+          "COPY with FRAGMENT into a table with a foreign key");
+    }
+    DistributedRows rows = writeExecutor.writeRows(write, execute(write.input(), Demand.ALL_ROWS));
+    for (ReferenceCheck check : write.referenceChecks()) {
+      commonTables.put(
+          ReferenceCheck.INPUT_ID,
+          expressions.projectRows(
+              new PlanNode.Project(
+                  write, check.writtenColumns(), Expressions.createReferences(check.listInputs())),
+              rows));
+      execute(check.violations(), Demand.ALL_ROWS)
+          .source()
+          .produce(
+              () ->
+                  new BatchSink(
+                      keys -> {
+                        if (keys.getRowCount() > 0) {
+                          throw RowValidator.createMissingParentError(
+                              check.description(), keys.getRow(0), task.getStatementContext());
+                        }
+                      }));
+    }
+    return rows;
   }
 
   private DistributedRows executeWith(PlanNode.With with, Demand demand) {

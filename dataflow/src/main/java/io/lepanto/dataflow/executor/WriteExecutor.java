@@ -70,6 +70,7 @@ final class WriteExecutor {
     boolean isOutputRead =
         task.getRequest().returnsRows()
             || !write.table().indexes().isEmpty()
+            || !write.referenceChecks().isEmpty()
             || write.table().isIndex();
     SourceLines lines =
         write.sourceLine() == null

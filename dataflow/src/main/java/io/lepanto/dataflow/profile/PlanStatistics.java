@@ -1,5 +1,6 @@
 package io.lepanto.dataflow.profile;
 
+import io.lepanto.catalog.StatementSequences;
 import io.lepanto.dataflow.PlanNodes;
 import io.lepanto.dataflow.profile.NodeStatistics.Counter;
 import io.lepanto.dataflow.profile.NodeStatistics.Summary;
@@ -44,7 +45,8 @@ public final class PlanStatistics {
             peakMemoryBytes,
             busyNanos,
             activityNanos);
-    return new TaskSummary(writtenRowCount, summaries, List.of(load));
+    return new TaskSummary(
+        writtenRowCount, summaries, List.of(load), StatementSequences.Effects.NONE);
   }
 
   /** Returns the share of rows scanned. A scan that is not planned yet counts as an average one. */

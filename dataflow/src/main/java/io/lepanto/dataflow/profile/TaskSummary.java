@@ -1,5 +1,6 @@
 package io.lepanto.dataflow.profile;
 
+import io.lepanto.catalog.StatementSequences;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -12,9 +13,16 @@ import java.util.stream.Stream;
  * @param loads one for each task
  */
 public record TaskSummary(
-    long writtenRowCount, List<NodeStatistics.Summary> statistics, List<NodeLoad> loads) {
+    long writtenRowCount,
+    List<NodeStatistics.Summary> statistics,
+    List<NodeLoad> loads,
+    StatementSequences.Effects sequenceEffects) {
   public static TaskSummary combine(Collection<TaskSummary> parts) {
     return parts.stream().reduce(TaskSummary::combineWith).orElseThrow();
+  }
+
+  public TaskSummary withEffects(StatementSequences.Effects effects) {
+    return new TaskSummary(writtenRowCount, statistics, loads, effects);
   }
 
   private TaskSummary combineWith(TaskSummary other) {
@@ -23,6 +31,7 @@ public record TaskSummary(
         IntStream.range(0, statistics.size())
             .mapToObj(index -> statistics.get(index).combineWith(other.statistics.get(index)))
             .toList(),
-        Stream.concat(loads.stream(), other.loads.stream()).toList());
+        Stream.concat(loads.stream(), other.loads.stream()).toList(),
+        sequenceEffects.combineWith(other.sequenceEffects));
   }
 }

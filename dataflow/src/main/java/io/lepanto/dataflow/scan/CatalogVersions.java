@@ -20,7 +20,7 @@ final class CatalogVersions {
   /** Returns the version of a relation, or null if it does not exist. */
   static @Nullable Object readVersion(ReadView view, String relationName) {
     int nameColumn = CatalogTable.SCHEMA.keyColumns().getFirst();
-    ByteString name = ByteString.encodeUtf8(relationName);
+    ByteString name = CatalogTable.encodeName(relationName);
     ScanConstraint constraint =
         new ScanConstraint(
             List.of(

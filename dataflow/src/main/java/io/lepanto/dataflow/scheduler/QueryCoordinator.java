@@ -1,5 +1,6 @@
 package io.lepanto.dataflow.scheduler;
 
+import io.lepanto.catalog.SequenceAllocator;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
@@ -78,12 +79,20 @@ public final class QueryCoordinator {
       Rpc rpc,
       PlacementMap placementMap,
       FragmentAccess fragments,
+      SequenceAllocator sequences,
       MemoryPool memoryPool,
       int driverCount,
       long maxCreditBytes) {
     TaskManager taskManager =
         new TaskManager(
-            environment, rpc, placementMap, fragments, memoryPool, driverCount, maxCreditBytes);
+            environment,
+            rpc,
+            placementMap,
+            fragments,
+            sequences,
+            memoryPool,
+            driverCount,
+            maxCreditBytes);
     taskManager.start();
     return new QueryCoordinator(environment, rpc, placementMap, taskManager);
   }
@@ -141,7 +150,9 @@ public final class QueryCoordinator {
           repeatLostWrites(descriptor, link, initialPlacement);
         }
         return new QueryResult(
-            summary.writtenRowCount(), new QueryProfile(request.plan(), summary));
+            summary.writtenRowCount(),
+            new QueryProfile(request.plan(), summary),
+            summary.sequenceEffects());
       } catch (DatabaseException failure) {
         // A damaged copy gives up its role. Damage in an input, such as a backup file, is
         // permanent.
@@ -195,6 +206,10 @@ public final class QueryCoordinator {
   public SpillSpace createSpillSpace() {
     String name = "result-" + Long.toHexString(environment.random().nextLong());
     return new SpillSpace(environment.disk(), TaskManager.SPILL_DIRECTORY + "/" + name);
+  }
+
+  public SequenceAllocator getSequences() {
+    return taskManager.getSequences();
   }
 
   public HeapBudget getHeapBudget() {

@@ -1,5 +1,6 @@
 package io.lepanto.dataflow.scheduler;
 
+import io.lepanto.catalog.StatementSequences;
 import io.lepanto.dataflow.profile.QueryProfile;
 
 /**
@@ -7,4 +8,5 @@ import io.lepanto.dataflow.profile.QueryProfile;
  *
  * @param writtenRowCount the rows inserted, updated or deleted
  */
-public record QueryResult(long writtenRowCount, QueryProfile profile) {}
+public record QueryResult(
+    long writtenRowCount, QueryProfile profile, StatementSequences.Effects sequenceEffects) {}

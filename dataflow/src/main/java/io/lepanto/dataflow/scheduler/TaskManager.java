@@ -1,5 +1,6 @@
 package io.lepanto.dataflow.scheduler;
 
+import io.lepanto.catalog.SequenceAllocator;
 import io.lepanto.common.codec.Codec;
 import io.lepanto.common.codec.RecordCodec;
 import io.lepanto.common.error.DatabaseException;
@@ -64,6 +65,7 @@ final class TaskManager {
   private final Rpc rpc;
   private final PlacementMap placementMap;
   private final FragmentAccess fragments;
+  private final SequenceAllocator sequences;
   private final MemoryPool memoryPool;
   private final int driverCount;
   private final long maxCreditBytes;
@@ -78,6 +80,7 @@ final class TaskManager {
       Rpc rpc,
       PlacementMap placementMap,
       FragmentAccess fragments,
+      SequenceAllocator sequences,
       MemoryPool memoryPool,
       int driverCount,
       long maxCreditBytes) {
@@ -85,6 +88,7 @@ final class TaskManager {
     this.rpc = rpc;
     this.placementMap = placementMap;
     this.fragments = fragments;
+    this.sequences = sequences;
     this.memoryPool = memoryPool;
     this.driverCount = driverCount;
     this.maxCreditBytes = maxCreditBytes;
@@ -142,6 +146,10 @@ final class TaskManager {
   /** Returns the tasks of the queries of which this node is the gateway. */
   List<Task> listGatewayTasks() {
     return tasks.values().stream().filter(task -> task.getTree().isRoot()).toList();
+  }
+
+  SequenceAllocator getSequences() {
+    return sequences;
   }
 
   HeapBudget getHeapBudget() {
@@ -220,7 +228,7 @@ final class TaskManager {
             context.getMemoryAccount().getHeapAccount());
     TaskState state =
         new TaskState(
-            new NodeServices(environment, rpc, fragments, placementMap),
+            new NodeServices(environment, rpc, fragments, placementMap, sequences),
             descriptor,
             context,
             statistics,

@@ -1,5 +1,6 @@
 package io.lepanto.dataflow.task;
 
+import io.lepanto.catalog.SequenceAllocator;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.replication.PlacementMap;
 import io.lepanto.rpc.Rpc;
@@ -7,4 +8,8 @@ import io.lepanto.transaction.FragmentAccess;
 
 /** The parts of a node that all its tasks use. */
 public record NodeServices(
-    NodeEnvironment environment, Rpc rpc, FragmentAccess fragments, PlacementMap placementMap) {}
+    NodeEnvironment environment,
+    Rpc rpc,
+    FragmentAccess fragments,
+    PlacementMap placementMap,
+    SequenceAllocator sequences) {}

@@ -1,5 +1,7 @@
 package io.lepanto.dataflow.task;
 
+import io.lepanto.catalog.SequenceScope;
+import io.lepanto.catalog.StatementSequences;
 import io.lepanto.common.io.Activity;
 import io.lepanto.common.memory.PeakReservation;
 import io.lepanto.dataflow.QueryOptions;
@@ -45,6 +47,7 @@ public final class TaskState {
   private final PlanStatistics statistics;
   private final FragmentViews views;
   private final SliceScheduler sliceScheduler;
+  private final @Nullable StatementSequences sequences;
   private StatementContext statementContext;
   private boolean hasLargeScan;
 
@@ -80,7 +83,9 @@ public final class TaskState {
             nodeId,
             assignment,
             rows -> sliceScheduler.scheduleStage(rows, exchange));
-    statementContext = descriptor.request().context();
+    SequenceScope scope = descriptor.request().sequences();
+    sequences = scope == null ? null : new StatementSequences(node.sequences(), scope, true);
+    statementContext = descriptor.request().context().withSequences(sequences);
   }
 
   public int getNodeId() {
@@ -192,12 +197,14 @@ public final class TaskState {
 
   /** Returns what this task has done so far. Any thread may call it. */
   public TaskSummary summarize(long writtenRowCount, boolean hasEnded) {
-    return statistics.summarize(
-        nodeId,
-        writtenRowCount,
-        context.getMemoryAccount().getPeakBytes(),
-        context.getProfiler().getBusyNanos(),
-        Arrays.stream(Activity.values()).mapToLong(context.getThreads()::getNanos).toArray(),
-        hasEnded);
+    TaskSummary summary =
+        statistics.summarize(
+            nodeId,
+            writtenRowCount,
+            context.getMemoryAccount().getPeakBytes(),
+            context.getProfiler().getBusyNanos(),
+            Arrays.stream(Activity.values()).mapToLong(context.getThreads()::getNanos).toArray(),
+            hasEnded);
+    return hasEnded && sequences != null ? summary.withEffects(sequences.getEffects()) : summary;
   }
 }

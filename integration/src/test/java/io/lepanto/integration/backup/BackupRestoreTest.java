@@ -76,7 +76,14 @@ class BackupRestoreTest {
       CREATE TABLE fresh (created timestamptz CHECK (created >= now()));
       INSERT INTO fresh VALUES (now());
 
+      CREATE SEQUENCE "it's" AS integer INCREMENT -2 CYCLE;
+      CREATE TABLE a_orders (id serial PRIMARY KEY, region_id integer REFERENCES regions ON DELETE CASCADE,
+        code bigint GENERATED ALWAYS AS IDENTITY (START 5), previous_id integer REFERENCES a_orders);
+      INSERT INTO a_orders (region_id, previous_id) SELECT 1, n FROM generate_series(1, 500) AS n;
+      ALTER TABLE a_orders ADD FOREIGN KEY (code) REFERENCES regions NOT VALID;
+      CREATE VIEW next_value AS SELECT nextval('"it''s"');
       CREATE ROLE analysts;
+      GRANT USAGE ON SEQUENCE a_orders_id_seq TO analysts;
       CREATE ROLE "insert" IN ROLE analysts;
       CREATE ROLE "option" IN ROLE "insert";
       CREATE ROLE "current_user" IN ROLE "option";
@@ -106,6 +113,7 @@ class BackupRestoreTest {
           "TABLE derived",
           "TABLE replaced_count",
           "TABLE fresh",
+          "TABLE a_orders",
           """
           SELECT table_name, column_name, data_type, is_nullable, column_default, numeric_precision,
               character_maximum_length
@@ -126,6 +134,10 @@ class BackupRestoreTest {
         Connection connection = cluster.openConnection(0)) {
       executeSql(connection, SCHEMA);
       expectedResults = readResults(connection);
+      // Otherwise the position depends on which node reports it.
+      executeSql(
+          connection, "SELECT setval('a_orders_id_seq', 500), setval('a_orders_code_seq', 504)");
+      executeSql(connection, "TABLE next_value");
       expectedDefinitions = readSortedRows(connection, "CALL lepanto_list_definitions()");
       runCommand(cluster, "backup", intactBackup).assertSuccess();
       runCommand(cluster, "backup", intactBackup).assertFailure("is not empty");
@@ -172,6 +184,11 @@ class BackupRestoreTest {
       assertThat(readResults(connection)).isEqualTo(expectedResults);
       assertThat(readSortedRows(connection, "CALL lepanto_list_definitions()"))
           .isEqualTo(expectedDefinitions);
+      assertThat(
+              queryValue(
+                  connection,
+                  "INSERT INTO a_orders DEFAULT VALUES RETURNING id > 500 AND code > 504"))
+          .isEqualTo("t");
       assertThatThrownBy(
               () ->
                   executeSql(

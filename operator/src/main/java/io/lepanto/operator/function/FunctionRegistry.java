@@ -57,6 +57,7 @@ public final class FunctionRegistry {
     FrameBoundFunctions.define(definitions);
     SystemFunctions.define(definitions);
     SignalFunctions.define(definitions);
+    SequenceFunctions.define(definitions);
     CatalogFunctions.define(definitions);
     return definitions.getFunctions();
   }

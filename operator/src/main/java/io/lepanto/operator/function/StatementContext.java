@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param transactionTimestamp the timestamptz that {@code now()} returns
  * @param timeZone a name that {@link TimeZones#parseZone} accepts
  * @param settings what {@code current_setting} reads, by lower-case name
+ * @param sequences belongs to one node, and is null in a message
  */
 public record StatementContext(
     List<@Nullable Object> parameters,
@@ -21,15 +22,50 @@ public record StatementContext(
     long statementTimestamp,
     String timeZone,
     int fragmentCount,
-    Map<String, String> settings) {
+    Map<String, String> settings,
+    SequenceFunctions.@Nullable Access sequences) {
 
   /** The context of expressions that have no parameters and only immutable functions. */
   public static final StatementContext DEFAULT =
       new StatementContext(List.of(), 0, 0, "UTC", 1, Map.of());
 
+  public StatementContext(
+      List<@Nullable Object> parameters,
+      long transactionTimestamp,
+      long statementTimestamp,
+      String timeZone,
+      int fragmentCount,
+      Map<String, String> settings) {
+    this(
+        parameters,
+        transactionTimestamp,
+        statementTimestamp,
+        timeZone,
+        fragmentCount,
+        settings,
+        null);
+  }
+
+  public StatementContext withSequences(SequenceFunctions.@Nullable Access newSequences) {
+    return new StatementContext(
+        parameters,
+        transactionTimestamp,
+        statementTimestamp,
+        timeZone,
+        fragmentCount,
+        settings,
+        newSequences);
+  }
+
   public StatementContext withParameters(List<@Nullable Object> newParameters) {
     return new StatementContext(
-        newParameters, transactionTimestamp, statementTimestamp, timeZone, fragmentCount, settings);
+        newParameters,
+        transactionTimestamp,
+        statementTimestamp,
+        timeZone,
+        fragmentCount,
+        settings,
+        sequences);
   }
 
   /** Returns a scalar of {@link #parameters}, or throws the error of its init plan. */

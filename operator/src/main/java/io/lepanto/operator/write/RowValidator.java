@@ -16,7 +16,9 @@ import io.lepanto.operator.function.StatementContext;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.ReferenceCheck;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.StringJoiner;
@@ -90,20 +92,48 @@ public final class RowValidator {
   /** Returns the 23505 error of {@code table} for the primary-key scalars {@code keyValues}. */
   public static DatabaseException createDuplicateKeyError(
       TableDescriptor table, List<? extends @Nullable Object> keyValues, StatementContext context) {
-    StringJoiner names = new StringJoiner(", ");
-    StringJoiner values = new StringJoiner(", ");
-    List<Integer> keyColumns = table.schema().keyColumns();
-    for (int index = 0; index < keyColumns.size(); index++) {
-      TableDescriptor.ColumnDescriptor column = table.columns().get(keyColumns.get(index));
-      names.add(column.name());
-      values.add(formatValue(column, keyValues.get(index), context));
-    }
+    String key =
+        formatKey(
+            table.schema().keyColumns().stream().map(table.columns()::get).toList(),
+            keyValues,
+            context);
     return new DatabaseException(
             SqlState.UNIQUE_VIOLATION,
             "duplicate key value violates unique constraint \"" + table.primaryKeyName() + "\"")
-        .withField(ErrorField.DETAIL, "Key (" + names + ")=(" + values + ") already exists.")
+        .withField(ErrorField.DETAIL, key + " already exists.")
         .withField(ErrorField.TABLE, table.name())
         .withField(ErrorField.CONSTRAINT, table.primaryKeyName());
+  }
+
+  /** Returns the 23503 error for a {@code key} that no parent row has. */
+  public static DatabaseException createMissingParentError(
+      ReferenceCheck.Description check, List<@Nullable Object> key, StatementContext context) {
+    List<@Nullable Object> values = new ArrayList<>();
+    check.valueIndexes().forEach(index -> values.add(key.get(index)));
+    return new DatabaseException(
+            SqlState.FOREIGN_KEY_VIOLATION,
+            "insert or update on table \"%s\" violates foreign key constraint \"%s\""
+                .formatted(check.tableName(), check.constraintName()))
+        .withField(
+            ErrorField.DETAIL,
+            "%s is not present in table \"%s\"."
+                .formatted(formatKey(check.columns(), values, context), check.parentName()))
+        .withField(ErrorField.TABLE, check.tableName())
+        .withField(ErrorField.CONSTRAINT, check.constraintName());
+  }
+
+  /** Returns text such as {@code Key (a, b)=(1, 2)}. */
+  public static String formatKey(
+      List<TableDescriptor.ColumnDescriptor> columns,
+      List<? extends @Nullable Object> keyValues,
+      StatementContext context) {
+    StringJoiner names = new StringJoiner(", ");
+    StringJoiner values = new StringJoiner(", ");
+    for (int index = 0; index < columns.size(); index++) {
+      names.add(columns.get(index).name());
+      values.add(formatValue(columns.get(index), keyValues.get(index), context));
+    }
+    return "Key (" + names + ")=(" + values + ")";
   }
 
   private boolean hasViolation(RowBatch rows, StatementContext context) {

@@ -2,6 +2,7 @@ package io.lepanto.session.backup;
 
 import io.lepanto.catalog.CatalogSnapshot;
 import io.lepanto.catalog.RestoreGuard;
+import io.lepanto.catalog.SequenceAllocator;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
@@ -11,7 +12,9 @@ import io.lepanto.sql.analyzer.Analyzer;
 import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.catalog.SequenceDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.catalog.TemporaryNames;
 import io.lepanto.sql.security.AccessPrinter;
 import io.lepanto.storage.ReadView;
 import io.lepanto.storage.TableStatistics;
@@ -35,6 +38,8 @@ public final class BackupService {
     Transaction getTransaction();
 
     Analyzer getAnalyzer();
+
+    SequenceAllocator getSequences();
 
     /** Returns the catalog at the snapshot of the transaction. */
     CatalogSnapshot readSnapshotCatalog();
@@ -69,11 +74,25 @@ public final class BackupService {
     RestoreGuard.checkBackup(catalog);
     List<String> definitions = DefinitionPrinter.formatDefinitions(catalog);
     DefinitionVerifier.verifyDefinitions(definitions, catalog, caller.getAnalyzer());
+    List<String> finalStatements = new ArrayList<>();
+    for (Relation relation : catalog.listUserRelations()) {
+      if (relation instanceof SequenceDescriptor sequence) {
+        // The current position is not before any value in the snapshot.
+        SequenceDescriptor.Origin position =
+            Futures.awaitResult(caller.getSequences().readPosition(sequence));
+        finalStatements.add(
+            "SELECT setval('%s', %d, %s)"
+                .formatted(
+                    TemporaryNames.formatQualifiedName(sequence.name()).replace("'", "''"),
+                    position.value(),
+                    position.isCalled()));
+      }
+    }
+    finalStatements.addAll(
+        new AccessPrinter(catalog.getPolicy()).formatStatements(catalog.listUserRelations()));
     return Stream.concat(
             definitions.stream().map(statement -> createRow("pre-data", statement)),
-            new AccessPrinter(catalog.getPolicy())
-                .formatStatements(catalog.listUserRelations()).stream()
-                    .map(statement -> createRow("post-data", statement)))
+            finalStatements.stream().map(statement -> createRow("post-data", statement)))
         .toList();
   }
 

@@ -5,12 +5,16 @@ import static java.util.Objects.requireNonNull;
 
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.catalog.Catalog;
+import io.lepanto.sql.catalog.ForeignKey;
 import io.lepanto.sql.catalog.IndexDescriptor;
 import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.catalog.SequenceDescriptor;
 import io.lepanto.sql.catalog.SystemTable;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor.CheckConstraint;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
+import io.lepanto.sql.catalog.TableProperties;
+import io.lepanto.sql.catalog.TemporaryNames;
 import io.lepanto.sql.catalog.Validity;
 import io.lepanto.sql.catalog.ViewDescriptor;
 import java.util.ArrayList;
@@ -36,10 +40,18 @@ final class DefinitionPrinter {
   private final Map<String, Relation> relationsByName = new TreeMap<>();
   private final Map<String, Integer> definedColumnCounts = new HashMap<>();
   private final Set<String> keyedTableNames = new HashSet<>();
+  private final Set<String> identityNames = new HashSet<>();
   private final List<String> statements = new ArrayList<>();
 
   private DefinitionPrinter(Catalog catalog) {
-    catalog.listUserRelations().forEach(relation -> relationsByName.put(relation.name(), relation));
+    for (Relation relation : catalog.listUserRelations()) {
+      relationsByName.put(relation.name(), relation);
+      if (relation instanceof TableDescriptor table) {
+        table.properties().ownedSequences().stream()
+            .filter(owned -> owned.identity() != TableProperties.Identity.NONE)
+            .forEach(owned -> identityNames.add(owned.name()));
+      }
+    }
   }
 
   static List<String> formatDefinitions(Catalog catalog) {
@@ -50,12 +62,15 @@ final class DefinitionPrinter {
       switch (relation) {
         case ViewDescriptor view -> views.add(view);
         case TableDescriptor table -> tables.add(table);
+        case SequenceDescriptor sequence -> printer.defineSequence(sequence);
         case SystemTable _ ->
             throw new IllegalArgumentException("not a user relation: " + relation);
       }
     }
     printer.defineViews(views);
+    tables.forEach(printer::attachSequences);
     tables.forEach(printer::finishTable);
+    tables.forEach(printer::addForeignKeys);
     return printer.statements;
   }
 
@@ -150,8 +165,55 @@ final class DefinitionPrinter {
     definedColumnCounts.put(relation.name(), columnCount);
   }
 
-  private void finishTable(TableDescriptor table) {
+  /** Defines a sequence, unless an identity column does that. */
+  private void defineSequence(SequenceDescriptor sequence) {
+    definedColumnCounts.put(sequence.name(), sequence.columns().size());
+    if (!identityNames.contains(sequence.name())) {
+      statements.add(
+          "CREATE SEQUENCE %s AS %s %s"
+              .formatted(
+                  quoteIdentifier(sequence.name()),
+                  sequence.parameters().type(),
+                  sequence.parameters().formatSql()));
+    }
+  }
+
+  private void attachSequences(TableDescriptor table) {
     defineColumns(table, table.columns().size());
+    for (TableProperties.OwnedSequence owned : table.properties().ownedSequences()) {
+      String name = TemporaryNames.formatQualifiedName(owned.name());
+      String column = quoteIdentifier(table.columns().get(owned.columnIndex()).name());
+      if (identityNames.contains(owned.name())
+          && relationsByName.get(owned.name()) instanceof SequenceDescriptor sequence) {
+        alterTable(
+            table,
+            "ALTER COLUMN %s ADD GENERATED %s AS IDENTITY (SEQUENCE NAME %s %s)"
+                .formatted(
+                    column,
+                    owned.identity().name().replace('_', ' '),
+                    name,
+                    sequence.parameters().formatSql()));
+      } else {
+        statements.add(
+            "ALTER SEQUENCE %s OWNED BY %s.%s"
+                .formatted(name, TemporaryNames.formatQualifiedName(table.name()), column));
+      }
+    }
+  }
+
+  private void addForeignKeys(TableDescriptor table) {
+    for (ForeignKey key : table.withoutPendingParts(table).properties().foreignKeys()) {
+      addConstraint(
+          table,
+          key.name(),
+          key.formatDefinition(
+              table,
+              requireNonNull(relationsByName.get(key.parentName())),
+              TemporaryNames.formatQualifiedName(key.parentName())));
+    }
+  }
+
+  private void finishTable(TableDescriptor table) {
     // The pattern stops compiling when a table gains a property that a backup would omit.
     if (table
         instanceof
@@ -163,7 +225,8 @@ final class DefinitionPrinter {
             _,
             List<CheckConstraint> checks,
             List<IndexDescriptor> indexes,
-            _)) {
+            _,
+            TableProperties(_, _, _))) {
       if (table.hasPrimaryKey() && !keyedTableNames.contains(table.name())) {
         alterTable(table, "ADD " + formatPrimaryKey(table));
       }

@@ -4,6 +4,7 @@ import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.sql.analyzer.query.SequenceCalls;
 import io.lepanto.sql.analyzer.result.AnalysisErrors;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition.CatalogChange;
@@ -13,8 +14,11 @@ import io.lepanto.sql.ast.AccessStatement.RoleName;
 import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.ast.RelationName;
 import io.lepanto.sql.catalog.Catalog;
+import io.lepanto.sql.catalog.ForeignKey;
 import io.lepanto.sql.catalog.Relation;
-import io.lepanto.sql.catalog.ViewDescriptor;
+import io.lepanto.sql.catalog.SequenceDescriptor;
+import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.catalog.TemporaryNames;
 import io.lepanto.sql.security.AccessList;
 import io.lepanto.sql.security.AccessList.Grant;
 import io.lepanto.sql.security.AccessPolicy;
@@ -67,6 +71,17 @@ public final class AccessAnalyzer {
     AccessPolicy policy = editor.getPolicy();
     for (CatalogChange change : definition.changes()) {
       Relation before = change.before();
+      if (TemporaryNames.isTemporary(change.name())) {
+        // A temporary table takes disk space, which a role that only reads cannot otherwise do.
+        if (before == null && !policy.canWriteAnyRelation(principal.id())) {
+          throw createError(
+              SqlState.INSUFFICIENT_PRIVILEGE,
+              "permission denied to create temporary tables: the role has no privilege to write");
+        }
+        continue;
+      } else if (!(statement instanceof DefinitionStatement.Rename)) {
+        policy.checkRequirements(principal.id(), listReferenceRequirements(change));
+      }
       if (before == null) {
         if (!policy.hasPrivilege(principal, AccessList.SCHEMA, Privilege.CREATE)) {
           throw createError(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for schema public");
@@ -74,13 +89,21 @@ public final class AccessAnalyzer {
         if (statement instanceof DefinitionStatement.Rename rename) {
           AccessList list = policy.getAccessList(rename.relation().name());
           editor.putAccessList(change.name(), list.ownerId(), list.grants());
-        } else if (principal.id() != RoleDescriptor.ADMINISTRATOR.id()) {
-          editor.putAccessList(change.name(), principal.id(), List.of());
+        } else {
+          // The sequence of an added column belongs to the owner of its table.
+          long ownerId =
+              statement instanceof DefinitionStatement.AlterTable alter
+                  ? policy.getAccessList(alter.name().name()).ownerId()
+                  : principal.id();
+          if (ownerId != RoleDescriptor.ADMINISTRATOR.id()) {
+            editor.putAccessList(change.name(), ownerId, List.of());
+          }
         }
-      } else if (statement instanceof DefinitionStatement.Truncate) {
+      } else if (statement instanceof DefinitionStatement.Truncate
+          && before instanceof TableDescriptor) {
         policy.checkRequirements(
             principal.id(), List.of(new Requirement(before, Privilege.TRUNCATE, Set.of(), null)));
-      } else if (!(before instanceof ViewDescriptor) || isNamed(statement, change.name())) {
+      } else if (isNamed(statement, before)) {
         editor.checkOwnership(before);
       }
       if (change.after() == null) {
@@ -101,13 +124,44 @@ public final class AccessAnalyzer {
         definition.stagedTables());
   }
 
-  /** Returns whether {@code statement} changes a view by name, and not as a dependent. */
-  private static boolean isNamed(DefinitionStatement statement, String relationName) {
+  private List<Requirement> listReferenceRequirements(CatalogChange change) {
+    List<ForeignKey> previous =
+        change.before() instanceof TableDescriptor table
+            ? table.properties().foreignKeys()
+            : List.of();
+    List<ForeignKey> keys =
+        change.after() instanceof TableDescriptor table
+            ? table.properties().foreignKeys()
+            : List.of();
+    return keys.stream()
+        .filter(key -> !key.isAmong(previous) && !key.parentName().equals(change.name()))
+        .map(
+            key ->
+                new Requirement(
+                    getRelation(key.parentName()),
+                    Privilege.REFERENCES,
+                    Set.copyOf(key.parentColumns()),
+                    null))
+        .toList();
+  }
+
+  private Relation getRelation(String name) {
+    return editor.getRelation(
+        new RelationName(Catalog.USER_SCHEMA, name, AnalysisErrors.NO_POSITION));
+  }
+
+  /** Returns whether {@code statement} changes a relation by name, and not as a dependent. */
+  private static boolean isNamed(DefinitionStatement statement, Relation relation) {
+    String relationName = relation.name();
     return switch (statement) {
       case DefinitionStatement.Drop drop ->
           drop.names().stream().anyMatch(name -> name.name().equals(relationName));
       case DefinitionStatement.AlterTable alter -> alter.name().name().equals(relationName);
-      case DefinitionStatement.Rename rename -> rename.relation().name().equals(relationName);
+      case DefinitionStatement.Rename rename ->
+          rename.relation().name().equals(relationName)
+              || IndexAnalyzer.hasIndex(relation, rename.relation().name());
+      case DefinitionStatement.DropSequences _ -> relation instanceof SequenceDescriptor;
+      case DefinitionStatement.CreateTable _ -> false;
       default -> true;
     };
   }
@@ -121,13 +175,18 @@ public final class AccessAnalyzer {
     List<RelationName> names =
         change.relations().isEmpty()
             ? editor.listRelations().stream()
+                .filter(
+                    relation -> relation instanceof SequenceDescriptor == change.isOnSequences())
                 .map(
-                    relation -> new RelationName(null, relation.name(), AnalysisErrors.NO_POSITION))
+                    relation ->
+                        new RelationName(
+                            Catalog.USER_SCHEMA, relation.name(), AnalysisErrors.NO_POSITION))
                 .toList()
             : change.relations();
     for (RelationName name : names) {
       Relation relation = editor.getRelation(name);
-      editor.checkOwnership(relation);
+      editor.checkOwnership(
+          change.isOnSequences() ? SequenceCalls.requireSequence(relation) : relation);
       List<Grant> grants = new ArrayList<>();
       for (long granteeId : granteeIds) {
         change.privileges().forEach(item -> addGrants(relation, item, granteeId, grants));
@@ -156,9 +215,10 @@ public final class AccessAnalyzer {
 
   private String changeOwner(AccessStatement.ChangeOwner change) {
     Relation relation = editor.getRelation(change.relation());
-    if (change.isView() && !(relation instanceof ViewDescriptor)) {
+    if (!change.kindName().equals("table") && !change.kindName().equals(relation.getKindName())) {
       throw createError(
-          SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a view".formatted(relation.name()));
+          SqlState.WRONG_OBJECT_TYPE,
+          "\"%s\" is not a %s".formatted(relation.name(), change.kindName()));
     }
     editor.checkOwnership(relation);
     RoleDescriptor owner = editor.getRole(change.owner());
@@ -166,13 +226,18 @@ public final class AccessAnalyzer {
       throw createError(
           SqlState.INSUFFICIENT_PRIVILEGE, "must be member of role \"%s\"".formatted(owner.name()));
     }
+    setOwner(relation, owner);
+    DependentObjects.listOwnedNames(relation).forEach(name -> setOwner(getRelation(name), owner));
+    return "ALTER " + change.kindName().toUpperCase(Locale.ROOT);
+  }
+
+  private void setOwner(Relation relation, RoleDescriptor owner) {
     List<Grant> grants =
         editor.getAccessList(relation.name()).grants().stream()
             .filter(grant -> grant.granteeId() != owner.id())
             .toList();
     editor.putAccessList(relation.name(), owner.id(), grants);
     editor.invalidatePlans(relation);
-    return change.isView() ? "ALTER VIEW" : "ALTER TABLE";
   }
 
   /** Returns whether the list changed. Revoking on a table also revokes on its columns. */
@@ -209,7 +274,7 @@ public final class AccessAnalyzer {
       Relation relation, PrivilegeItem item, long granteeId, List<Grant> grants) {
     boolean hasColumns = !item.columns().isEmpty();
     List<Privilege> privileges =
-        Privilege.listForTables().stream()
+        Privilege.listApplicable(relation).stream()
             .filter(
                 privilege ->
                     item.name().equals("all") || privilege.name().equalsIgnoreCase(item.name()))
@@ -219,7 +284,9 @@ public final class AccessAnalyzer {
       throw createError(
           SqlState.INVALID_GRANT_OPERATION,
           "invalid privilege type %s for %s"
-              .formatted(item.name().toUpperCase(Locale.ROOT), hasColumns ? "column" : "table"));
+              .formatted(
+                  item.name().toUpperCase(Locale.ROOT),
+                  hasColumns ? "column" : relation.getKindName()));
     }
     List<Integer> columnIndexes =
         hasColumns

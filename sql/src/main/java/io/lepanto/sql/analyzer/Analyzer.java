@@ -103,10 +103,7 @@ public final class Analyzer {
     if (!statement.returnsRows()) {
       throw createError(SqlState.FEATURE_NOT_SUPPORTED, "COPY query must have a RETURNING clause");
     }
-    return new AnalyzedCopy(
-        statement,
-        statement.columnNames(),
-        statement.root().getOutputs().stream().map(Column::type).toList());
+    return new AnalyzedCopy(statement, statement.columnNames(), statement.listColumnTypes());
   }
 
   private static Query createCopyQuery(RelationName table, List<Identifier> columns) {

@@ -3,7 +3,6 @@ package io.lepanto.sql.analyzer;
 import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
 
 import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.analyzer.query.FromClauseAnalyzer;
@@ -37,19 +36,24 @@ import io.lepanto.sql.ast.Identifier;
 import io.lepanto.sql.ast.Query;
 import io.lepanto.sql.ast.RelationName;
 import io.lepanto.sql.catalog.Catalog;
+import io.lepanto.sql.catalog.ForeignKey;
 import io.lepanto.sql.catalog.IndexDescriptor;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.SystemTable;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor.CheckConstraint;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
+import io.lepanto.sql.catalog.TableProperties;
+import io.lepanto.sql.catalog.TemporaryNames;
 import io.lepanto.sql.catalog.Validity;
 import io.lepanto.sql.catalog.ViewDescriptor;
 import io.lepanto.sql.catalog.ViewDescriptor.Dependency;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.ColumnReference;
+import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.ReferenceCheck;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -59,8 +63,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one DDL statement into catalog changes. */
@@ -72,7 +76,10 @@ final class DefinitionAnalyzer {
   private final List<Validation> validations = new ArrayList<>();
   private final List<TableDescriptor> stagedTables = new ArrayList<>();
   private final UnaryOperator<Expression> defaultEvaluator;
+  private final SequenceAnalyzer sequences;
+  private final DependentObjects dependents;
   private @Nullable AnalyzedStatement load;
+  private boolean allowsStaging = true;
 
   DefinitionAnalyzer(
       AnalysisContext context,
@@ -81,24 +88,47 @@ final class DefinitionAnalyzer {
     this.defaultEvaluator = defaultEvaluator;
     this.context = context;
     this.idGenerator = idGenerator;
+    sequences = new SequenceAnalyzer(context, idGenerator, this);
+    dependents = new DependentObjects(context, this, sequences);
   }
 
   AnalyzedDefinition analyzeDefinition(DefinitionStatement statement) {
     IndexAnalyzer indexes = new IndexAnalyzer(context, idGenerator, this);
+    TruncateAnalyzer truncations = new TruncateAnalyzer(context, idGenerator, this, sequences);
     String commandTag =
         switch (statement) {
           case CreateTable create -> createTable(create);
           case CreateTableAs create -> createTableAs(create);
           case CreateView create -> createView(create);
           case Drop drop -> dropRelations(drop);
-          case Truncate truncate -> truncateTables(truncate);
+          case Truncate truncate -> truncations.truncateTables(truncate);
           case AlterTable alter -> alterTable(alter, indexes);
           case DefinitionStatement.Rename rename ->
               new RenameAnalyzer(context, idGenerator, this, indexes, rename).renameObject();
           case DefinitionStatement.CreateIndex create -> indexes.createIndex(create);
           case DefinitionStatement.Reindex reindex -> indexes.rebuildIndexes(reindex);
           case DefinitionStatement.DropIndex drop -> indexes.dropIndexes(drop);
+          case DefinitionStatement.CreateSequence create -> sequences.createSequence(create);
+          case DefinitionStatement.AlterSequence alter -> sequences.alterSequence(alter);
+          case DefinitionStatement.DropSequences drop -> sequences.dropSequences(drop);
+          case DefinitionStatement.DiscardTemporary(boolean isCommit) ->
+              truncations.discardTemporary(isCommit);
         };
+    if (!(statement instanceof DefinitionStatement.Rename
+        || statement instanceof DefinitionStatement.AlterSequence)) {
+      dependents.dropOwnedSequences();
+      dependents.dropDependents(statement.isCascade());
+    }
+    if ((statement instanceof CreateTable
+            || statement instanceof CreateView
+            || statement instanceof AlterTable)
+        && !changes.keySet().stream().allMatch(TemporaryNames::isTemporary)
+        && context.getRelations().stream()
+            .map(Relation::name)
+            .anyMatch(TemporaryNames::isTemporary)) {
+      throw DatabaseException.createUnsupported(
+          "a view or a permanent table that uses a temporary relation");
+    }
     return new AnalyzedDefinition(
         commandTag,
         List.copyOf(changes.values()),
@@ -107,19 +137,107 @@ final class DefinitionAnalyzer {
         List.copyOf(notices),
         List.of(),
         List.copyOf(validations),
-        List.copyOf(stagedTables));
+        allowsStaging && changes.keySet().stream().noneMatch(TemporaryNames::isTemporary)
+            ? List.copyOf(stagedTables)
+            : List.of());
+  }
+
+  /**
+   * Makes the statement fail with 23503 if {@code violations} has a row, whose {@code key} the
+   * error shows.
+   */
+  void addValidation(PlanNode violations, List<Column> key, ReferenceCheck.Description foreignKey) {
+    validations.add(
+        new Validation(
+            selectFirstRow(violations, Expressions.createReferences(key)), null, foreignKey));
+  }
+
+  /** Keeps the statement's tables locked while it validates them. */
+  void forbidStaging() {
+    allowsStaging = false;
+  }
+
+  DependentObjects getDependents() {
+    return dependents;
+  }
+
+  List<CatalogChange> listChanges() {
+    return List.copyOf(changes.values());
+  }
+
+  /** Returns a relation as the changes so far leave it, or null. */
+  @Nullable Relation findResult(String name) {
+    CatalogChange change = changes.get(name);
+    return change == null
+        ? context.getCatalog().findRelation(Catalog.USER_SCHEMA, name)
+        : change.after();
+  }
+
+  /** Returns all tables as the changes so far leave them. */
+  List<TableDescriptor> listResultTables() {
+    return Stream.concat(
+            context.getCatalog().listUserRelations().stream()
+                .filter(relation -> !changes.containsKey(relation.name())),
+            changes.values().stream().map(CatalogChange::after))
+        .filter(TableDescriptor.class::isInstance)
+        .map(TableDescriptor.class::cast)
+        .toList();
+  }
+
+  /** Does nothing if the tables are equal. */
+  void replaceTable(TableDescriptor before, TableDescriptor after) {
+    if (!after.equals(before)) {
+      addChange(before.name(), before, after.withVersion(idGenerator.getAsLong()));
+    }
+  }
+
+  void replaceProperties(TableDescriptor table, TableProperties properties) {
+    replaceTable(table, table.withProperties(properties));
+  }
+
+  /** Returns null if the relation does not exist and {@code ifExists} allows that. */
+  @Nullable Relation findOrSkip(RelationName name, String kindName, boolean ifExists) {
+    Relation relation = context.findRelation(name);
+    if (relation == null) {
+      skipOrFail(
+          ifExists, SqlState.UNDEFINED_TABLE, kindName + " \"" + name.name() + "\" does not exist");
+    }
+    return relation;
+  }
+
+  /** Returns the name under which the catalog stores a new relation. */
+  String resolveNewName(RelationName name) {
+    return (TemporaryNames.SCHEMA_ALIAS.equals(name.schema())
+            ? context.getCatalog().getTemporaryQualifier()
+            : "")
+        + checkNewName(name.name());
+  }
+
+  /** Returns {@code name}, or fails with 42939 if it has the form of a temporary one. */
+  static String checkNewName(String name) {
+    if (TemporaryNames.isTemporary(name)) {
+      throw createError(SqlState.RESERVED_NAME, "relation name \"" + name + "\" is reserved");
+    }
+    return name;
   }
 
   /** Makes the statement fail with {@code error} if {@code violations} has a row. */
   void addValidation(PlanNode violations, DatabaseException error) {
-    Expression one = new Expression.Constant(DataType.BIGINT, 1L);
-    QueryResult result =
-        new QueryResult(
-            new PlanNode.Limit(violations, one, null),
-            List.of(new Output("violation", one, AnalysisErrors.NO_POSITION)));
     validations.add(
         new Validation(
-            context.createStatement(AnalyzedStatement.Command.SELECT, result), error.getReport()));
+            selectFirstRow(violations, List.of(Expression.Constant.TRUE)),
+            error.getReport(),
+            null));
+  }
+
+  private AnalyzedStatement selectFirstRow(PlanNode rows, List<Expression> values) {
+    return context.createStatement(
+        AnalyzedStatement.Command.SELECT,
+        new QueryResult(
+            new PlanNode.Limit(rows, new Expression.Constant(DataType.BIGINT, 1L), null),
+            values.stream()
+                .map(value -> new Output("violation", value, AnalysisErrors.NO_POSITION))
+                .toList()));
   }
 
   /** See {@link AnalyzedDefinition#stagedTables}. */
@@ -144,14 +262,17 @@ final class DefinitionAnalyzer {
   }
 
   void addChange(String name, @Nullable Relation before, @Nullable Relation after) {
-    changes.put(name, new CatalogChange(name, before, after));
+    changes.merge(
+        name,
+        new CatalogChange(name, before, after),
+        (earlier, _) -> new CatalogChange(name, earlier.before(), after));
   }
 
   /** Returns the relation that already has the name of a new one, or null. */
   private @Nullable Relation findExistingRelation(RelationName name) {
     String schema = name.schema();
-    if ("pg_temp".equals(schema)) {
-      throw AnalysisErrors.createUnsupported("a temporary table or view", name.position());
+    if (TemporaryNames.SCHEMA_ALIAS.equals(schema)) {
+      return context.findRelation(name);
     }
     if (schema != null && !schema.equals(Catalog.USER_SCHEMA)) {
       throw schema.equals(Catalog.SYSTEM_SCHEMA) || schema.equals("information_schema")
@@ -167,7 +288,7 @@ final class DefinitionAnalyzer {
   }
 
   /** Returns whether {@code name} is free. If it is not, only IF NOT EXISTS prevents an error. */
-  private boolean checkNameIsFree(RelationName name, boolean ifNotExists) {
+  boolean checkNameIsFree(RelationName name, boolean ifNotExists) {
     if (findExistingRelation(name) == null
         && !IndexAnalyzer.isIndexName(context.getCatalog(), name.name())) {
       return true;
@@ -175,6 +296,14 @@ final class DefinitionAnalyzer {
     skipOrFail(
         ifNotExists, SqlState.DUPLICATE_TABLE, "relation \"" + name.name() + "\" already exists");
     return false;
+  }
+
+  boolean isNameTaken(String name) {
+    return findResult(name) != null || IndexAnalyzer.isIndexName(context.getCatalog(), name);
+  }
+
+  void addNotice(String notice) {
+    notices.add(notice);
   }
 
   void skipOrFail(boolean skips, SqlState sqlState, String message) {
@@ -190,7 +319,7 @@ final class DefinitionAnalyzer {
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: \"" + relation.name() + "\" is a system catalog");
     }
-    if (relation instanceof ViewDescriptor != expectsView) {
+    if (!(expectsView ? relation instanceof ViewDescriptor : relation instanceof TableDescriptor)) {
       throw createError(
           SqlState.WRONG_OBJECT_TYPE,
           "\"%s\" is not a %s".formatted(relation.name(), expectsView ? "view" : "table"));
@@ -199,18 +328,44 @@ final class DefinitionAnalyzer {
 
   private String createTable(CreateTable create) {
     if (checkNameIsFree(create.name(), create.ifNotExists())) {
-      TableBuilder builder = new TableBuilder(context, create.name().name());
-      create.columns().forEach(builder::addColumn);
+      TableBuilder builder =
+          new TableBuilder(context, resolveNewName(create.name()), create.commitAction());
+      create
+          .columns()
+          .forEach(column -> sequences.addColumn(builder, column, UnaryOperator.identity()));
       // The primary key comes first, so that a UNIQUE constraint on the same columns is redundant.
       create.constraints().stream()
           .sorted(
-              Comparator.comparing(
-                  constraint -> !(constraint instanceof KeyConstraint key && key.isPrimary())))
+              Comparator.comparingInt(
+                  constraint ->
+                      constraint instanceof KeyConstraint key && key.isPrimary()
+                          ? 0
+                          : constraint instanceof DefinitionStatement.ForeignKeyConstraint ? 2 : 1))
           .forEach(builder::addConstraint);
       builder.setDistribution(create.distribution(), notices);
-      addChange(create.name().name(), null, builder.buildTable(idGenerator));
+      TableDescriptor table = builder.buildTable(idGenerator);
+      addChange(table.name(), null, table);
+      invalidateParents(List.of(), table);
     }
     return "CREATE TABLE";
+  }
+
+  /**
+   * Gives a new version to each other table to which {@code child} has a new foreign key, and
+   * returns them.
+   */
+  private List<TableDescriptor> invalidateParents(
+      List<ForeignKey> previousKeys, TableDescriptor child) {
+    List<TableDescriptor> parents = new ArrayList<>();
+    for (ForeignKey key : child.properties().foreignKeys()) {
+      if (!key.isAmong(previousKeys)
+          && !changes.containsKey(key.parentName())
+          && findResult(key.parentName()) instanceof TableDescriptor parent) {
+        addChange(parent.name(), parent, parent.withVersion(idGenerator.getAsLong()));
+        parents.add(parent);
+      }
+    }
+    return parents;
   }
 
   private String createTableAs(CreateTableAs create) {
@@ -219,7 +374,8 @@ final class DefinitionAnalyzer {
     if (!checkNameIsFree(create.name(), create.ifNotExists())) {
       return "CREATE TABLE AS";
     }
-    TableBuilder builder = new TableBuilder(context, create.name().name());
+    TableBuilder builder =
+        new TableBuilder(context, resolveNewName(create.name()), create.commitAction());
     describeColumns(result, plan, create.columns())
         .forEach(column -> builder.addColumn(column, null));
     builder.setDistribution(create.distribution(), notices);
@@ -279,6 +435,9 @@ final class DefinitionAnalyzer {
   }
 
   private String createView(CreateView create) {
+    if (TemporaryNames.isTemporary(resolveNewName(create.name()))) {
+      throw AnalysisErrors.createUnsupported("a temporary view", create.name().position());
+    }
     QueryResult result = analyzeQuery(create.query());
     List<ColumnDescriptor> columns =
         describeColumns(result, result.createPlan(context), create.columns());
@@ -320,58 +479,20 @@ final class DefinitionAnalyzer {
     String kind = drop.isView() ? "view" : "table";
     List<String> droppedNames = new ArrayList<>();
     for (RelationName name : drop.names()) {
-      Relation relation = context.findRelation(name);
-      if (relation == null) {
-        skipOrFail(
-            drop.ifExists(),
-            SqlState.UNDEFINED_TABLE,
-            kind + " \"" + name.name() + "\" does not exist");
-      } else {
+      Relation relation = findOrSkip(name, kind, drop.ifExists());
+      if (relation != null) {
         checkKind(relation, drop.isView());
         addChange(relation.name(), relation, null);
         droppedNames.add(relation.name());
       }
     }
     for (String name : droppedNames) {
-      dropDependentViews(
+      dependents.dropDependentViews(
           dependency -> dependency.relationName().equals(name),
           kind + " " + name,
           drop.isCascade());
     }
     return "DROP " + kind.toUpperCase(Locale.ROOT);
-  }
-
-  private void dropDependentViews(
-      Predicate<Dependency> isAffected, String subject, boolean isCascade) {
-    for (Relation relation : context.getCatalog().listUserRelations()) {
-      if (relation instanceof ViewDescriptor view
-          && !changes.containsKey(view.name())
-          && view.dependencies().stream().anyMatch(isAffected)) {
-        if (!isCascade) {
-          throw createError(
-                  SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                  "cannot drop " + subject + " because other objects depend on it")
-              .withField(ErrorField.DETAIL, "view " + view.name() + " depends on " + subject)
-              .withField(
-                  ErrorField.HINT, "Use DROP ... CASCADE to drop the dependent objects too.");
-        }
-        notices.add("drop cascades to view " + view.name());
-        addChange(view.name(), view, null);
-        dropDependentViews(
-            dependency -> dependency.relationName().equals(view.name()), subject, true);
-      }
-    }
-  }
-
-  private String truncateTables(Truncate truncate) {
-    for (RelationName name : truncate.names()) {
-      Relation relation = context.getRelation(name);
-      checkKind(relation, false);
-      TableBuilder builder = new TableBuilder(context, (TableDescriptor) relation);
-      builder.requestNewStorage();
-      addChange(relation.name(), relation, builder.buildTable(idGenerator));
-    }
-    return "TRUNCATE TABLE";
   }
 
   private String alterTable(AlterTable alter, IndexAnalyzer indexes) {
@@ -398,6 +519,9 @@ final class DefinitionAnalyzer {
           if (addColumn(builder, before, add)) {
             add.constraints()
                 .forEach(constraint -> pending.add(new AddConstraint(constraint, false)));
+            pending
+                .subList(index + 1, pending.size())
+                .sort(Comparator.comparingInt(DefinitionAnalyzer::getPassIndex));
           }
         }
         case DropColumn drop -> dropColumn(builder, before, drop);
@@ -407,6 +531,15 @@ final class DefinitionAnalyzer {
         case DefinitionStatement.ValidateConstraint(String name) ->
             builder.validateConstraint(name);
         case DropConstraint drop -> dropConstraint(builder, before, drop);
+        case DefinitionStatement.AddIdentity add ->
+            sequences.addIdentity(
+                builder, resolveColumn(builder, before, add.column()), add.clause());
+        case DefinitionStatement.AlterIdentity change ->
+            sequences.alterIdentity(
+                builder, resolveColumn(builder, before, change.column()), change.clause());
+        case DefinitionStatement.DropIdentity drop ->
+            sequences.dropIdentity(
+                builder, resolveColumn(builder, before, drop.column()), drop.ifExists());
         case AlterDefault change ->
             builder.setDefault(
                 resolveColumn(builder, before, change.column()), change.defaultValue());
@@ -417,13 +550,21 @@ final class DefinitionAnalyzer {
     }
     TableDescriptor after = builder.buildTable(idGenerator);
     addChange(before.name(), before, after);
+    List<TableDescriptor> parents = invalidateParents(before.properties().foreignKeys(), after);
+    List<ForeignKey> pendingKeys =
+        new ForeignKeyAnalyzer(context).planValidations(this, before, after);
     if (builder.needsNewStorage()) {
       List<CheckConstraint> validChecks =
           after.checks().stream().filter(check -> check.validity() == Validity.VALID).toList();
       planLoad(
-          after.withChecks(validChecks), context.createScan(before), builder.getInitialValues());
+          after.withChecks(validChecks).withForeignKeys(List.of()),
+          context.createScan(before),
+          builder.getInitialValues());
     } else {
-      planAlterationInPlace(before, after, indexes);
+      planAlterationInPlace(before, after, pendingKeys, indexes);
+      if (!pendingKeys.isEmpty()) {
+        parents.forEach(parent -> stagedTables.add(parent.withVersion(idGenerator.getAsLong())));
+      }
     }
     if (pending.stream().anyMatch(DropColumn.class::isInstance)) {
       rewriteDependentViews(before, after);
@@ -433,11 +574,19 @@ final class DefinitionAnalyzer {
 
   /** Plans the validation of the new constraints of a table that keeps its storage. */
   private void planAlterationInPlace(
-      TableDescriptor before, TableDescriptor after, IndexAnalyzer indexes) {
+      TableDescriptor before,
+      TableDescriptor after,
+      List<ForeignKey> pendingKeys,
+      IndexAnalyzer indexes) {
     TableDescriptor staged = before.withoutPendingParts(before);
     List<CheckConstraint> checks = new ArrayList<>(staged.checks());
     checks.addAll(new CheckPlanner(context, this, before, after).planValidations());
-    staged = staged.withChecks(checks);
+    staged =
+        staged
+            .withChecks(checks)
+            .withForeignKeys(
+                Stream.concat(staged.properties().foreignKeys().stream(), pendingKeys.stream())
+                    .toList());
     List<IndexDescriptor> newIndexes =
         after.indexes().stream()
             .filter(index -> !before.indexes().contains(index))
@@ -454,10 +603,11 @@ final class DefinitionAnalyzer {
   /** As in PostgreSQL, all removals come first, then the new columns, and then everything else. */
   private static int getPassIndex(Alteration alteration) {
     return switch (alteration) {
-      case DropColumn _, DropConstraint _ -> 0;
+      case DropColumn _, DropConstraint _, DefinitionStatement.DropIdentity _ -> 0;
       case AlterDefault change when change.defaultValue() == null -> 0;
       case AlterNullability change when change.isNullable() -> 0;
       case AddColumn _ -> 1;
+      case AddConstraint(DefinitionStatement.ForeignKeyConstraint _, _) -> 3;
       default -> 2;
     };
   }
@@ -494,7 +644,7 @@ final class DefinitionAnalyzer {
           describeColumn(name, table) + " already exists");
       return false;
     }
-    builder.addColumn(add.column(), defaultEvaluator);
+    sequences.addColumn(builder, add.column(), defaultEvaluator);
     return true;
   }
 
@@ -507,7 +657,7 @@ final class DefinitionAnalyzer {
           describeColumn(drop.column(), table) + " does not exist");
       return;
     }
-    dropDependentViews(
+    dependents.dropDependentViews(
         dependency ->
             dependency.relationName().equals(table.name())
                 && dependency.usedColumns().contains(index),

@@ -15,11 +15,13 @@ import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.IndexDescriptor;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.catalog.TemporaryNames;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.KeyTypes;
 import io.lepanto.sql.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -152,8 +154,11 @@ final class IndexAnalyzer {
     }
     return context.getCatalog().listUserRelations().stream()
         .filter(relation -> hasIndex(relation, name.name()))
-        .filter(_ -> name.schema() == null || Catalog.USER_SCHEMA.equals(name.schema()))
-        .findFirst()
+        .filter(
+            table ->
+                name.schema() == null
+                    || TemporaryNames.getSchema(table.name()).equals(name.schema()))
+        .max(Comparator.comparing(table -> TemporaryNames.isTemporary(table.name())))
         .map(
             table -> getTable(new RelationName(Catalog.USER_SCHEMA, table.name(), name.position())))
         .orElse(null);

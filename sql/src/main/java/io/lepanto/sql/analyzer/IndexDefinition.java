@@ -3,6 +3,7 @@ package io.lepanto.sql.analyzer;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.sql.catalog.IndexDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.catalog.TableProperties;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,7 +44,8 @@ record IndexDefinition(
             name,
             List.of(),
             List.of(),
-            true);
+            true,
+            TableProperties.NONE);
     return new IndexDescriptor(kind, columns, includedColumns, storedColumns, true, table);
   }
 

@@ -54,6 +54,9 @@ final class InsertAnalyzer {
       values.put(columnIndex, writes.convertValue(output.toOperand(), columnIndex));
     }
     writes.requirePrivilege(Privilege.INSERT, values.keySet());
+    if (insert.overriding() == DataStatement.Overriding.USER) {
+      values.keySet().removeIf(index -> writes.getTable().properties().findIdentity(index) != null);
+    }
     String targetName = WritePlanner.getVariableName(insert.target());
     DataStatement.OnConflict onConflict = insert.onConflict();
     PlanNode.Write write;
@@ -82,7 +85,14 @@ final class InsertAnalyzer {
     }
     QueryResult result = new QueryAnalyzer(scope).analyzeQuery(query);
     checkValueCount(result.outputs().stream().map(Output::position).toList());
+    targetColumns.subList(0, result.outputs().size()).forEach(this::checkAssignable);
     return result;
+  }
+
+  private void checkAssignable(int columnIndex) {
+    if (insert.overriding() == DataStatement.Overriding.NONE) {
+      writes.checkAssignable(columnIndex, "cannot insert a non-DEFAULT value into column \"%s\"");
+    }
   }
 
   private void checkValueCount(List<Integer> valuePositions) {
@@ -126,6 +136,9 @@ final class InsertAnalyzer {
     for (List<ValueExpression> sourceRow : values.rows()) {
       List<Expression> row = new ArrayList<>();
       for (ValueExpression value : sourceRow) {
+        if (!(value instanceof ValueExpression.DefaultValue)) {
+          checkAssignable(targetColumns.get(row.size()));
+        }
         row.add(writes.analyzeAssignedValue(expressions, value, targetColumns.get(row.size())));
       }
       if (needsRowIndex) {

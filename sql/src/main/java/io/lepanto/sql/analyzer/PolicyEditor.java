@@ -11,8 +11,10 @@ import io.lepanto.sql.ast.AccessStatement.RoleName;
 import io.lepanto.sql.ast.RelationName;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.catalog.SequenceDescriptor;
 import io.lepanto.sql.catalog.SystemTable;
 import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.catalog.TemporaryNames;
 import io.lepanto.sql.catalog.ViewDescriptor;
 import io.lepanto.sql.security.AccessList;
 import io.lepanto.sql.security.AccessList.Grant;
@@ -66,7 +68,9 @@ final class PolicyEditor {
   }
 
   Collection<Relation> listRelations() {
-    return catalog.listUserRelations();
+    return catalog.listUserRelations().stream()
+        .filter(relation -> !TemporaryNames.isTemporary(relation.name()))
+        .toList();
   }
 
   long allocateId() {
@@ -88,6 +92,12 @@ final class PolicyEditor {
 
   /** Returns a table or view, which must stay as it is until the statement commits. */
   Relation getRelation(RelationName name) {
+    if (catalog.findRelation(
+                Objects.requireNonNullElse(name.schema(), TemporaryNames.SCHEMA_ALIAS), name.name())
+            instanceof Relation found
+        && TemporaryNames.isTemporary(found.name())) {
+      throw DatabaseException.createUnsupported("this statement on a temporary relation");
+    }
     Relation relation =
         catalog.findRelation(
             Objects.requireNonNullElse(name.schema(), Catalog.USER_SCHEMA), name.name());
@@ -108,8 +118,7 @@ final class PolicyEditor {
     if (!principal.hasRole(initialPolicy.getAccessList(relation.name()).ownerId())) {
       throw createError(
           SqlState.INSUFFICIENT_PRIVILEGE,
-          "must be owner of %s %s"
-              .formatted(relation instanceof ViewDescriptor ? "view" : "table", relation.name()));
+          "must be owner of %s %s".formatted(relation.getKindName(), relation.name()));
     }
   }
 
@@ -144,6 +153,7 @@ final class PolicyEditor {
         switch (relation) {
           case TableDescriptor table -> table.withVersion(allocateId());
           case ViewDescriptor view -> view.withVersion(allocateId());
+          case SequenceDescriptor sequence -> sequence.withVersion(allocateId());
           case SystemTable _ ->
               throw new IllegalArgumentException("not a user relation: " + relation.name());
         };
@@ -178,7 +188,7 @@ final class PolicyEditor {
   }
 
   private boolean losesPrivilege(Relation relation, Principal before, Principal after) {
-    for (Privilege privilege : Privilege.listForTables()) {
+    for (Privilege privilege : Privilege.listApplicable(relation)) {
       Set<Integer> remaining = initialPolicy.listGrantedColumns(after, relation.name(), privilege);
       if (!remaining.contains(Grant.ALL_COLUMNS)
           && !remaining.containsAll(

@@ -2,15 +2,19 @@ package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
 
+import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.sql.analyzer.query.SequenceCalls;
 import io.lepanto.sql.analyzer.scope.AnalysisContext;
 import io.lepanto.sql.ast.DefinitionStatement.Rename;
 import io.lepanto.sql.ast.Identifier;
 import io.lepanto.sql.catalog.IndexDescriptor;
 import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.catalog.SequenceDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor.CheckConstraint;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
+import io.lepanto.sql.catalog.TemporaryNames;
 import io.lepanto.sql.catalog.ViewDescriptor;
 import io.lepanto.sql.parser.Identifiers;
 import java.util.ArrayList;
@@ -30,6 +34,11 @@ record RenameAnalyzer(
     Relation relation = context.findRelation(rename.relation());
     if (relation == null) {
       renameIndex();
+    } else if (rename.command() == Rename.Command.SEQUENCE
+        || (relation instanceof SequenceDescriptor
+            && rename.column() == null
+            && rename.constraint() == null)) {
+      renameSequence(SequenceCalls.requireSequence(relation));
     } else {
       DefinitionAnalyzer.checkKind(
           relation, rename.command() == Rename.Command.VIEW || relation instanceof ViewDescriptor);
@@ -38,11 +47,44 @@ record RenameAnalyzer(
       } else if (rename.constraint() != null) {
         renameConstraint(relation, rename.constraint());
       } else {
-        checkNewNameIsFree();
-        replaceRelation(relation, rename.newName(), relation.columns(), null);
+        replaceRelation(relation, resolveNewName(relation), relation.columns(), null);
       }
     }
     return "ALTER " + rename.command();
+  }
+
+  private void renameSequence(SequenceDescriptor sequence) {
+    if (context.getCatalog().listUserRelations().stream()
+        .anyMatch(
+            relation ->
+                relation instanceof ViewDescriptor view
+                    && view.dependencies().stream()
+                        .anyMatch(read -> read.relationName().equals(sequence.name())))) {
+      throw DatabaseException.createUnsupported("renaming a sequence that a view uses");
+    }
+    String name = resolveNewName(sequence);
+    moveRelation(
+        sequence,
+        new SequenceDescriptor(
+            name,
+            idGenerator.getAsLong(),
+            sequence.id(),
+            sequence.parameters(),
+            sequence.origin()));
+  }
+
+  private void moveRelation(Relation before, Relation after) {
+    definitions.addChange(before.name(), before, null);
+    definitions.addChange(after.name(), null, after);
+    definitions.getDependents().renameReferences(before.name(), after.name());
+  }
+
+  private String resolveNewName(Relation relation) {
+    String name =
+        TemporaryNames.getQualifier(relation.name())
+            + DefinitionAnalyzer.checkNewName(rename.newName());
+    checkNameIsFree(name);
+    return name;
   }
 
   private void renameIndex() {
@@ -57,7 +99,7 @@ record RenameAnalyzer(
           SqlState.UNDEFINED_TABLE,
           "relation \"" + rename.relation() + "\" does not exist");
     } else if (table.listIndexNames().contains(name)) {
-      checkNewNameIsFree();
+      checkNameIsFree(rename.newName());
       replaceRelation(table, table.name(), table.columns(), name);
     } else {
       renameConstraint(table, name);
@@ -73,7 +115,7 @@ record RenameAnalyzer(
     boolean isKey =
         IndexAnalyzer.hasIndex(relation, name) && !relation.listIndexNames().contains(name);
     if (isKey) {
-      checkNewNameIsFree();
+      checkNameIsFree(rename.newName());
     }
     if (hasConstraint(relation, rename.newName())) {
       throw createError(
@@ -102,8 +144,7 @@ record RenameAnalyzer(
     return List.copyOf(columns);
   }
 
-  private void checkNewNameIsFree() {
-    String name = rename.newName();
+  private void checkNameIsFree(String name) {
     if (context.getCatalog().listUserRelations().stream()
         .anyMatch(other -> other.name().equals(name) || IndexAnalyzer.hasIndex(other, name))) {
       throw createError(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
@@ -121,8 +162,7 @@ record RenameAnalyzer(
     if (name.equals(before.name())) {
       definitions.addChange(name, before, after);
     } else {
-      definitions.addChange(before.name(), before, null);
-      definitions.addChange(name, null, after);
+      moveRelation(before, after);
     }
     definitions.rewriteDependentViews(before, after);
   }
@@ -155,6 +195,13 @@ record RenameAnalyzer(
     return table
         .withNames(name, columns, replaceName(table.primaryKeyName(), indexName))
         .withChecks(checks)
+        .withForeignKeys(
+            table.properties().foreignKeys().stream()
+                .map(
+                    key ->
+                        key.withNames(
+                            replaceName(key.name(), rename.constraint()), key.parentName()))
+                .toList())
         .withIndexes(renamedIndexes, table.version());
   }
 

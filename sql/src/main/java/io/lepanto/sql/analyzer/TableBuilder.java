@@ -21,10 +21,14 @@ import io.lepanto.sql.ast.DefinitionStatement.KeyConstraint;
 import io.lepanto.sql.ast.DefinitionStatement.SourceExpression;
 import io.lepanto.sql.ast.Identifier;
 import io.lepanto.sql.ast.ValueExpression;
+import io.lepanto.sql.catalog.ForeignKey;
 import io.lepanto.sql.catalog.IndexDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor.CheckConstraint;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
+import io.lepanto.sql.catalog.TableProperties;
+import io.lepanto.sql.catalog.TableProperties.OwnedSequence;
+import io.lepanto.sql.catalog.TemporaryNames;
 import io.lepanto.sql.catalog.Validity;
 import io.lepanto.sql.parser.Identifiers;
 import io.lepanto.sql.parser.Parser;
@@ -34,6 +38,7 @@ import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.Constant;
 import io.lepanto.sql.plan.KeyTypes;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -66,6 +71,9 @@ final class TableBuilder {
   private final Map<String, IndexDefinition> indexesByName = new LinkedHashMap<>();
   private final Map<String, IndexDescriptor> builtIndexes = new HashMap<>();
   private final Map<Integer, Expression> initialValues = new HashMap<>();
+  private final List<OwnedSequence> ownedSequences = new ArrayList<>();
+  private final List<ForeignKey> foreignKeys = new ArrayList<>();
+  private final TableProperties.CommitAction commitAction;
   private String primaryKeyName = "";
   private List<Integer> primaryKey = List.of();
   private boolean isReplicated;
@@ -76,7 +84,8 @@ final class TableBuilder {
   /** Whether the table needs new storage, into which existing rows must be copied. */
   private boolean needsNewStorage;
 
-  TableBuilder(AnalysisContext context, String name) {
+  TableBuilder(AnalysisContext context, String name, TableProperties.CommitAction commitAction) {
+    this.commitAction = commitAction;
     this.context = context;
     this.name = name;
     original = null;
@@ -87,6 +96,9 @@ final class TableBuilder {
     this.context = context;
     name = table.name();
     original = table;
+    commitAction = table.properties().commitAction();
+    ownedSequences.addAll(table.properties().ownedSequences());
+    foreignKeys.addAll(table.withoutPendingParts(table).properties().foreignKeys());
     columns.addAll(table.columns());
     storedColumns.addAll(table.schema().columns());
     checks.addAll(table.withoutPendingParts(table).checks());
@@ -124,8 +136,43 @@ final class TableBuilder {
     return WritePlanner.findColumn(columns, columnName);
   }
 
-  void addColumn(ColumnDefinition definition) {
-    addColumn(definition, UnaryOperator.identity());
+  String getName() {
+    return name;
+  }
+
+  ColumnDescriptor getColumn(int index) {
+    return columns.get(index);
+  }
+
+  String describeColumn(String columnName) {
+    return "column \"%s\" of relation \"%s\"".formatted(columnName, name);
+  }
+
+  /** Returns a list that the caller may modify. */
+  List<OwnedSequence> getOwnedSequences() {
+    return ownedSequences;
+  }
+
+  @Nullable OwnedSequence findIdentity(int columnIndex) {
+    return createProperties().findIdentity(columnIndex);
+  }
+
+  /** If the column is new, existing rows get values of the sequence. */
+  void addIdentity(OwnedSequence identity) {
+    int index = identity.columnIndex();
+    ownedSequences.add(identity);
+    needsNewStorage |=
+        initialValues.replace(
+                index, WritePlanner.createIdentityDefault(context, identity, columns.get(index)))
+            != null;
+  }
+
+  private void refuseIdentity(int index) {
+    if (findIdentity(index) != null) {
+      throw createError(
+          SqlState.SYNTAX_ERROR,
+          describeColumn(columns.get(index).name()) + " is an identity column");
+    }
   }
 
   /** {@code evaluator} may replace a default that is not volatile by its current value. */
@@ -169,6 +216,8 @@ final class TableBuilder {
     checks.removeIf(
         check -> listCheckColumns(Parser.parseExpression(check.conditionSql())).contains(index));
     indexesByName.values().removeIf(definition -> definition.usesColumn(index));
+    ownedSequences.removeIf(owned -> owned.columnIndex() == index);
+    foreignKeys.removeIf(key -> key.columns().contains(index));
     hideColumn(index);
   }
 
@@ -180,6 +229,7 @@ final class TableBuilder {
   }
 
   void setDefault(int index, @Nullable SourceExpression defaultValue) {
+    refuseIdentity(index);
     ColumnDescriptor column = columns.get(index);
     if (defaultValue != null) {
       WritePlanner.analyzeDefault(context, defaultValue.expression(), column);
@@ -195,6 +245,9 @@ final class TableBuilder {
   }
 
   void setNullable(int index, boolean isNullable) {
+    if (isNullable) {
+      refuseIdentity(index);
+    }
     ColumnDescriptor column = columns.get(index);
     if (isNullable && (primaryKey.contains(index) || distributionKey.contains(index))) {
       String key = primaryKey.isEmpty() ? "distribution" : "primary";
@@ -214,6 +267,11 @@ final class TableBuilder {
     }
     return (hasUniqueConstraint(constraintName) && indexesByName.remove(constraintName) != null)
         || checks.removeIf(check -> check.name().equals(constraintName))
+        || foreignKeys.removeIf(key -> key.name().equals(constraintName))
+        || (original != null
+            && original.properties().foreignKeys().stream()
+                .anyMatch(
+                    key -> key.validity() == Validity.PENDING && key.name().equals(constraintName)))
         || (original != null
             && original.checks().stream()
                 .anyMatch(
@@ -223,6 +281,12 @@ final class TableBuilder {
   }
 
   void validateConstraint(String constraintName) {
+    for (ForeignKey key : foreignKeys) {
+      if (key.name().equals(constraintName)) {
+        Collections.replaceAll(foreignKeys, key, key.withValidity(Validity.VALID));
+        return;
+      }
+    }
     for (int index = 0; index < checks.size(); index++) {
       CheckConstraint check = checks.get(index);
       if (check.name().equals(constraintName)) {
@@ -241,6 +305,7 @@ final class TableBuilder {
     addConstraint(constraint, Validity.VALID);
   }
 
+  /** Foreign keys must follow all columns and unique keys. */
   void addConstraint(Constraint constraint, Validity validity) {
     if (constraint instanceof KeyConstraint key
         && key.name() != null
@@ -250,6 +315,13 @@ final class TableBuilder {
     switch (constraint) {
       case KeyConstraint key when key.isPrimary() -> addPrimaryKey(key);
       case KeyConstraint key -> addUniqueKey(key);
+      case DefinitionStatement.ForeignKeyConstraint declared -> {
+        ForeignKey key =
+            new ForeignKeyAnalyzer(context).resolveKey(buildTable(() -> 0), declared, validity);
+        foreignKeys.add(
+            key.withNames(
+                chooseConstraintName(declared.name(), key.columns(), "fkey"), key.parentName()));
+      }
       case DefinitionStatement.CheckConstraint check -> {
         List<Integer> usedColumns = listCheckColumns(check.condition().expression());
         String checkName =
@@ -340,6 +412,7 @@ final class TableBuilder {
   boolean hasConstraint(String constraintName) {
     return primaryKeyName.equals(constraintName)
         || hasUniqueConstraint(constraintName)
+        || foreignKeys.stream().anyMatch(key -> key.name().equals(constraintName))
         || checks.stream().anyMatch(check -> check.name().equals(constraintName));
   }
 
@@ -370,7 +443,7 @@ final class TableBuilder {
       String label,
       Predicate<String> isTaken) {
     String stem =
-        tableName
+        TemporaryNames.removeSchema(tableName)
             + keyColumns.stream().map(column -> "_" + column.name()).collect(Collectors.joining());
     for (int attempt = 0; ; attempt++) {
       String suffix = "_" + label + (attempt == 0 ? "" : attempt);
@@ -448,6 +521,11 @@ final class TableBuilder {
         primaryKey.isEmpty() ? ROW_ID.name() : primaryKeyName,
         List.copyOf(checks),
         List.of(),
-        false);
+        false,
+        createProperties());
+  }
+
+  private TableProperties createProperties() {
+    return new TableProperties(List.copyOf(ownedSequences), List.copyOf(foreignKeys), commitAction);
   }
 }

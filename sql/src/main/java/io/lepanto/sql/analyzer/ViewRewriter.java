@@ -35,8 +35,11 @@ record ViewRewriter(AnalysisContext context, Relation before, Relation after) {
       return view;
     }
     AnalysisContext viewContext = context.createSibling();
-    new QueryAnalyzer(Scope.createRoot(viewContext, view))
-        .analyzeQuery(Parser.parseQuery(view.querySql()));
+    viewContext.analyzeStoredText(
+        view,
+        () ->
+            new QueryAnalyzer(Scope.createRoot(viewContext, view))
+                .analyzeQuery(Parser.parseQuery(view.querySql())));
     return new ViewDescriptor(
         view.name(),
         view.version(),

@@ -1,9 +1,12 @@
 package io.lepanto.sql.analyzer;
 
 import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
+import static java.util.Objects.requireNonNull;
 
+import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.sql.analyzer.query.ExpressionAnalyzer;
+import io.lepanto.sql.analyzer.query.SequenceCalls;
 import io.lepanto.sql.analyzer.result.AnalysisErrors;
 import io.lepanto.sql.analyzer.result.AnalyzedStatement;
 import io.lepanto.sql.analyzer.result.AnalyzedStatement.Command;
@@ -26,6 +29,7 @@ import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor.CheckConstraint;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
+import io.lepanto.sql.catalog.TableProperties;
 import io.lepanto.sql.parser.Parser;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
@@ -36,6 +40,8 @@ import io.lepanto.sql.plan.Expression.Constant;
 import io.lepanto.sql.plan.Expression.IsNull;
 import io.lepanto.sql.plan.Expression.Not;
 import io.lepanto.sql.plan.PlanNode;
+import io.lepanto.sql.plan.PlanTrees;
+import io.lepanto.sql.plan.ReferenceCheck;
 import io.lepanto.sql.security.Privilege;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -52,6 +58,8 @@ import org.jspecify.annotations.Nullable;
 final class WritePlanner {
   private final AnalysisContext context;
   private final TableDescriptor table;
+  private final Set<Integer> assignedIndexes = new HashSet<>();
+  private @Nullable ReferencePlanner references;
 
   WritePlanner(AnalysisContext context, TableDescriptor table) {
     this.context = context;
@@ -117,11 +125,42 @@ final class WritePlanner {
     return List.copyOf(indexes);
   }
 
+  /**
+   * Fails with 428C9 if the column is GENERATED ALWAYS. {@code message} has a {@code %s} for its
+   * name.
+   */
+  void checkAssignable(int columnIndex, String message) {
+    TableProperties.OwnedSequence owned = table.properties().findIdentity(columnIndex);
+    if (owned != null && owned.identity() == TableProperties.Identity.ALWAYS) {
+      String name = table.columns().get(columnIndex).name();
+      throw createError(SqlState.GENERATED_ALWAYS, message.replace("%s", name))
+          .withField(
+              ErrorField.DETAIL,
+              "Column \"%s\" is an identity column defined as GENERATED ALWAYS.".formatted(name));
+    }
+  }
+
   Expression createDefault(int columnIndex) {
+    TableProperties.OwnedSequence identity = table.properties().findIdentity(columnIndex);
+    if (identity != null) {
+      return createIdentityDefault(context, identity, table.columns().get(columnIndex));
+    }
     ColumnDescriptor column = table.columns().get(columnIndex);
     return column.defaultSql() == null
         ? new Constant(column.type(), null)
-        : analyzeDefault(context, Parser.parseExpression(column.defaultSql()), column);
+        : context.analyzeStoredText(
+            table,
+            () -> analyzeDefault(context, Parser.parseExpression(column.defaultSql()), column));
+  }
+
+  static Expression createIdentityDefault(
+      AnalysisContext context, TableProperties.OwnedSequence identity, ColumnDescriptor column) {
+    Expression value =
+        new SequenceCalls(Scope.createRoot(context, null)).createIdentityValue(identity.name());
+    return context
+        .getCoercer()
+        .coerceToColumn(
+            new Operand(value, AnalysisErrors.NO_POSITION), column, "default expression");
   }
 
   static Expression analyzeDefault(
@@ -152,13 +191,15 @@ final class WritePlanner {
       Scope scope, List<DataStatement.Assignment> assignments, List<Column> oldRow) {
     ExpressionAnalyzer expressions = new ExpressionAnalyzer(scope.withClause(Clause.UPDATE));
     List<Expression> newRow = new ArrayList<>(oldRow.stream().map(ColumnReference::new).toList());
-    Set<Integer> assignedIndexes = new HashSet<>();
     for (DataStatement.Assignment assignment : assignments) {
       int index = resolveColumn(assignment.column());
       if (!assignedIndexes.add(index)) {
         throw createError(
             SqlState.SYNTAX_ERROR,
             "multiple assignments to same column \"" + assignment.column().name() + "\"");
+      }
+      if (!(assignment.value() instanceof DefaultValue)) {
+        checkAssignable(index, "column \"%s\" can only be updated to DEFAULT");
       }
       newRow.set(index, analyzeAssignedValue(expressions, assignment.value(), index));
     }
@@ -271,9 +312,18 @@ final class WritePlanner {
     return conditions;
   }
 
-  /** Stacks on {@code write} a write to each index whose columns may change. */
+  /**
+   * Stacks on {@code write} a write to each index whose columns may change. The last one checks the
+   * foreign keys.
+   */
   PlanNode addIndexWrites(PlanNode.Write write, List<Column> oldRow) {
-    PlanNode plan = write;
+    ProjectionBuilder input = new ProjectionBuilder(context, write.input());
+    references = new ReferencePlanner(context, table, oldRow, write.newRow(), assignedIndexes);
+    List<ReferenceCheck> checks = references.planChecks(input);
+    PlanNode.Write plan =
+        checks.isEmpty()
+            ? write
+            : (PlanNode.Write) PlanTrees.replaceInput(write, input.buildPlan());
     for (IndexDescriptor index : table.indexes()) {
       List<Column> newEntry = selectKey(write.newRow(), index.storedColumns());
       if (!newEntry.equals(selectKey(oldRow, index.storedColumns()))) {
@@ -283,10 +333,10 @@ final class WritePlanner {
                 plan, index.table(), oldKey, newEntry, List.of(), write.sourceLine());
       }
     }
-    return plan;
+    return plan.withReferenceChecks(checks);
   }
 
-  private static List<Column> selectKey(List<Column> row, List<Integer> keyColumns) {
+  static List<Column> selectKey(List<Column> row, List<Integer> keyColumns) {
     return row.isEmpty() ? List.of() : selectByIndex(row, keyColumns);
   }
 
@@ -301,7 +351,9 @@ final class WritePlanner {
   /** Returns the result of a write whose {@code RETURNING} list, if any, is {@code items}. */
   QueryResult analyzeReturning(Scope scope, PlanNode write, List<SelectItem> items) {
     List<Output> outputs =
-        new ExpressionAnalyzer(scope.withClause(Clause.RETURNING)).analyzeSelectItems(items);
+        new ArrayList<>(
+            new ExpressionAnalyzer(scope.withClause(Clause.RETURNING)).analyzeSelectItems(items));
+    context.setActions(requireNonNull(references).planActions(outputs));
     // Projecting here keeps subqueries inside the plan to which a WITH clause is bound.
     return QueryResult.createForPlan(new QueryResult(write, outputs).createPlan(context), outputs);
   }

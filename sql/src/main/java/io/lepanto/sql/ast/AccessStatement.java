@@ -35,6 +35,7 @@ public sealed interface AccessStatement extends Statement {
       boolean isGrant,
       List<PrivilegeItem> privileges,
       List<RelationName> relations,
+      boolean isOnSequences,
       List<RoleName> grantees)
       implements AccessStatement {}
 
@@ -46,8 +47,8 @@ public sealed interface AccessStatement extends Statement {
   record ChangeSchemaPrivileges(boolean isGrant, boolean includesCreate, List<RoleName> grantees)
       implements AccessStatement {}
 
-  /** {@code ALTER TABLE} or {@code ALTER VIEW} with {@code OWNER TO}. */
-  record ChangeOwner(boolean isView, RelationName relation, RoleName owner)
+  /** {@code ALTER TABLE}, {@code VIEW} or {@code SEQUENCE} with {@code OWNER TO}. */
+  record ChangeOwner(String kindName, RelationName relation, RoleName owner)
       implements AccessStatement {}
 
   /** A privilege in lower case, or {@code all}, with its column list. */

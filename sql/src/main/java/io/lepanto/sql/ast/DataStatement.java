@@ -17,10 +17,18 @@ public sealed interface DataStatement extends Statement
       List<Query.CommonTable> with,
       FromItem.Table target,
       List<Identifier> columns,
+      Overriding overriding,
       @Nullable Query source,
       @Nullable OnConflict onConflict,
       List<SelectItem> returning)
       implements DataStatement {}
+
+  /** The OVERRIDING clause of an INSERT. */
+  enum Overriding {
+    NONE,
+    SYSTEM,
+    USER
+  }
 
   /** {@code UPDATE}. */
   record Update(

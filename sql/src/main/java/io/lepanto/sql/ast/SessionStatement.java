@@ -21,6 +21,9 @@ public sealed interface SessionStatement extends Statement {
   /** {@code DEALLOCATE}. {@code name} is null for {@code DEALLOCATE ALL}. */
   record Deallocate(@Nullable String name) implements SessionStatement {}
 
+  /** {@code DISCARD SEQUENCES}. */
+  record DiscardSequences() implements SessionStatement {}
+
   /** {@code DISCARD ALL}. */
   record DiscardAll() implements SessionStatement {}
 }

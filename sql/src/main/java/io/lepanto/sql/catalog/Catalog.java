@@ -13,4 +13,12 @@ public interface Catalog {
 
   /** Returns all tables and views. Only DDL calls this, to find dependent views and used names. */
   Collection<Relation> listUserRelations();
+
+  /**
+   * Returns what the names of the session's {@linkplain TemporaryNames temporary relations} begin
+   * with.
+   */
+  default String getTemporaryQualifier() {
+    return TemporaryNames.NO_QUALIFIER;
+  }
 }

@@ -5,7 +5,8 @@ import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
 import java.util.List;
 
 /** Anything that a {@code FROM} clause can name. */
-public sealed interface Relation permits TableDescriptor, ViewDescriptor, SystemTable {
+public sealed interface Relation
+    permits TableDescriptor, ViewDescriptor, SystemTable, SequenceDescriptor {
   String name();
 
   List<ColumnDescriptor> columns();
@@ -18,5 +19,11 @@ public sealed interface Relation permits TableDescriptor, ViewDescriptor, System
   /** Returns the names that CREATE INDEX has defined on this relation. */
   default List<String> listIndexNames() {
     return List.of();
+  }
+
+  default String getKindName() {
+    return this instanceof ViewDescriptor
+        ? "view"
+        : this instanceof SequenceDescriptor ? "sequence" : "table";
   }
 }

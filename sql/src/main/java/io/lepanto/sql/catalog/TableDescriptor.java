@@ -3,6 +3,7 @@ package io.lepanto.sql.catalog;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.DataType;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +23,27 @@ public record TableDescriptor(
     String primaryKeyName,
     List<CheckConstraint> checks,
     List<IndexDescriptor> indexes,
-    boolean isIndex)
+    boolean isIndex,
+    TableProperties properties)
     implements Relation {
+
+  /** Catalog formats 1 and 2 have no properties. */
+  public TableDescriptor {
+    properties = Objects.requireNonNullElse(properties, TableProperties.NONE);
+  }
+
+  public TableDescriptor withProperties(TableProperties newProperties) {
+    return new TableDescriptor(
+        name, version, schema, columns, primaryKeyName, checks, indexes, isIndex, newProperties);
+  }
+
+  public TableDescriptor withForeignKeys(List<ForeignKey> newKeys) {
+    return withProperties(properties.withForeignKeys(newKeys));
+  }
 
   public TableDescriptor withVersion(long newVersion) {
     return new TableDescriptor(
-        name, newVersion, schema, columns, primaryKeyName, checks, indexes, isIndex);
+        name, newVersion, schema, columns, primaryKeyName, checks, indexes, isIndex, properties);
   }
 
   public TableDescriptor withIndexes(List<IndexDescriptor> newIndexes, long newVersion) {
@@ -39,7 +55,8 @@ public record TableDescriptor(
         primaryKeyName,
         checks,
         List.copyOf(newIndexes),
-        isIndex);
+        isIndex,
+        properties);
   }
 
   public List<IndexDescriptor> listValidIndexes() {
@@ -48,13 +65,29 @@ public record TableDescriptor(
 
   public TableDescriptor withChecks(List<CheckConstraint> newChecks) {
     return new TableDescriptor(
-        name, version, schema, columns, primaryKeyName, List.copyOf(newChecks), indexes, isIndex);
+        name,
+        version,
+        schema,
+        columns,
+        primaryKeyName,
+        List.copyOf(newChecks),
+        indexes,
+        isIndex,
+        properties);
   }
 
   public TableDescriptor withNames(
       String newName, List<ColumnDescriptor> newColumns, String newPrimaryKeyName) {
     return new TableDescriptor(
-        newName, version, schema, newColumns, newPrimaryKeyName, checks, indexes, isIndex);
+        newName,
+        version,
+        schema,
+        newColumns,
+        newPrimaryKeyName,
+        checks,
+        indexes,
+        isIndex,
+        properties);
   }
 
   /** Returns this table without the invalid indexes and pending constraints of {@code staged}. */
@@ -63,6 +96,13 @@ public record TableDescriptor(
             checks.stream()
                 .filter(
                     check -> check.validity() != Validity.PENDING || !staged.checks.contains(check))
+                .toList())
+        .withForeignKeys(
+            properties.foreignKeys().stream()
+                .filter(
+                    key ->
+                        key.validity() != Validity.PENDING
+                            || !staged.properties.foreignKeys().contains(key))
                 .toList())
         .withIndexes(
             indexes.stream()

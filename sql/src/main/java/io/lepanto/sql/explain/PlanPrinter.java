@@ -16,6 +16,7 @@ import io.lepanto.sql.plan.SortKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Formats a plan as the indented lines of EXPLAIN. */
@@ -117,7 +118,10 @@ public final class PlanPrinter {
       case PlanNode.Write write ->
           (write.oldKey().isEmpty() ? "Insert" : write.newRow().isEmpty() ? "Delete" : "Update")
               + " on "
-              + describeTable(write.table());
+              + describeTable(write.table())
+              + write.referenceChecks().stream()
+                  .map(check -> ", check " + check.description().constraintName())
+                  .collect(Collectors.joining());
     };
   }
 

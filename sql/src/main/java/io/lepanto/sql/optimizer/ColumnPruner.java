@@ -122,7 +122,12 @@ final class ColumnPruner {
               pruneNode(
                   write.input(),
                   addColumns(
-                      required, Plans.concatenate(write.oldKey(), write.listInsertedColumns()))));
+                      addColumns(
+                          required,
+                          write.referenceChecks().stream()
+                              .flatMap(check -> check.listInputs().stream())
+                              .toList()),
+                      Plans.concatenate(write.oldKey(), write.listInsertedColumns()))));
       case Aggregate aggregate -> pruneAggregate(aggregate, required);
       case Window window -> pruneWindow(window, required);
       case Join join -> Plans.selectColumns(pruneJoin(join, required), columns);

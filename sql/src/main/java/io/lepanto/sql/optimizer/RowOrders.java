@@ -3,6 +3,7 @@ package io.lepanto.sql.optimizer;
 import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.AggregateCall;
 import io.lepanto.sql.plan.Column;
+import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.JoinType;
 import io.lepanto.sql.plan.OrderedPlan;
 import io.lepanto.sql.plan.PlanNode;
@@ -44,7 +45,9 @@ final class RowOrders {
     }
     boolean observesInputOrder =
         switch (node) {
-          case Filter _, Project _ -> isOrderObserved;
+          case Filter _ -> isOrderObserved;
+          case Project project ->
+              isOrderObserved || project.expressions().stream().anyMatch(Expressions::callsNextval);
           case Join join -> isOrderObserved && join.type() == JoinType.LATERAL;
           case Limit _ -> true;
           case Window window -> window.partitionBy().isEmpty() && window.orderBy().isEmpty();

@@ -30,7 +30,7 @@ final class AccessParser {
 
   private static final Set<String> OTHER_OBJECT_KEYWORDS =
       Identifiers.splitWords(
-          "all domain foreign function language large parameter procedure routine sequence tablespace type");
+          "all domain foreign function language large parameter procedure routine tablespace type");
 
   private final TokenStream tokens;
   private final List<RoleName> groups = new ArrayList<>();
@@ -43,7 +43,9 @@ final class AccessParser {
     if (!tokens.isAtAny(VERBS)) {
       return tokens.isAt("grant") || tokens.isAt("revoke");
     }
-    if (tokens.isAt("alter", "table") || tokens.isAt("alter", "view")) {
+    if (tokens.isAt("alter", "table")
+        || tokens.isAt("alter", "view")
+        || tokens.isAt("alter", "sequence")) {
       int nameEnd = tokens.peekToken(3).matchesText(".") ? 5 : 3;
       return tokens.peekToken(nameEnd).matchesText("owner")
           && tokens.peekToken(nameEnd + 1).matchesText("to");
@@ -57,10 +59,10 @@ final class AccessParser {
       return parseGrant(verb.equals("grant"));
     }
     String noun = tokens.readToken().value();
-    if (noun.equals("table") || noun.equals("view")) {
+    if (noun.equals("table") || noun.equals("view") || noun.equals("sequence")) {
       RelationName relation = tokens.readRelationName();
       tokens.expectTokens("owner", "to");
-      return new AccessStatement.ChangeOwner(noun.equals("view"), relation, parseRoleName());
+      return new AccessStatement.ChangeOwner(noun, relation, parseRoleName());
     }
     tokens.refuseFeature(
         tokens.isAt("mapping", "for") || tokens.isAt("mapping", "if"), "USER MAPPING");
@@ -165,7 +167,8 @@ final class AccessParser {
       return parseSchemaGrant(isGrant, names);
     }
     List<RelationName> relations = List.of();
-    if (tokens.acceptTokens("all", "tables", "in", "schema")) {
+    boolean isOnSequences = acceptObjectKind("sequence") || tokens.isAt("all", "sequences");
+    if (tokens.acceptTokens("all", isOnSequences ? "sequences" : "tables", "in", "schema")) {
       expectName("schema", "public");
     } else {
       tokens.refuseFeature(
@@ -175,10 +178,10 @@ final class AccessParser {
       relations = tokens.parseList(tokens::readRelationName);
     }
     return new AccessStatement.ChangeTablePrivileges(
-        isGrant, items, relations, parseGrantees(isGrant));
+        isGrant, items, relations, isOnSequences, parseGrantees(isGrant));
   }
 
-  /** Every role may connect and use the schema, and none can create schemas or temporary tables. */
+  /** Every role may connect and use the schema, and none can create schemas. */
   private AccessStatement parseSchemaGrant(boolean isGrant, List<String> privileges) {
     boolean isDatabase = acceptObjectKind("database");
     String kind = isDatabase ? "database" : "schema";

@@ -13,6 +13,7 @@ import io.lepanto.sql.ast.ValueExpression;
 import io.lepanto.sql.ast.ValueExpression.RowConstructor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,11 +59,18 @@ final class DataStatementParser {
         tokens.isAt("(") && !tokens.isAtParenthesizedQuery()
             ? tokens.parseParenthesizedList(this::readTargetColumn)
             : List.of();
-    tokens.refuseKeywords("overriding");
+    DataStatement.Overriding overriding = DataStatement.Overriding.NONE;
+    if (tokens.acceptTokens("overriding")) {
+      overriding =
+          DataStatement.Overriding.valueOf(
+              tokens.expectAny("system", "user").toUpperCase(Locale.ROOT));
+      tokens.expectTokens("value");
+    }
     Query source =
         columns.isEmpty() && tokens.acceptTokens("default", "values") ? null : queries.parseQuery();
     OnConflict onConflict = tokens.isAt("on") ? parseOnConflict() : null;
-    return new DataStatement.Insert(with, target, columns, source, onConflict, parseReturning());
+    return new DataStatement.Insert(
+        with, target, columns, overriding, source, onConflict, parseReturning());
   }
 
   private OnConflict parseOnConflict() {

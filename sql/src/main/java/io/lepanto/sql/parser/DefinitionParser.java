@@ -1,6 +1,7 @@
 package io.lepanto.sql.parser;
 
 import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
 import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.ast.DefinitionStatement.AddColumn;
 import io.lepanto.sql.ast.DefinitionStatement.AddConstraint;
@@ -21,6 +22,8 @@ import io.lepanto.sql.ast.Query;
 import io.lepanto.sql.ast.RelationName;
 import io.lepanto.sql.ast.TypeName;
 import io.lepanto.sql.ast.ValueExpression;
+import io.lepanto.sql.catalog.TableProperties.CommitAction;
+import io.lepanto.sql.catalog.TemporaryNames;
 import io.lepanto.sql.parser.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,23 +74,27 @@ final class DefinitionParser {
     if (verb.equals("truncate")) {
       tokens.acceptTokens("table");
       List<RelationName> names = tokens.parseList(tokens::readTableReference);
-      // There are no sequences or foreign keys for these options to act on.
+      boolean restartsIdentity = tokens.isAt("restart");
       if (tokens.acceptAny("restart", "continue")) {
         tokens.expectTokens("identity");
       }
-      parseCascade();
-      return new DefinitionStatement.Truncate(names);
+      return new DefinitionStatement.Truncate(names, restartsIdentity, parseCascade());
     }
     if (verb.equals("alter") && (tokens.isAt("view") || tokens.isAt("index"))) {
       return new RenameParser(tokens).parseAlteration();
     }
     boolean orReplace = verb.equals("create") && tokens.acceptTokens("or", "replace");
+    boolean isTemporary = verb.equals("create") && acceptTemporary();
+    if (!orReplace && tokens.acceptTokens("sequence")) {
+      return parseSequenceStatement(verb, isTemporary);
+    }
+    tokens.refuseFeature(isTemporary && tokens.isAt("view"), "a temporary view");
     boolean isView = !verb.equals("alter") && tokens.acceptTokens("view");
     if (!isView && (orReplace || !tokens.acceptTokens("table"))) {
       throw createKeywordError(OTHER_OBJECT_KEYWORDS, verb + " %s");
     }
     return switch (verb) {
-      case "create" -> isView ? parseCreateView(orReplace) : parseCreateTable();
+      case "create" -> isView ? parseCreateView(orReplace) : parseCreateTable(isTemporary);
       case "alter" -> parseAlterTable();
       default -> {
         boolean ifExists = tokens.acceptTokens("if", "exists");
@@ -95,6 +102,38 @@ final class DefinitionParser {
         yield new DefinitionStatement.Drop(isView, names, ifExists, parseCascade());
       }
     };
+  }
+
+  /** Reads the name of a new relation, and gives a temporary one its schema. */
+  static RelationName readNewName(TokenStream tokens, boolean isTemporary) {
+    RelationName name = tokens.readRelationName();
+    if (isTemporary
+        && name.schema() != null
+        && !TemporaryNames.SCHEMA_ALIAS.equals(name.schema())) {
+      throw new DatabaseException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "cannot create temporary relation in non-temporary schema");
+    }
+    return isTemporary
+        ? new RelationName(TemporaryNames.SCHEMA_ALIAS, name.name(), name.position())
+        : name;
+  }
+
+  private boolean acceptTemporary() {
+    if (tokens.peekToken(1).getBareText().matches("temp(orary)?")) {
+      tokens.acceptAny("local", "global");
+    }
+    return tokens.acceptAny("temp", "temporary");
+  }
+
+  private DefinitionStatement parseSequenceStatement(String verb, boolean isTemporary) {
+    if (verb.equals("drop")) {
+      boolean ifExists = tokens.acceptTokens("if", "exists");
+      return new DefinitionStatement.DropSequences(
+          tokens.parseList(tokens::readRelationName), ifExists, parseCascade());
+    }
+    SequenceParser sequences = new SequenceParser(tokens);
+    return verb.equals("create") ? sequences.parseCreate(isTemporary) : sequences.parseAlter();
   }
 
   /** Returns 0A000 if the next token is one of {@code keywords}, and otherwise a syntax error. */
@@ -132,9 +171,9 @@ final class DefinitionParser {
         name, orReplace, columns, query, tokens.getSourceSince(first));
   }
 
-  private DefinitionStatement parseCreateTable() {
+  private DefinitionStatement parseCreateTable(boolean isTemporary) {
     boolean ifNotExists = tokens.acceptTokens("if", "not", "exists");
-    RelationName name = tokens.readRelationName();
+    RelationName name = readNewName(tokens, isTemporary);
     Token afterFirstName = tokens.peekToken(2);
     if (!tokens.isAt("(") || afterFirstName.matchesText(",") || afterFirstName.matchesText(")")) {
       return parseCreateTableAs(name, ifNotExists);
@@ -151,25 +190,30 @@ final class DefinitionParser {
       }
     } while (tokens.acceptTokens(","));
     tokens.expectTokens(")");
-    parseStorageParameters();
+    CommitAction commitAction = parseTableOptions(name);
     return new DefinitionStatement.CreateTable(
-        name, ifNotExists, List.copyOf(columns), List.copyOf(constraints), parseDistribution());
+        name,
+        ifNotExists,
+        List.copyOf(columns),
+        List.copyOf(constraints),
+        parseDistribution(),
+        commitAction);
   }
 
   private DefinitionStatement parseCreateTableAs(RelationName name, boolean ifNotExists) {
     List<Identifier> columns = tokens.readOptionalIdentifierList();
-    parseStorageParameters();
+    CommitAction commitAction = parseTableOptions(name);
     tokens.expectTokens("as");
     tokens.refuseKeywords("execute");
     Query query = queries.parseQuery();
     boolean hasData =
         tokens.acceptTokens("with", "data") || !tokens.acceptTokens("with", "no", "data");
     return new DefinitionStatement.CreateTableAs(
-        name, ifNotExists, columns, query, hasData, parseDistribution());
+        name, ifNotExists, columns, query, hasData, parseDistribution(), commitAction);
   }
 
   /** Accepts only {@code fillfactor=100}, which describes how segments are always written. */
-  private void parseStorageParameters() {
+  private CommitAction parseTableOptions(RelationName table) {
     if (tokens.acceptTokens("with")) {
       for (Option option : OptionParser.parseOptionList(tokens)) {
         if (!option.name().equals("fillfactor") || !option.values().equals(List.of("100"))) {
@@ -177,7 +221,14 @@ final class DefinitionParser {
         }
       }
     }
-    refuseOtherTableClauses();
+    if (!tokens.acceptTokens("on", "commit")) {
+      refuseOtherTableClauses();
+      return CommitAction.PRESERVE_ROWS;
+    } else if (!TemporaryNames.SCHEMA_ALIAS.equals(table.schema())) {
+      throw new DatabaseException(
+          SqlState.INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
+    }
+    return tokens.readConstant(CommitAction.values());
   }
 
   private @Nullable Distribution parseDistribution() {
@@ -222,7 +273,9 @@ final class DefinitionParser {
 
   private Constraint parseConstraint(
       @Nullable String name, Supplier<List<Identifier>> keyColumns, int position) {
-    if (tokens.acceptTokens("check")) {
+    if (tokens.acceptTokens("foreign", "key") || tokens.isAt("references")) {
+      return new ForeignKeyParser(tokens).parseReferences(name, keyColumns.get());
+    } else if (tokens.acceptTokens("check")) {
       return new CheckConstraint(
           name, tokens.parseParenthesized(() -> parseWithSource(expressions::parseExpression)));
     }
@@ -247,6 +300,7 @@ final class DefinitionParser {
     String subject = "column \"%s\" of table \"%s\"".formatted(column.name(), table.name());
     Boolean isNotNull = null;
     SourceExpression defaultValue = null;
+    DefinitionStatement.IdentityClause identity = null;
     while (tokens.isAtKind(Kind.WORD)) {
       int position = tokens.getPosition();
       String constraintName = parseConstraintName();
@@ -257,12 +311,16 @@ final class DefinitionParser {
               "conflicting NULL/NOT NULL declarations for " + subject, position);
         }
         isNotNull = declaresNotNull;
-      } else if (tokens.acceptTokens("default")) {
-        if (defaultValue != null) {
+      } else if (tokens.isAt("default") || tokens.isAt("generated")) {
+        if (defaultValue != null || identity != null) {
           throw TokenStream.createSyntaxError(
               "multiple default values specified for " + subject, position);
         }
-        defaultValue = parseWithSource(expressions::parseRestrictedExpression);
+        if (tokens.acceptTokens("default")) {
+          defaultValue = parseWithSource(expressions::parseRestrictedExpression);
+        } else {
+          identity = new SequenceParser(tokens).parseIdentity();
+        }
       } else if (tokens.isAt("collate") && tokens.peekToken(1).value().equals("C")) {
         tokens.expectTokens("collate");
         tokens.readLabel();
@@ -270,7 +328,12 @@ final class DefinitionParser {
         constraints.add(parseConstraint(constraintName, () -> List.of(column), position));
       }
     }
-    return new ColumnDefinition(column, type, Boolean.TRUE.equals(isNotNull), defaultValue);
+    if (identity != null && Boolean.FALSE.equals(isNotNull)) {
+      throw TokenStream.createSyntaxError(
+          "conflicting NULL/NOT NULL declarations for " + subject, column.position());
+    }
+    return new ColumnDefinition(
+        column, type, identity != null || Boolean.TRUE.equals(isNotNull), defaultValue, identity);
   }
 
   private DefinitionStatement parseAlterTable() {
@@ -286,6 +349,10 @@ final class DefinitionParser {
   }
 
   private Alteration parseColumnAlteration(Identifier column) {
+    Alteration identityChange = new SequenceParser(tokens).parseIdentityAlteration(column);
+    if (identityChange != null) {
+      return identityChange;
+    }
     if (tokens.acceptTokens("set", "default")) {
       return new AlterDefault(column, parseWithSource(expressions::parseExpression));
     }
@@ -315,9 +382,7 @@ final class DefinitionParser {
     }
     if (tokens.acceptTokens("drop", "constraint")) {
       boolean ifExists = tokens.acceptTokens("if", "exists");
-      Alteration alteration = new DropConstraint(tokens.readIdentifier().name(), ifExists);
-      parseCascade(); // Nothing can depend on a constraint.
-      return alteration;
+      return new DropConstraint(tokens.readIdentifier().name(), ifExists, parseCascade());
     }
     if (tokens.acceptTokens("alter")) {
       tokens.refuseAnyKeyword("ALTER", "constraint");

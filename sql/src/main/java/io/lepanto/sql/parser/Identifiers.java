@@ -1,14 +1,22 @@
 package io.lepanto.sql.parser;
 
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
+import io.lepanto.sql.ast.RelationName;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** PostgreSQL's rules for identifiers: reserved words, truncation and quoting. */
 public final class Identifiers {
   private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_]*");
+  private static final Pattern UPPER_CASE = Pattern.compile("[A-Z]+");
+  private static final Pattern QUALIFIED_NAME =
+      Pattern.compile("(?:%1$s\\.)?%1$s".formatted("\\s*+((?:\"[^\"]*+\")++|[^\\s.\"]++)\\s*+"));
 
   /** Words that are never a name unless they are quoted or follow AS or a period. */
   private static final Set<String> RESERVED_WORDS =
@@ -93,5 +101,30 @@ public final class Identifiers {
     CharBuffer characters = CharBuffer.wrap(name);
     StandardCharsets.UTF_8.newEncoder().encode(characters, ByteBuffer.allocate(maxBytes), true);
     return name.substring(0, characters.position());
+  }
+
+  /**
+   * Parses the text of a regclass value, in which a name needs quotes only to keep its case or a
+   * period.
+   */
+  public static RelationName parseRelationName(String text, int position) {
+    Matcher parts = QUALIFIED_NAME.matcher(text);
+    if (!parts.matches()) {
+      throw new DatabaseException(SqlState.INVALID_NAME, "invalid name syntax");
+    }
+    return new RelationName(
+        parts.group(1) == null ? null : unquoteName(parts.group(1)),
+        unquoteName(parts.group(2)),
+        position);
+  }
+
+  private static String unquoteName(String text) {
+    return truncateIdentifier(
+        text.startsWith("\"")
+            ? text.substring(1, text.length() - 1).replace("\"\"", "\"")
+            : UPPER_CASE
+                .matcher(text)
+                .replaceAll(letters -> letters.group().toLowerCase(Locale.ROOT)),
+        SyntaxLimits.MAX_IDENTIFIER_BYTES);
   }
 }

@@ -70,8 +70,8 @@ record IndexParser(TokenStream tokens) {
     tokens.acceptTokens("concurrently");
     boolean ifExists = tokens.acceptTokens("if", "exists");
     List<RelationName> names = tokens.parseList(tokens::readRelationName);
-    tokens.acceptAny("restrict", "cascade"); // Nothing can depend on an index.
-    return new DefinitionStatement.DropIndex(names, ifExists);
+    return new DefinitionStatement.DropIndex(
+        names, ifExists, !tokens.acceptTokens("restrict") && tokens.acceptTokens("cascade"));
   }
 
   private DefinitionStatement parseReindex() {

@@ -1,5 +1,6 @@
 package io.lepanto.sql.parser;
 
+import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.ast.SessionStatement;
 import io.lepanto.sql.ast.SessionStatement.SetSetting;
 import io.lepanto.sql.ast.Statement;
@@ -55,7 +56,12 @@ final class SessionStatementParser {
             tokens.acceptTokens("all") ? null : tokens.readIdentifier().name());
       }
       default -> {
-        tokens.refuseFeature(tokens.isAtIdentifier(), "DISCARD other than DISCARD ALL");
+        if (tokens.acceptAny("temp", "temporary")) {
+          yield new DefinitionStatement.DiscardTemporary(false);
+        } else if (tokens.acceptTokens("sequences")) {
+          yield new SessionStatement.DiscardSequences();
+        }
+        tokens.refuseAnyKeyword("DISCARD", "plans");
         tokens.expectTokens("all");
         yield new SessionStatement.DiscardAll();
       }

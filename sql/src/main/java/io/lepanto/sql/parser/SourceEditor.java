@@ -1,6 +1,8 @@
 package io.lepanto.sql.parser;
 
 import io.lepanto.sql.ast.FromItem;
+import io.lepanto.sql.ast.RelationName;
+import io.lepanto.sql.catalog.TemporaryNames;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -58,6 +60,39 @@ public final class SourceEditor {
               + formatter.apply(
                   new FromItem.Table(
                       tokens.readTableReference(), FromClauseParser.parseAlias(tokens)));
+        });
+  }
+
+  /**
+   * Returns whether a call in {@code sql} has a constant that may name the sequence {@code name}.
+   */
+  public static boolean usesSequence(@Nullable String sql, String name) {
+    return sql != null && !replaceSequence(sql, name, "").equals(sql);
+  }
+
+  /**
+   * Replaces each constant by which nextval, currval or setval may name the sequence {@code name}.
+   */
+  public static String replaceSequence(String sql, String name, String literal) {
+    String schema = TemporaryNames.getSchema(name);
+    return replaceTokens(
+        sql,
+        tokens -> {
+          int distance = -1;
+          while (Set.of("(", "cast").contains(tokens.peekToken(distance).getBareText())) {
+            distance--;
+          }
+          if (!tokens.isAtKind(Token.Kind.STRING)
+              || !tokens.peekToken(distance).value().matches("(next|curr|set)val")) {
+            return null;
+          }
+          RelationName used = Identifiers.parseRelationName(tokens.peekToken().value(), 0);
+          if (!used.name().equals(TemporaryNames.removeSchema(name))
+              || (used.schema() != null && !schema.equals(used.schema()))) {
+            return null;
+          }
+          tokens.readToken();
+          return literal;
         });
   }
 

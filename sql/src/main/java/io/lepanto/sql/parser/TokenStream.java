@@ -59,7 +59,8 @@ final class TokenStream {
   }
 
   Token peekToken(int distance) {
-    return tokens.get(Math.min(index + distance, tokens.size() - 1));
+    int target = index + distance;
+    return target >= 0 && target < tokens.size() ? tokens.get(target) : tokens.getLast();
   }
 
   Token readToken() {
@@ -136,6 +137,16 @@ final class TokenStream {
       throw createSyntaxError();
     }
     return value;
+  }
+
+  /** Reads the keywords that form the name of one of {@code constants}. */
+  <T extends Enum<T>> T readConstant(T[] constants) {
+    for (T constant : constants) {
+      if (acceptTokens(constant.name().toLowerCase(Locale.ROOT).split("_", -1))) {
+        return constant;
+      }
+    }
+    throw createSyntaxError();
   }
 
   String expectKind(Kind kind) {

@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,6 +123,16 @@ public final class Expressions {
   /** Returns whether {@code expression} has one value throughout an execution of the plan. */
   public static boolean isInvariant(Expression expression) {
     return usesOnly(expression, List.of()) && !isVolatile(expression);
+  }
+
+  public static boolean callsNextval(Expression expression) {
+    return callsFunction(expression, "nextval"::equals);
+  }
+
+  public static boolean callsFunction(Expression expression, Predicate<String> hasName) {
+    return (expression instanceof Call call && hasName.test(call.function().name()))
+        || ExpressionTrees.getOperands(expression).stream()
+            .anyMatch(operand -> callsFunction(operand, hasName));
   }
 
   public static boolean hasSubquery(Expression expression) {

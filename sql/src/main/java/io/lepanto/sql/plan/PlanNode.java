@@ -303,8 +303,23 @@ public sealed interface PlanNode {
       List<Column> oldKey,
       List<Column> newRow,
       List<Check> checks,
-      @Nullable SourceLine sourceLine)
+      @Nullable SourceLine sourceLine,
+      List<ReferenceCheck> referenceChecks)
       implements Unary {
+    public Write(
+        PlanNode input,
+        TableDescriptor table,
+        List<Column> oldKey,
+        List<Column> newRow,
+        List<Check> checks,
+        @Nullable SourceLine sourceLine) {
+      this(input, table, oldKey, newRow, checks, sourceLine, List.of());
+    }
+
+    public Write withReferenceChecks(List<ReferenceCheck> newChecks) {
+      return new Write(input, table, oldKey, newRow, checks, sourceLine, newChecks);
+    }
+
     /** Returns the columns that travel with a new row: its own, and then its line, if any. */
     public List<Column> listInsertedColumns() {
       return sourceLine == null

@@ -87,7 +87,8 @@ public final class PlanTrees {
               write.oldKey(),
               write.newRow(),
               write.checks(),
-              write.sourceLine());
+              write.sourceLine(),
+              write.referenceChecks());
     };
   }
 
@@ -156,7 +157,8 @@ public final class PlanTrees {
               mapList(
                   write.checks(),
                   check -> new Check(check.name(), mapper.apply(check.condition()))),
-              write.sourceLine());
+              write.sourceLine(),
+              write.referenceChecks());
     };
   }
 

@@ -1,6 +1,7 @@
 package io.lepanto.sql.security;
 
 import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.catalog.TemporaryNames;
 import io.lepanto.sql.security.AccessList.Grant;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -130,7 +131,10 @@ public final class AccessPolicy {
           case INSERT, UPDATE, DELETE -> principal.hasRole(RoleDescriptor.WRITE_ALL_DATA.id());
           default -> false;
         };
-    if (hasGlobalGrant || principal.hasRole(list.ownerId())) {
+    // Only the session that has created a temporary relation can name it.
+    if (hasGlobalGrant
+        || TemporaryNames.isTemporary(relationName)
+        || principal.hasRole(list.ownerId())) {
       return Set.of(Grant.ALL_COLUMNS);
     }
     return list.grants().stream()

@@ -1,5 +1,7 @@
 package io.lepanto.sql.security;
 
+import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.catalog.SequenceDescriptor;
 import java.util.EnumSet;
 import java.util.List;
 
@@ -12,8 +14,12 @@ public enum Privilege {
   TRUNCATE('D'),
   REFERENCES('x'),
   TRIGGER('t'),
-  /** Applies to the schema, and all others to tables and views. */
-  CREATE('C');
+  /** Applies to the schema. */
+  CREATE('C'),
+  /** Applies to sequences. */
+  USAGE('U');
+
+  public static final List<Privilege> FOR_SEQUENCES = List.of(SELECT, UPDATE, USAGE);
 
   private final char letter;
 
@@ -23,6 +29,10 @@ public enum Privilege {
 
   public static List<Privilege> listForTables() {
     return List.copyOf(EnumSet.range(INSERT, TRIGGER));
+  }
+
+  public static List<Privilege> listApplicable(Relation relation) {
+    return relation instanceof SequenceDescriptor ? FOR_SEQUENCES : listForTables();
   }
 
   public char getLetter() {

@@ -4,7 +4,6 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.sql.catalog.Relation;
-import io.lepanto.sql.catalog.ViewDescriptor;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +18,7 @@ public record Requirement(
   public DatabaseException createDenial() {
     return new DatabaseException(
             SqlState.INSUFFICIENT_PRIVILEGE,
-            "permission denied for %s %s"
-                .formatted(relation instanceof ViewDescriptor ? "view" : "table", relation.name()))
+            "permission denied for %s %s".formatted(relation.getKindName(), relation.name()))
         .withField(
             ErrorField.DETAIL,
             viewName == null

@@ -20,6 +20,7 @@ import io.lepanto.sql.ast.Identifier;
 import io.lepanto.sql.ast.RelationName;
 import io.lepanto.sql.ast.ValueExpression.FunctionCall;
 import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.catalog.SequenceDescriptor;
 import io.lepanto.sql.catalog.SystemTable;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.ViewDescriptor;
@@ -149,9 +150,13 @@ public final class FromClauseAnalyzer {
           case SystemTable table ->
               new PlanNode.GatewayInput(table.getQualifiedName(), context.createColumns(table));
           case ViewDescriptor view ->
-              new QueryAnalyzer(Scope.createRoot(context, view))
-                  .analyzeQuery(Parser.parseQuery(view.querySql()))
-                  .createPlan(context);
+              context.analyzeStoredText(
+                  view,
+                  () ->
+                      new QueryAnalyzer(Scope.createRoot(context, view))
+                          .analyzeQuery(Parser.parseQuery(view.querySql()))
+                          .createPlan(context));
+          case SequenceDescriptor sequence -> new SequenceCalls(scope).createScan(sequence);
         };
     List<Column> columns = plan.getOutputs().subList(0, countVisibleColumns(relation));
     context.getOrigins().addRelation(relation, columns);

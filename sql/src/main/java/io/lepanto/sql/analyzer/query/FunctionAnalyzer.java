@@ -183,6 +183,8 @@ public final class FunctionAnalyzer {
           arguments.size() == 1 && BitStringAnalyzer.isBitString(arguments.getFirst())
               ? new BitStringAnalyzer(expressions, this).countBits(arguments.getFirst())
               : null;
+      case "nextval", "currval", "setval", "pg_sequence_last_value" ->
+          new SequenceCalls(scope).analyzeCall(call);
       case "grouping" -> addGroupingCall(call);
       case ArrayExpansion.PAIR_FUNCTION -> {
         requireArguments(call, arguments.size() == 1);

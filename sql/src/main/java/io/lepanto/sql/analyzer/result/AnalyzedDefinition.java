@@ -3,6 +3,7 @@ package io.lepanto.sql.analyzer.result;
 import io.lepanto.common.error.ErrorReport;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.plan.ReferenceCheck;
 import io.lepanto.sql.security.SecurityEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +47,14 @@ public record AnalyzedDefinition(
     this(commandTag, changes, null, dependencies, notices, securityChanges, List.of(), List.of());
   }
 
-  /** Fails the statement with {@code error} if the query {@code violations} returns a row. */
-  public record Validation(AnalyzedStatement violations, ErrorReport error) {}
+  /**
+   * Fails the statement with {@code error}, or else that of {@code foreignKey}, if the query {@code
+   * violations} returns a row.
+   */
+  public record Validation(
+      AnalyzedStatement violations,
+      @Nullable ErrorReport error,
+      ReferenceCheck.@Nullable Description foreignKey) {}
 
   /** The old and new content of one catalog row. Null means that the row is absent. */
   public record CatalogChange(String name, @Nullable Relation before, @Nullable Relation after) {}

@@ -8,20 +8,26 @@ import io.lepanto.common.type.DataType;
 import io.lepanto.sql.analyzer.result.AnalysisErrors;
 import io.lepanto.sql.analyzer.result.AnalyzedStatement;
 import io.lepanto.sql.analyzer.result.AnalyzedStatement.Command;
+import io.lepanto.sql.analyzer.result.ReferentialAction;
 import io.lepanto.sql.analyzer.typing.Coercer;
 import io.lepanto.sql.analyzer.typing.OverloadResolver;
 import io.lepanto.sql.ast.RelationName;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.catalog.SequenceDescriptor;
 import io.lepanto.sql.catalog.SystemTable;
 import io.lepanto.sql.catalog.TableDescriptor;
+import io.lepanto.sql.catalog.TemporaryNames;
 import io.lepanto.sql.catalog.ViewDescriptor;
+import io.lepanto.sql.parser.Identifiers;
 import io.lepanto.sql.parser.SyntaxLimits;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.PlanNode;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +40,9 @@ public final class AnalysisContext {
    */
   private static final int MAX_NODE_COUNT = 1_000_000;
 
+  private static final List<String> SEARCH_PATH =
+      List.of(TemporaryNames.SCHEMA_ALIAS, Catalog.SYSTEM_SCHEMA, Catalog.USER_SCHEMA);
+
   private final Catalog catalog;
   private final OverloadResolver overloads;
   private final Set<Column> scalarSourceColumns = new HashSet<>();
@@ -43,10 +52,13 @@ public final class AnalysisContext {
   private final DependencyTracker dependencies = new DependencyTracker();
   private final OriginTracker origins = new OriginTracker();
   private final PrivilegeTracker privileges = new PrivilegeTracker();
+  private final Map<String, Relation> createdRelations = new HashMap<>();
+  private boolean searchesTemporarySchema = true;
   private int nextId;
   private int nodeCount;
   private int depth;
   private boolean locksRows;
+  private List<ReferentialAction> actions = List.of();
 
   public AnalysisContext(Catalog catalog, OverloadResolver overloads, Coercer coercer) {
     this.catalog = catalog;
@@ -132,18 +144,51 @@ public final class AnalysisContext {
     return result;
   }
 
-  /** Searches the system schema and then the user schema, unless {@code name} is qualified. */
+  /** Searches the temporary, the system and the user schema, unless {@code name} is qualified. */
   public @Nullable Relation findRelation(RelationName name) {
-    String schema = name.schema();
-    Relation relation =
-        catalog.findRelation(schema == null ? Catalog.SYSTEM_SCHEMA : schema, name.name());
-    if (relation == null && schema == null) {
-      relation = catalog.findRelation(Catalog.USER_SCHEMA, name.name());
+    String declaredSchema = name.schema();
+    for (String schema :
+        declaredSchema == null
+            ? SEARCH_PATH.subList(searchesTemporarySchema ? 0 : 1, SEARCH_PATH.size())
+            : List.of(declaredSchema)) {
+      Relation created =
+          createdRelations.get(schema + "." + Identifiers.quoteIdentifier(name.name()));
+      if (created != null) {
+        return created;
+      }
+      Relation relation = catalog.findRelation(schema, name.name());
+      if (relation != null) {
+        relations.add(relation);
+        return relation;
+      }
     }
-    if (relation != null) {
-      relations.add(relation);
-    }
-    return relation;
+    return null;
+  }
+
+  /** Returns the relation to which a descriptor refers by {@code name}. */
+  public Relation getStoredRelation(String name) {
+    return getRelation(
+        new RelationName(
+            TemporaryNames.getSchema(name),
+            TemporaryNames.removeSchema(name),
+            AnalysisErrors.NO_POSITION));
+  }
+
+  /** Lets the rest of a DDL statement find a relation that it defines. */
+  public void addCreatedRelation(Relation relation) {
+    createdRelations.put(TemporaryNames.formatQualifiedName(relation.name()), relation);
+  }
+
+  /**
+   * Analyzes the stored text of {@code owner}, in which no temporary relation shadows a permanent
+   * one's names.
+   */
+  public <T> T analyzeStoredText(Relation owner, Supplier<T> analysis) {
+    boolean previous = searchesTemporarySchema;
+    searchesTemporarySchema = TemporaryNames.isTemporary(owner.name());
+    T result = analysis.get();
+    searchesTemporarySchema = previous;
+    return result;
   }
 
   public Relation getRelation(RelationName name) {
@@ -160,6 +205,9 @@ public final class AnalysisContext {
       case TableDescriptor table -> table;
       case ViewDescriptor _ ->
           throw AnalysisErrors.createUnsupported("writing to a view", name.position());
+      case SequenceDescriptor _ ->
+          throw createError(
+              SqlState.WRONG_OBJECT_TYPE, "cannot change sequence \"" + name.name() + "\"");
       case SystemTable _ ->
           throw createError(
               SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for table " + name.name());
@@ -168,6 +216,10 @@ public final class AnalysisContext {
 
   public List<Relation> getRelations() {
     return List.copyOf(relations);
+  }
+
+  public void setActions(List<ReferentialAction> newActions) {
+    actions = newActions;
   }
 
   public void requestRowLocks() {
@@ -181,12 +233,15 @@ public final class AnalysisContext {
     return new AnalyzedStatement(
         command,
         root,
-        result.getNames(),
+        actions.isEmpty()
+            ? result.getNames()
+            : result.getNames().subList(0, actions.getFirst().oldOutputs().getFirst()),
         origins.traceOutputs(root),
         coercer.getParameterTypes(),
         getRelations(),
         privileges.listRequirements(locksRows),
         locksRows,
+        actions,
         nextId);
   }
 

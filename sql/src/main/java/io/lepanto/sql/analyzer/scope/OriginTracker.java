@@ -2,6 +2,7 @@ package io.lepanto.sql.analyzer.scope;
 
 import io.lepanto.sql.analyzer.result.ColumnOrigin;
 import io.lepanto.sql.catalog.Relation;
+import io.lepanto.sql.catalog.SequenceDescriptor;
 import io.lepanto.sql.catalog.SystemTable;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.ViewDescriptor;
@@ -22,6 +23,7 @@ public final class OriginTracker {
         switch (relation) {
           case TableDescriptor table -> table.schema().tableId();
           case ViewDescriptor view -> view.version();
+          case SequenceDescriptor sequence -> sequence.id();
           case SystemTable _ -> 0;
         };
     for (int index = 0; oid != 0 && index < columns.size(); index++) {

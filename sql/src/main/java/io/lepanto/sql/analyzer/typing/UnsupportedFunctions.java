@@ -18,7 +18,7 @@ final class UnsupportedFunctions {
           | casefold | convert | crc32c? | normalize | parse_ident | set_bit | string_to_table | unistr
           | to_(ascii|bin|number|oct) | (to_)?reg(class|collation|namespace|oper|operator|proc|procedure|role|type|typemod)
           | current_time | @[?@] | timeofday | date_(add|subtract)
-          | (next|curr|set|last)val | uuidv[47] | (int4|int8|num|ts|tstz|date)(multi)?range
+          | uuidv[47] | (int4|int8|num|ts|tstz|date)(multi)?range
           | point | line | lseg | box | path | polygon | circle | (xml|xpath)\\w* | tsquery_phrase | loread | lowrite
           | current_query | getdatabaseencoding | row_security_active
           """,
