@@ -1,0 +1,1 @@
+INSERT INTO big SELECT 2, repeat('x', 30000000);

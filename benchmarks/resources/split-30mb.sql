@@ -1,0 +1,1 @@
+SELECT cardinality(string_to_array(v, NULL)) FROM big WHERE id = 2;
