@@ -16,7 +16,7 @@ public enum DiskFormat {
   DOWNLOAD(1, 1),
   LOG_SEGMENT(1, 2),
   LOG_END(1, 1),
-  LOG_ENTRY(1, 3),
+  LOG_ENTRY(1, 4),
   WRITE_SET(2, 2),
   MANIFEST(4, 4),
   SEGMENT_FOOTER(4, 4),

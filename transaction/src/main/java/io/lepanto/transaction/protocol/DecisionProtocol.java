@@ -21,6 +21,8 @@ public final class DecisionProtocol {
       new RequestType<>("transaction.vote", VoteRequest.class, Vote.class, COMMIT);
   public static final RequestType<RecoverDecision, Outcome> RECOVER_DECISION =
       new RequestType<>("transaction.recover", RecoverDecision.class, Outcome.class, COMMIT);
+  public static final RequestType<FindPrepared, PreparedIds> FIND_PREPARED =
+      new RequestType<>("transaction.findPrepared", FindPrepared.class, PreparedIds.class, COMMIT);
 
   public static final int QUORUM_SIZE = 2;
 
@@ -70,7 +72,7 @@ public final class DecisionProtocol {
 
   /** Runs {@code phase} at the acceptor {@code fragmentId}. */
   public record VoteRequest(
-      int fragmentId, TransactionId transactionId, int deciderFragmentId, PaxosPhase phase)
+      int fragmentId, CommitId commitId, int deciderFragmentId, PaxosPhase phase)
       implements FragmentRequest {}
 
   /**
@@ -86,6 +88,13 @@ public final class DecisionProtocol {
    * Asks an acceptor for the outcome in place of an unavailable decider. It aborts the transaction
    * unless a commit may have been chosen.
    */
-  public record RecoverDecision(int fragmentId, TransactionId transactionId, int deciderFragmentId)
+  public record RecoverDecision(int fragmentId, CommitId commitId, int deciderFragmentId)
       implements FragmentRequest {}
+
+  /** Asks which of {@code transactionIds} the fragment has prepared and not yet ended. */
+  public record FindPrepared(int fragmentId, List<TransactionId> transactionIds)
+      implements FragmentRequest {}
+
+  /** The answer to {@link FindPrepared}. */
+  public record PreparedIds(List<TransactionId> transactionIds) {}
 }

@@ -1,5 +1,6 @@
 package io.lepanto.transaction.replica;
 
+import io.lepanto.transaction.protocol.CommitId;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.DecisionProtocol;
@@ -21,7 +22,7 @@ final class DecisionProposer {
   private static final int MAX_BACKOFF_DOUBLINGS = 9;
 
   private final Term term;
-  private final TransactionId id;
+  private final CommitId commitId;
   private final int deciderFragmentId;
   private final long preferredTimestamp;
   private final List<Integer> acceptorIds;
@@ -31,9 +32,9 @@ final class DecisionProposer {
   private final CompletableFuture<Long> chosenTimestamp = new CompletableFuture<>();
 
   /** Proposes {@code preferredTimestamp} unless another value may have been chosen. */
-  DecisionProposer(Term term, TransactionId id, int deciderFragmentId, long preferredTimestamp) {
+  DecisionProposer(Term term, CommitId commitId, int deciderFragmentId, long preferredTimestamp) {
     this.term = term;
-    this.id = id;
+    this.commitId = commitId;
     this.deciderFragmentId = deciderFragmentId;
     this.preferredTimestamp = preferredTimestamp;
     acceptorIds = term.listAcceptorIds(deciderFragmentId);
@@ -84,7 +85,7 @@ final class DecisionProposer {
         return;
       }
       for (int acceptorId : acceptorIds) {
-        VoteRequest request = new VoteRequest(acceptorId, id, deciderFragmentId, phase);
+        VoteRequest request = new VoteRequest(acceptorId, commitId, deciderFragmentId, phase);
         term.getScheduler()
             .addCallbacks(
                 term.node()

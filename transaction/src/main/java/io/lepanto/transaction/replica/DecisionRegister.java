@@ -1,5 +1,8 @@
 package io.lepanto.transaction.replica;
 
+import io.lepanto.transaction.protocol.DecisionProtocol.PreparedIds;
+import io.lepanto.transaction.protocol.DecisionProtocol.FindPrepared;
+import java.util.List;
 import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.DecisionProtocol;
 import io.lepanto.transaction.protocol.DecisionProtocol.Ballot;
@@ -16,10 +19,13 @@ import java.util.concurrent.CompletableFuture;
 /** A primary's part in the {@link DecisionProtocol}, as an acceptor and in place of a decider. */
 final class DecisionRegister {
   private final Term term;
+  private final VoteCollector collector;
   private final Map<TransactionId, CompletableFuture<Long>> recoveries = new HashMap<>();
 
   DecisionRegister(Term term) {
     this.term = term;
+    collector = new VoteCollector(term);
+    collector.ensureRunning();
   }
 
   /**
@@ -33,7 +39,7 @@ final class DecisionRegister {
     }
     int deciderId = prepared.deciderFragmentId();
     RecoverDecision request =
-        new RecoverDecision(term.listAcceptorIds(deciderId).get(1), prepared.getId(), deciderId);
+        new RecoverDecision(term.listAcceptorIds(deciderId).get(1), prepared.commitId(), deciderId);
     return term.node()
         .router()
         .sendIdempotent(DecisionProtocol.RECOVER_DECISION, request, PrimaryRouter.RESEND_TIMEOUT)
@@ -41,18 +47,25 @@ final class DecisionRegister {
   }
 
   CompletableFuture<Vote> castVote(VoteRequest request) {
-    TransactionId id = request.transactionId();
+    TransactionId id = request.commitId().transactionId();
     return term.log()
-        .appendRecord(new LogRecord.CastVote(id, request.deciderFragmentId(), request.phase()))
+        .appendRecord(new LogRecord.CastVote(request.commitId(), request.deciderFragmentId(), request.phase()))
+        .thenRun(collector::ensureRunning)
         .thenApply(_ -> term.state().getVotes().getVote(id));
   }
 
+  CompletableFuture<PreparedIds> findPrepared(FindPrepared request) {
+    List<TransactionId> preparedIds =
+        request.transactionIds().stream().filter(id -> term.state().findPrepared(id) != null).toList();
+    return term.log().confirmEpoch().thenApply(_ -> new PreparedIds(preparedIds));
+  }
+
   CompletableFuture<Outcome> recoverDecision(RecoverDecision request) {
-    TransactionId id = request.transactionId();
+    TransactionId id = request.commitId().transactionId();
     CompletableFuture<Long> recovery = recoveries.get(id);
     if (recovery == null) {
       recovery =
-          new DecisionProposer(term, id, request.deciderFragmentId(), Messages.NO_TIMESTAMP)
+          new DecisionProposer(term, request.commitId(), request.deciderFragmentId(), Messages.NO_TIMESTAMP)
               .startBallotAfter(Ballot.FIRST);
       recoveries.put(id, recovery);
       recovery.whenComplete((_, _) -> recoveries.remove(id));

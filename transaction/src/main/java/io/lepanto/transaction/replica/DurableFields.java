@@ -46,7 +46,8 @@ final class DurableFields {
 
   private static final int OLDEST_VERSION = 1;
   private static final int BACKDATING_VERSION = 3;
-  private static final int FORMAT_VERSION = BACKDATING_VERSION;
+  private static final int VOTE_DELETION_VERSION = 4;
+  private static final int FORMAT_VERSION = VOTE_DELETION_VERSION;
 
   private DurableFields() {}
 
@@ -109,6 +110,13 @@ final class DurableFields {
 
   static CommitId readCommitId(BinaryReader reader) {
     return new CommitId(readTransactionId(reader), reader.readVarLong());
+  }
+
+  /** Earlier versions lack the commit sequence of a vote. No commit has the sequence 0. */
+  static CommitId readVoteCommitId(BinaryReader reader, int version) {
+    return version >= VOTE_DELETION_VERSION
+        ? readCommitId(reader)
+        : new CommitId(readTransactionId(reader), 0);
   }
 
   static void writeBallot(BinaryWriter writer, Ballot ballot) {

@@ -1,5 +1,6 @@
 package io.lepanto.transaction.replica;
 
+import io.lepanto.transaction.replica.LogRecord.DeleteVotes;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.table.TableSchema;
@@ -150,6 +151,7 @@ final class FragmentState {
       case Prepare prepare -> applyPrepare(prepare);
       case Propose propose -> applyPropose(propose);
       case CastVote vote -> applyVote(vote);
+      case DeleteVotes(List<TransactionId> ids) -> ids.forEach(votes::deleteVote);
       case EndPrepared end -> applyEndPrepared(end);
       case AdvanceClock(long timestamp) -> clock = Math.max(clock, timestamp);
       case StageChunk stage -> {
@@ -187,7 +189,7 @@ final class FragmentState {
     unpreparedStagedIds.addAll(DurableFields.readList(reader, BinaryReader::readVarLong));
     outcomes.read(reader, version);
     if (version >= DurableFields.REGISTER_VERSION) {
-      votes.read(reader);
+      votes.read(reader, version);
     }
   }
 
@@ -210,7 +212,7 @@ final class FragmentState {
   }
 
   private void applyVote(CastVote vote) {
-    votes.castVote(vote.transactionId(), vote.deciderFragmentId(), vote.phase());
+    votes.castVote(vote.commitId(), vote.deciderFragmentId(), vote.phase());
     if (vote.phase() instanceof PaxosPhase.Accept accept) {
       // A snapshot that skips the decider must still cover the commit.
       clock = Math.max(clock, accept.commitTimestamp());

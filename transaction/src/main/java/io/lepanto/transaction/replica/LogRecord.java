@@ -46,8 +46,11 @@ sealed interface LogRecord {
       implements LogRecord {}
 
   /** Votes as an acceptor of a transaction's decision register. */
-  record CastVote(TransactionId transactionId, int deciderFragmentId, PaxosPhase phase)
+  record CastVote(CommitId commitId, int deciderFragmentId, PaxosPhase phase)
       implements LogRecord {}
+
+  /** Deletes the votes for transactions that have ended on every fragment. */
+  record DeleteVotes(List<TransactionId> transactionIds) implements LogRecord {}
 
   /** Ends a prepared transaction: a commit, or an abort for {@code NO_TIMESTAMP}. */
   record EndPrepared(TransactionId transactionId, long commitTimestamp) implements LogRecord {}

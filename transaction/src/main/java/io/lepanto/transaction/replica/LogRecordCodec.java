@@ -1,5 +1,6 @@
 package io.lepanto.transaction.replica;
 
+import io.lepanto.transaction.replica.LogRecord.DeleteVotes;
 import static io.lepanto.transaction.replica.DurableFields.readCommitId;
 import static io.lepanto.transaction.replica.DurableFields.readList;
 import static io.lepanto.transaction.replica.DurableFields.writeCommitId;
@@ -40,6 +41,7 @@ final class LogRecordCodec {
   private static final int PROPOSE = 8;
   private static final int PROMISE = 9;
   private static final int ACCEPT = 10;
+  private static final int DELETE_VOTES = 11;
 
   private final BinaryWriter writer = new BinaryWriter();
 
@@ -75,6 +77,10 @@ final class LogRecordCodec {
         writeList(writer, propose.deliveredIds(), DurableFields::writeTransactionId);
       }
       case CastVote vote -> writeVote(vote);
+      case DeleteVotes delete -> {
+        writer.writeByte(DELETE_VOTES);
+        writeList(writer, delete.transactionIds(), DurableFields::writeTransactionId);
+      }
       case EndPrepared end -> {
         writer.writeByte(END_PREPARED);
         DurableFields.writeTransactionId(writer, end.transactionId());
@@ -123,9 +129,10 @@ final class LogRecordCodec {
               readList(reader, DurableFields::readTransactionId));
       case PROMISE, ACCEPT ->
           new CastVote(
-              DurableFields.readTransactionId(reader),
+              DurableFields.readVoteCommitId(reader, version),
               reader.readVarInt(),
               readPhase(reader, type));
+      case DELETE_VOTES -> new DeleteVotes(readList(reader, DurableFields::readTransactionId));
       case END_PREPARED ->
           new EndPrepared(DurableFields.readTransactionId(reader), reader.readLong());
       case ADVANCE_CLOCK -> new AdvanceClock(reader.readVarLong());
@@ -149,7 +156,7 @@ final class LogRecordCodec {
 
   private void writeVote(CastVote vote) {
     writer.writeByte(vote.phase() instanceof PaxosPhase.Accept ? ACCEPT : PROMISE);
-    DurableFields.writeTransactionId(writer, vote.transactionId());
+    writeCommitId(writer, vote.commitId());
     writer.writeVarInt(vote.deciderFragmentId());
     DurableFields.writeBallot(writer, vote.phase().ballot());
     if (vote.phase() instanceof PaxosPhase.Accept accept) {

@@ -44,8 +44,10 @@ final class ProposalService {
     term.getScheduler()
         .addCallbacks(
             new DecisionProposer(
-                    term, proposal.getId(), term.getFragmentId(), proposal.commitTimestamp())
-                .startFirstBallot(term.state().getOutcomes().listUnfinishedTimestamps()),
+                    term, proposal.commitId(), term.getFragmentId(), proposal.commitTimestamp())
+                .startFirstBallot(term.state().getOutcomes().listUnfinishedTimestamps())
+                // A deposed primary can win a ballot after the votes for an abort were deleted.
+                .thenCompose(timestamp -> term.log().confirmEpoch().thenApply(_ -> timestamp)),
             chosenTimestamp -> onChosen(proposal, chosenTimestamp, outcome),
             error -> onFailure(proposal, error, outcome));
     return outcome;

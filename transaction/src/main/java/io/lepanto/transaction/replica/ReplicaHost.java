@@ -77,6 +77,8 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
         DecisionProtocol.RECOVER_DECISION,
         (primary, recover) -> primary.register().recoverDecision(recover));
     registerHandler(
+        DecisionProtocol.FIND_PREPARED, (primary, find) -> primary.register().findPrepared(find));
+    registerHandler(
         Messages.COMMIT_PREPARED,
         (primary, commit) ->
             primary

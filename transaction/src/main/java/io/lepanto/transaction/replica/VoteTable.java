@@ -1,5 +1,6 @@
 package io.lepanto.transaction.replica;
 
+import io.lepanto.transaction.protocol.CommitId;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.transaction.TransactionId;
@@ -14,15 +15,15 @@ import java.util.Map;
  * A fragment's replicated state as an acceptor of the {@link DecisionProtocol}.
  *
  * <p>A vote that has seen only the first ballot is dropped once its decider has finished with the
- * transaction. Any other is kept, so that a delayed message cannot overturn an abort. Those arise
- * only while a decider is unavailable.
+ * transaction. Any other is <em>contested</em>, and is left to the {@link VoteCollector}, so that a delayed
+ * message cannot overturn an abort. Those arise only while a decider is unavailable.
  *
  * <pre>
- * table = (transactionId deciderFragmentId:varint promised:ballot accepted:ballot? timestamp:i64)*
+ * table = (commitId deciderFragmentId:varint promised:ballot accepted:ballot? timestamp:i64)*
  * </pre>
  */
 final class VoteTable {
-  private record Entry(int deciderFragmentId, Vote vote) {}
+  record Entry(CommitId commitId, int deciderFragmentId, Vote vote) {}
 
   private final Map<TransactionId, Entry> entries = new LinkedHashMap<>();
 
@@ -31,7 +32,18 @@ final class VoteTable {
     return entry == null ? Vote.INITIAL : entry.vote();
   }
 
-  void castVote(TransactionId id, int deciderFragmentId, PaxosPhase phase) {
+  List<Entry> listContested() {
+    return entries.values().stream()
+        .filter(entry -> !entry.vote().promisedBallot().equals(Ballot.FIRST))
+        .toList();
+  }
+
+  void deleteVote(TransactionId id) {
+    entries.remove(id);
+  }
+
+  void castVote(CommitId commitId, int deciderFragmentId, PaxosPhase phase) {
+    TransactionId id = commitId.transactionId();
     Vote previous = getVote(id);
     Ballot ballot = phase.ballot();
     if (ballot.isBefore(previous.promisedBallot())) {
@@ -48,14 +60,14 @@ final class VoteTable {
         entries.values().removeIf(entry -> isFinished(entry, deciderFragmentId, accept));
       }
     }
-    entries.put(id, new Entry(deciderFragmentId, vote));
+    entries.put(commitId.transactionId(), new Entry(commitId, deciderFragmentId, vote));
   }
 
   void write(BinaryWriter writer) {
     writer.writeVarInt(entries.size());
     entries.forEach(
-        (id, entry) -> {
-          DurableFields.writeTransactionId(writer, id);
+        (_, entry) -> {
+          DurableFields.writeCommitId(writer, entry.commitId());
           writer.writeVarInt(entry.deciderFragmentId());
           DurableFields.writeBallot(writer, entry.vote().promisedBallot());
           Ballot acceptedBallot = entry.vote().acceptedBallot();
@@ -68,14 +80,14 @@ final class VoteTable {
   }
 
   /** Fills this empty table. */
-  void read(BinaryReader reader) {
+  void read(BinaryReader reader, int version) {
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      TransactionId id = DurableFields.readTransactionId(reader);
+      CommitId commitId = DurableFields.readVoteCommitId(reader, version);
       int deciderFragmentId = reader.readVarInt();
       Ballot promisedBallot = DurableFields.readBallot(reader);
       Ballot acceptedBallot = reader.readBoolean() ? DurableFields.readBallot(reader) : null;
       Vote vote = new Vote(promisedBallot, acceptedBallot, reader.readLong());
-      entries.put(id, new Entry(deciderFragmentId, vote));
+      entries.put(commitId.transactionId(), new Entry(commitId, deciderFragmentId, vote));
     }
   }
 

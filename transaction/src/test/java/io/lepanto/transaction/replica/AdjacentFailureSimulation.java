@@ -31,6 +31,7 @@ public final class AdjacentFailureSimulation implements LongConsumer {
 
   private static final Duration DETECTION_LIMIT = Duration.ofSeconds(1);
   private static final Duration REQUEST_LIMIT = Duration.ofSeconds(1);
+  private static final Duration VOTE_DELETION_LIMIT = Duration.ofSeconds(3);
 
   private enum Fault {
     KILL,
@@ -83,6 +84,17 @@ public final class AdjacentFailureSimulation implements LongConsumer {
       workload.stopAndCheck();
       checkFragments(listRingIds(0, cluster.getNodeCount()));
       transactions.forEach(WideTransaction::recordAnswer);
+      simulation.runFor(VOTE_DELETION_LIMIT);
+      IntStream.range(0, cluster.getNodeCount()).forEach(this::checkVotesAreDeleted);
+    }
+
+    private void checkVotesAreDeleted(int nodeId) {
+      for (int fragmentId = 0; fragmentId < cluster.getNodeCount(); fragmentId++) {
+        PrimaryServices primary = cluster.getProcess(nodeId).getHost().findPrimary(fragmentId);
+        List<VoteTable.Entry> votes =
+            primary == null ? List.of() : primary.term().state().getVotes().listContested();
+        Invariant.LIVENESS.check(votes.isEmpty(), "fragmentId=%d, votes=%s", fragmentId, votes);
+      }
     }
 
     /** The failed nodes have the decider of most transactions, and the gateway of some. */

@@ -1,5 +1,6 @@
 package io.lepanto.transaction.replica;
 
+import io.lepanto.transaction.protocol.CommitId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.common.codec.BinaryReader;
@@ -22,7 +23,7 @@ class VoteTableTest {
     acceptProposal(0, 60, List.of());
     acceptProposal(1, 40, List.of());
     List.of(30, 20, 10).forEach(timestamp -> acceptProposal(0, timestamp, List.of()));
-    votes.castVote(createId(30), 0, new PaxosPhase.Promise(RECOVERY));
+    votes.castVote(new CommitId(createId(30), 1), 0, new PaxosPhase.Promise(RECOVERY));
 
     acceptProposal(0, 50, List.of(20L));
 
@@ -34,14 +35,16 @@ class VoteTableTest {
   @Test
   void keepsVotesAndPromisesInCheckpoint() {
     acceptProposal(0, 10, List.of());
-    votes.castVote(createId(10), 0, new PaxosPhase.Promise(RECOVERY));
-    votes.castVote(createId(20), 0, new PaxosPhase.Promise(RECOVERY));
+    votes.castVote(new CommitId(createId(10), 1), 0, new PaxosPhase.Promise(RECOVERY));
+    votes.castVote(new CommitId(createId(20), 1), 0, new PaxosPhase.Promise(RECOVERY));
     acceptProposal(0, 20, List.of());
     BinaryWriter writer = new BinaryWriter();
+    DurableFields.writeVersion(writer);
     votes.write(writer);
 
     VoteTable restored = new VoteTable();
-    restored.read(new BinaryReader(writer.toByteArray()));
+    BinaryReader reader = new BinaryReader(writer.toByteArray());
+    restored.read(reader, DurableFields.readVersion(reader));
 
     assertThat(restored.getVote(createId(10))).isEqualTo(new Vote(RECOVERY, Ballot.FIRST, 10));
     assertThat(restored.getVote(createId(20)))
@@ -51,7 +54,7 @@ class VoteTableTest {
   private void acceptProposal(
       int deciderFragmentId, long timestamp, List<Long> unfinishedTimestamps) {
     votes.castVote(
-        createId(timestamp),
+        new CommitId(createId(timestamp), 1),
         deciderFragmentId,
         new PaxosPhase.Accept(Ballot.FIRST, timestamp, unfinishedTimestamps));
   }
