@@ -21,8 +21,12 @@ Each participant knows its own locks, so it states in its vote whether it needs 
 whether the register is used, and so never asks it. The same rule covers prepare records of format version 1.
 
 Forgetting is the delicate part. An acceptor that forgets an abort lets a delayed first ballot choose a commit. A horizon for each decider
-would prevent that, but one undelivered decision would hold it back throughout an outage. So only uncontested votes are dropped,
-and the few that a recovery has touched are kept.
+would prevent that, but one undelivered decision would hold it back throughout an outage. So a later proposal drops only
+uncontested votes. The few that a recovery has touched were at first kept for good. Each acceptor now deletes them after it has made the decider
+log an outcome, and has then found the transaction prepared on no fragment. Asking only the decider is not enough: one acceptor could forget an
+abort while another still holds the first ballot's commit, and a participant that is still prepared would then recover that commit. After the
+deletion a deposed decider can win the first ballot again, so a decider confirms its epoch before it reports a commit. That is one round trip
+without a sync. The Spin model does not include the deletion; the simulator does.
 
 A purchase on several fragments pays one pass over its locks and a byte in each of two messages and one record. A transaction with wide
 locks holds them for one more replicated write.

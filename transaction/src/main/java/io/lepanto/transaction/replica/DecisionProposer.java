@@ -1,8 +1,7 @@
 package io.lepanto.transaction.replica;
 
-import io.lepanto.transaction.protocol.CommitId;
 import io.lepanto.common.error.DatabaseException;
-import io.lepanto.transaction.TransactionId;
+import io.lepanto.transaction.protocol.CommitId;
 import io.lepanto.transaction.protocol.DecisionProtocol;
 import io.lepanto.transaction.protocol.DecisionProtocol.Ballot;
 import io.lepanto.transaction.protocol.DecisionProtocol.PaxosPhase;

@@ -1,11 +1,10 @@
 package io.lepanto.transaction.replica;
 
-import io.lepanto.transaction.protocol.DecisionProtocol.PreparedIds;
-import io.lepanto.transaction.protocol.DecisionProtocol.FindPrepared;
-import java.util.List;
 import io.lepanto.transaction.TransactionId;
 import io.lepanto.transaction.protocol.DecisionProtocol;
 import io.lepanto.transaction.protocol.DecisionProtocol.Ballot;
+import io.lepanto.transaction.protocol.DecisionProtocol.FindPrepared;
+import io.lepanto.transaction.protocol.DecisionProtocol.PreparedIds;
 import io.lepanto.transaction.protocol.DecisionProtocol.RecoverDecision;
 import io.lepanto.transaction.protocol.DecisionProtocol.Vote;
 import io.lepanto.transaction.protocol.DecisionProtocol.VoteRequest;
@@ -13,6 +12,7 @@ import io.lepanto.transaction.protocol.Messages;
 import io.lepanto.transaction.protocol.Messages.Outcome;
 import io.lepanto.transaction.protocol.PrimaryRouter;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -49,14 +49,18 @@ final class DecisionRegister {
   CompletableFuture<Vote> castVote(VoteRequest request) {
     TransactionId id = request.commitId().transactionId();
     return term.log()
-        .appendRecord(new LogRecord.CastVote(request.commitId(), request.deciderFragmentId(), request.phase()))
+        .appendRecord(
+            new LogRecord.CastVote(
+                request.commitId(), request.deciderFragmentId(), request.phase()))
         .thenRun(collector::ensureRunning)
         .thenApply(_ -> term.state().getVotes().getVote(id));
   }
 
   CompletableFuture<PreparedIds> findPrepared(FindPrepared request) {
     List<TransactionId> preparedIds =
-        request.transactionIds().stream().filter(id -> term.state().findPrepared(id) != null).toList();
+        request.transactionIds().stream()
+            .filter(id -> term.state().findPrepared(id) != null)
+            .toList();
     return term.log().confirmEpoch().thenApply(_ -> new PreparedIds(preparedIds));
   }
 
@@ -65,7 +69,8 @@ final class DecisionRegister {
     CompletableFuture<Long> recovery = recoveries.get(id);
     if (recovery == null) {
       recovery =
-          new DecisionProposer(term, request.commitId(), request.deciderFragmentId(), Messages.NO_TIMESTAMP)
+          new DecisionProposer(
+                  term, request.commitId(), request.deciderFragmentId(), Messages.NO_TIMESTAMP)
               .startBallotAfter(Ballot.FIRST);
       recoveries.put(id, recovery);
       recovery.whenComplete((_, _) -> recoveries.remove(id));

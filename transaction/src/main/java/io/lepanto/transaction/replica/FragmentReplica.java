@@ -140,16 +140,24 @@ final class FragmentReplica implements StateMachine {
 
   /** Opens a transaction's view, once this copy can serve its snapshot. */
   CompletableFuture<ReadView> openView(TransactionHandle handle) {
+    long timestamp = handle.snapshot().timestamp();
     return snapshots
         .awaitSnapshot(handle.snapshot(), handle.id(), handle.readTargets())
-        .thenApply(inDoubt -> inDoubt.guardView(createView(handle)));
+        .thenCompose(
+            inDoubt -> inDoubt.loadReplacedRows(getOpenStore(), timestamp).thenApply(_ -> inDoubt))
+        .thenApply(
+            inDoubt -> inDoubt.guardView(() -> createView(handle), getOpenStore(), timestamp));
+  }
+
+  private FragmentStore getOpenStore() {
+    if (isClosed) {
+      throw host.createNoCopyError(log.getFragmentId());
+    }
+    return store;
   }
 
   private ReadView createView(TransactionHandle handle) {
     int fragmentId = log.getFragmentId();
-    if (isClosed) {
-      throw host.createNoCopyError(fragmentId);
-    }
     WriteSet ownWrites = null;
     if (handle.participantNodeIds().containsKey(fragmentId)) {
       if (primary == null) {

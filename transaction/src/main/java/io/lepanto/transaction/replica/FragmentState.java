@@ -1,6 +1,5 @@
 package io.lepanto.transaction.replica;
 
-import io.lepanto.transaction.replica.LogRecord.DeleteVotes;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.table.TableSchema;
@@ -15,6 +14,7 @@ import io.lepanto.transaction.replica.LogRecord.AbortUndecided;
 import io.lepanto.transaction.replica.LogRecord.AdvanceClock;
 import io.lepanto.transaction.replica.LogRecord.CastVote;
 import io.lepanto.transaction.replica.LogRecord.Commit;
+import io.lepanto.transaction.replica.LogRecord.DeleteVotes;
 import io.lepanto.transaction.replica.LogRecord.DiscardStaged;
 import io.lepanto.transaction.replica.LogRecord.EndPrepared;
 import io.lepanto.transaction.replica.LogRecord.Prepare;

@@ -1,13 +1,14 @@
 package io.lepanto.transaction.replica;
 
 import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.table.ColumnConstraint;
 import io.lepanto.common.table.ScanConstraint;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.storage.DuplicateKey;
+import io.lepanto.storage.FragmentStore;
 import io.lepanto.storage.Morsel;
 import io.lepanto.storage.MorselQueue;
+import io.lepanto.storage.ReadResult;
 import io.lepanto.storage.ReadView;
 import io.lepanto.storage.RowWrite;
 import io.lepanto.storage.ScanCursor;
@@ -18,18 +19,25 @@ import io.lepanto.storage.WriteLayer;
 import io.lepanto.storage.WriteSet;
 import io.lepanto.transaction.protocol.KeySpan;
 import io.lepanto.transaction.protocol.TransactionErrors;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The prepared writes that may or may not belong to a snapshot, because their deciders are
  * unavailable. A read by key is refused only for their keys, and a scan only if its constraint may
- * match their rows.
+ * match a row that they add or remove.
  */
 record InDoubtWrites(List<Entry> entries) {
+  /** Bounds the time for which opening a view occupies the event loop. */
+  private static final int MAX_REPLACED_ROW_COUNT = 1024;
+
   /** The writes of one transaction, which nobody modifies, and the refusal for reading them. */
   record Entry(WriteSet writes, DatabaseException refusal) {}
 
@@ -87,30 +95,67 @@ record InDoubtWrites(List<Entry> entries) {
     return false;
   }
 
-  /** Returns a view that fails with 57P03 to plan an affected scan. */
-  ReadView guardView(ReadView view) {
-    return entries.isEmpty() ? view : new GuardedView(view, this);
+  /** Completes once the rows that {@link #guardView} reads are cached. */
+  CompletableFuture<?> loadReplacedRows(FragmentStore store, long timestamp) {
+    return CompletableFuture.allOf(
+        readReplacedRows(store, timestamp).values().stream()
+            .flatMap(
+                result ->
+                    result instanceof ReadResult.Cold cold
+                        ? Stream.of(cold.loaded())
+                        : Stream.empty())
+            .toArray(CompletableFuture[]::new));
   }
 
-  /** Of the row that a write replaces only the key columns are known, unless it deletes the row. */
-  private static boolean mayAffectScan(
-      RowWrite write, TableSchema schema, ScanConstraint constraint) {
-    List<@Nullable Object> values = write.values();
-    List<ColumnConstraint> knownColumns =
-        constraint.columns().stream()
-            .filter(
-                column ->
-                    !write.replacesRow() || schema.keyColumns().contains(column.columnIndex()))
-            .toList();
-    return values == null || WriteSets.mayAllowRow(new ScanConstraint(knownColumns), values);
+  /**
+   * Returns a view that fails with 57P03 to plan an affected scan of the snapshot {@code
+   * timestamp}.
+   */
+  ReadView guardView(Supplier<ReadView> viewFactory, FragmentStore store, long timestamp) {
+    return entries.isEmpty()
+        ? viewFactory.get()
+        : new GuardedView(this, readReplacedRows(store, timestamp), viewFactory.get());
   }
 
-  private record GuardedView(ReadView view, InDoubtWrites inDoubt) implements ReadView {
+  private Map<KeySpan, ReadResult> readReplacedRows(FragmentStore store, long timestamp) {
+    Map<KeySpan, ReadResult> rows = new LinkedHashMap<>();
+    entries.stream()
+        .flatMap(entry -> entry.writes().getTables().stream())
+        .filter(table -> store.findSchema(table.getTableId(), null) != null)
+        .flatMap(InDoubtWrites::streamReplacedKeys)
+        .limit(MAX_REPLACED_ROW_COUNT)
+        .forEach(key -> rows.put(key, store.readRow(key.tableId(), key.low(), timestamp, null)));
+    return rows;
+  }
+
+  private static Stream<KeySpan> streamReplacedKeys(TableWrites table) {
+    return table.getLayers().stream()
+        .flatMap(
+            layer ->
+                layer instanceof WriteLayer.BufferedRows rows
+                    ? rows.writes().entrySet().stream()
+                    : Stream.empty())
+        .filter(row -> row.getValue().replacesRow())
+        .map(row -> KeySpan.createForKey(table.getTableId(), row.getKey()));
+  }
+
+  private record GuardedView(
+      InDoubtWrites inDoubt, Map<KeySpan, ReadResult> replacedRows, ReadView view)
+      implements ReadView {
+    /** A replaced row that has not been read matches every scan. */
+    private boolean mayAffectScan(KeySpan key, RowWrite write, ScanConstraint constraint) {
+      List<@Nullable Object> values = write.values();
+      return (values != null && WriteSets.mayAllowRow(constraint, values))
+          || (write.replacesRow()
+              && WriteSets.mayAllowStoredRow(constraint, replacedRows.get(key)));
+    }
+
     @Override
     public List<Morsel> planScan(long tableId, int sliceMask, ScanConstraint constraint) {
       inDoubt
           .findRefusal(
-              tableId, (_, write) -> mayAffectScan(write, view.getSchema(tableId), constraint))
+              tableId,
+              (key, write) -> mayAffectScan(KeySpan.createForKey(tableId, key), write, constraint))
           .ifPresent(
               refusal -> {
                 throw TransactionErrors.translateRefusal(refusal);

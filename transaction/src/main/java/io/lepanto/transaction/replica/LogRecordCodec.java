@@ -1,6 +1,5 @@
 package io.lepanto.transaction.replica;
 
-import io.lepanto.transaction.replica.LogRecord.DeleteVotes;
 import static io.lepanto.transaction.replica.DurableFields.readCommitId;
 import static io.lepanto.transaction.replica.DurableFields.readList;
 import static io.lepanto.transaction.replica.DurableFields.writeCommitId;
@@ -19,6 +18,7 @@ import io.lepanto.transaction.replica.LogRecord.AbortUndecided;
 import io.lepanto.transaction.replica.LogRecord.AdvanceClock;
 import io.lepanto.transaction.replica.LogRecord.CastVote;
 import io.lepanto.transaction.replica.LogRecord.Commit;
+import io.lepanto.transaction.replica.LogRecord.DeleteVotes;
 import io.lepanto.transaction.replica.LogRecord.DiscardStaged;
 import io.lepanto.transaction.replica.LogRecord.EndPrepared;
 import io.lepanto.transaction.replica.LogRecord.Prepare;

@@ -1,22 +1,23 @@
 package io.lepanto.transaction.replica;
 
-import io.lepanto.transaction.protocol.CommitId;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.transaction.TransactionId;
+import io.lepanto.transaction.protocol.CommitId;
 import io.lepanto.transaction.protocol.DecisionProtocol;
 import io.lepanto.transaction.protocol.DecisionProtocol.Ballot;
 import io.lepanto.transaction.protocol.DecisionProtocol.PaxosPhase;
 import io.lepanto.transaction.protocol.DecisionProtocol.Vote;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * A fragment's replicated state as an acceptor of the {@link DecisionProtocol}.
  *
  * <p>A vote that has seen only the first ballot is dropped once its decider has finished with the
- * transaction. Any other is <em>contested</em>, and is left to the {@link VoteCollector}, so that a delayed
- * message cannot overturn an abort. Those arise only while a decider is unavailable.
+ * transaction. Any other is <em>contested</em>, and is left to the {@link VoteCollector}, so that a
+ * delayed message cannot overturn an abort. Those arise only while a decider is unavailable.
  *
  * <pre>
  * table = (commitId deciderFragmentId:varint promised:ballot accepted:ballot? timestamp:i64)*

@@ -112,9 +112,14 @@ final class WriteSets {
     if (store.findSchema(scan.tableId(), null) == null) {
       return false;
     }
-    ReadResult result = store.readRow(scan.tableId(), key, FragmentStore.LATEST, null);
+    return mayAllowStoredRow(
+        scan.constraint(), store.readRow(scan.tableId(), key, FragmentStore.LATEST, null));
+  }
+
+  /** Returns true also if {@code result} is null or has not been cached. */
+  static boolean mayAllowStoredRow(ScanConstraint constraint, @Nullable ReadResult result) {
     return !(result instanceof ReadResult.Rows stored)
-        || stored.rows().stream().anyMatch(row -> mayAllowRow(scan.constraint(), row.values()));
+        || stored.rows().stream().anyMatch(row -> mayAllowRow(constraint, row.values()));
   }
 
   /** A row may predate a column that the constraint names. */

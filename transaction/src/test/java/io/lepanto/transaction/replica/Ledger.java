@@ -122,6 +122,8 @@ final class Ledger {
     /** Throws 22012, with the rows that the procedure has read as its message. */
     record RaiseError() implements Operation {}
 
+    record DeleteRow(RowId id) implements Operation {}
+
     record DropTable() implements Operation {}
 
     record CreateReplicatedTable(long tableId) implements Operation {}
@@ -207,6 +209,7 @@ final class Ledger {
             throw new DatabaseException(
                 SqlState.DIVISION_BY_ZERO,
                 HexFormat.of().formatHex(encodeRecord(Response.class, new Response(rows))));
+        case Operation.DeleteRow(RowId id) -> context.deleteRow(TABLE_ID, id.encodeKey());
         case Operation.DropTable _ -> context.dropTable(TABLE_ID);
         case Operation.CreateReplicatedTable(long tableId) ->
             context.createTable(

@@ -128,6 +128,33 @@ class RecoveryTest {
   }
 
   @Test
+  void inDoubtDeleteAndUpdateBlockOnlyScansThatMatchTheirRows() {
+    RowId laterRowId = new RowId(0, 1, 0);
+    RowId updatedRowId = new RowId(0, 2, 0);
+    for (RowId id : List.of(PREPARED, laterRowId, updatedRowId)) {
+      cluster.awaitResult(cluster.startCommit(1, createAppend(id, 1)));
+    }
+    cluster.executeCall(cluster.beginTransaction(5), createAppend(DECIDING, 1));
+    List<Operation> writes =
+        List.of(
+            new Operation.ReadRow(PREPARED),
+            new Operation.DeleteRow(PREPARED),
+            new Operation.Append(updatedRowId, 2, 0));
+    cluster.startCommit(2, Ledger.createCall(0, writes), createAppend(DECIDING, 2));
+    cluster.runFor(Duration.ofMillis(50));
+    List.of(2, 3, 4).forEach(nodeId -> cluster.getNode(nodeId).kill());
+    cluster.runFor(Duration.ofMillis(500));
+
+    assertThat(
+            cluster.awaitResult(cluster.scanGeneration(cluster.beginTransaction(1), laterRowId, 1)))
+        .flatMap(Ledger.Row::writers)
+        .containsExactly(1);
+    for (RowId id : List.of(PREPARED, updatedRowId)) {
+      cluster.awaitError("57P03", cluster.scanGeneration(cluster.beginTransaction(1), id, 1));
+    }
+  }
+
+  @Test
   void seesAcknowledgedWideCommitWhoseDeciderFailsBeforeDelivery() {
     cluster.getNetwork().blockLink(3, 0);
     cluster.awaitResult(

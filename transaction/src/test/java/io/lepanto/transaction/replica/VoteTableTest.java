@@ -1,11 +1,11 @@
 package io.lepanto.transaction.replica;
 
-import io.lepanto.transaction.protocol.CommitId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.transaction.TransactionId;
+import io.lepanto.transaction.protocol.CommitId;
 import io.lepanto.transaction.protocol.DecisionProtocol.Ballot;
 import io.lepanto.transaction.protocol.DecisionProtocol.PaxosPhase;
 import io.lepanto.transaction.protocol.DecisionProtocol.Vote;
