@@ -117,7 +117,7 @@ class SqlAndImportCommandTest {
           2;b;45323.125;1     | line 4, column opened_on: the date "45323.125" has no known format
           2;b;2024-02-30;1    | line 4, column opened_on: date/time field value out of range
           2,5;b;2024-02-01;1  | line 4, column id: invalid input syntax for type integer
-          2;b\0c;;            | line 4, column shop_name: the text is not valid UTF-8
+          2;b\0c;;            | line 4, column shop_name: the text has a NUL character
           2;b                 | line 4 ends before column "opened_on"
           2;b;;;x             | line 4: cell 5, "x", has no column name
           2;"b;;1             | line 4

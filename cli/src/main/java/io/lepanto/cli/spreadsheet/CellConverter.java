@@ -78,7 +78,11 @@ final class CellConverter {
    * in no known form passes unchanged, for the server to judge.
    */
   String convertCell(String cell, int cellIndex, int sqlType) {
-    if (cell.indexOf('\ufffd') >= 0 || cell.indexOf('\0') >= 0) {
+    if (cell.indexOf('\0') >= 0) {
+      throw new ImportException(
+          "the text has a NUL character (U+0000), which no column can store; remove it, or give"
+              + " --encoding if the file is UTF-16 without a byte-order mark");
+    } else if (cell.indexOf('\ufffd') >= 0) {
       throw new ImportException(
           "the text is not valid %s; give --encoding, such as windows-1252"
               .formatted(options.encoding()));
