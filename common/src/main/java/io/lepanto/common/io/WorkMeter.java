@@ -74,6 +74,13 @@ public final class WorkMeter {
     }
   }
 
+  /** Runs the checkpoint if {@code units} of work would, without counting them. */
+  public static void checkRemainingWork(long units) {
+    if (CURRENT.get().remainingUnits < units) {
+      runCheckpoint();
+    }
+  }
+
   /** Runs this thread's checkpoint now, as between two batches. */
   public static void runCheckpoint() {
     WorkMeter meter = CURRENT.get();

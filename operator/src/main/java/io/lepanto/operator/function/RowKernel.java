@@ -77,8 +77,15 @@ final class RowKernel implements Kernel {
     return (call, result, row) -> result.setValue(row, convertToScalar(function.apply(call)));
   }
 
+  /** Like {@link #checkLength}, and reports the work of the result. Each result is charged once. */
+  static int chargeResult(long length) {
+    WorkMeter.addWork(checkLength(length));
+    return (int) length;
+  }
+
   /**
-   * Reports the work of a result of {@code length} bytes, or fails with 54000 if it is too long.
+   * Ends the function before it builds a result of {@code length} bytes that its budgets of work or
+   * memory do not cover, and fails with 54000 if that is too long.
    */
   static int checkLength(long length) {
     if (length > MAX_VALUE_BYTES) {
@@ -86,7 +93,7 @@ final class RowKernel implements Kernel {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "requested length too large: length=%d, limit=%d".formatted(length, MAX_VALUE_BYTES));
     }
-    WorkMeter.addWork(length);
+    WorkMeter.checkRemainingWork(length);
     AllocationMeter.reserveTemporaryBytes(RESULT_COPY_COUNT * length);
     return (int) length;
   }
@@ -118,7 +125,7 @@ final class RowKernel implements Kernel {
           convertToScalar(
               ArrayValues.encode(elements.stream().map(RowKernel::convertToScalar).toList()));
       case ByteString bytes -> {
-        checkLength(bytes.getLength());
+        chargeResult(bytes.getLength());
         yield bytes;
       }
       default -> throw new IllegalArgumentException("not a function result: " + value.getClass());

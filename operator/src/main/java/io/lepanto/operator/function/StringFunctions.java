@@ -92,14 +92,15 @@ final class StringFunctions {
       } else {
         ByteString converted =
             ByteString.encodeUtf8(join(call.getText(0).codePoints().map(mapping)));
-        result.setBytes(row, converted.getBytes(), 0, RowKernel.checkLength(converted.getLength()));
+        result.setBytes(
+            row, converted.getBytes(), 0, RowKernel.chargeResult(converted.getLength()));
       }
     };
   }
 
   private static void writeRepetitions(Arguments call, ColumnVector output, int row) {
     BytesVector result = (BytesVector) output;
-    int length = RowKernel.checkLength((long) call.getLength(0) * Math.max(call.getInt(1), 0));
+    int length = RowKernel.chargeResult((long) call.getLength(0) * Math.max(call.getInt(1), 0));
     int start = result.allocateValue(row, length);
     byte[] data = result.getData();
     int filledLength = Math.min(length, call.getLength(0));
@@ -207,7 +208,7 @@ final class StringFunctions {
       long length = (long) leftLength + rightLength;
       int start =
           result.allocateValue(
-              row, length <= MAX_UNMETERED_LENGTH ? (int) length : RowKernel.checkLength(length));
+              row, length <= MAX_UNMETERED_LENGTH ? (int) length : RowKernel.chargeResult(length));
       System.arraycopy(left.getData(), left.getStarts()[row], result.getData(), start, leftLength);
       System.arraycopy(
           right.getData(),

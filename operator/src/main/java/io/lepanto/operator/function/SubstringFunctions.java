@@ -119,7 +119,7 @@ final class SubstringFunctions {
     byte[] text = call.readData(0);
     int count = countOccurrences(call, text);
     long length = call.getLength(0) + (long) count * (call.getLength(2) - call.getLength(1));
-    int target = result.allocateValue(row, RowKernel.checkLength(length));
+    int target = result.allocateValue(row, RowKernel.chargeResult(length));
     int start = call.getStart(0);
     for (; count > 0; count--) {
       int index = findOccurrence(call, text, start);
