@@ -7,6 +7,7 @@ import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import io.lepanto.common.io.FileModes;
 import io.lepanto.session.backup.DataFileSummary;
+import io.lepanto.sql.parser.LegacyDefinitions;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -37,7 +38,10 @@ record Manifest(
     List<String> preDataStatements,
     List<String> postDataStatements,
     List<DataFile> files) {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
+
+  /** The same layout, with statements that {@link LegacyDefinitions} must correct. */
+  private static final int LEGACY_FORMAT_VERSION = 1;
 
   private static final String FILE_NAME = "manifest.json";
   private static final String CHECKSUM_FILE_NAME = "manifest.sha256";
@@ -69,7 +73,9 @@ record Manifest(
     JsonObject json =
         JsonParser.parseString(new String(content, StandardCharsets.UTF_8)).getAsJsonObject();
     String formatVersion = String.valueOf(json.get("format_version"));
-    if (!formatVersion.equals(Integer.toString(FORMAT_VERSION))) {
+    if (formatVersion.equals(Integer.toString(LEGACY_FORMAT_VERSION))) {
+      return GSON.fromJson(json, Manifest.class).upgradeFormat();
+    } else if (!formatVersion.equals(Integer.toString(FORMAT_VERSION))) {
       throw new BackupException(
           "backup file %s has an unsupported format: format_version=%s, expected %d"
               .formatted(file, formatVersion, FORMAT_VERSION));
@@ -101,6 +107,17 @@ record Manifest(
         files.stream().mapToLong(file -> file.summary().rowCount()).sum(),
         countBytes() / 1e6,
         files.size());
+  }
+
+  private Manifest upgradeFormat() {
+    return new Manifest(
+        FORMAT_VERSION,
+        backupId,
+        snapshotTime,
+        fragmentCount,
+        LegacyDefinitions.correctStatements(preDataStatements),
+        LegacyDefinitions.correctStatements(postDataStatements),
+        files);
   }
 
   /** Returns the line that {@code sha256sum} prints for the manifest. */

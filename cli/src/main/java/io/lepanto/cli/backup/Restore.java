@@ -110,7 +110,7 @@ public final class Restore {
     }
     Statements.runSql(connection, "BEGIN");
     for (String statement : manifest.preDataStatements()) {
-      Statements.runSql(connection, qualifyTableName(statement));
+      Statements.runSql(connection, statement);
     }
     Statements.runSql(
         connection,
@@ -165,15 +165,10 @@ public final class Restore {
     Statements.runSql(connection, "BEGIN");
     Statements.runSql(connection, "DROP TABLE " + PROGRESS_TABLE);
     for (String statement : manifest.postDataStatements()) {
-      Statements.runSql(connection, qualifyTableName(statement));
+      Statements.runSql(connection, statement);
     }
     Statements.runSql(connection, "COMMIT");
     return true;
-  }
-
-  /** Earlier backups omit the schema, without which a system table of the same name is found. */
-  private static String qualifyTableName(String statement) {
-    return statement.replaceFirst("^ALTER TABLE (?!public\\.)", "ALTER TABLE public.");
   }
 
   private static Set<String> listLoadedFiles(Connection connection) throws SQLException {

@@ -11,6 +11,8 @@ import io.lepanto.integration.Clusters;
 import io.lepanto.integration.Jdbc;
 import io.lepanto.integration.SharedServers;
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -156,7 +158,7 @@ class BackupRestoreTest {
 
   @Test
   void keepsPartlyRestoredDatabaseUnusableUntilRestoreResumes() throws Exception {
-    Path backup = copyBackup();
+    Path backup = copyBackup(intactBackup);
     Path file = findDataFile(backup, "heap.f0002");
     flipBit(file);
     try (LocalCluster cluster = Clusters.startStableCluster(directory, 2, 384);
@@ -231,6 +233,36 @@ class BackupRestoreTest {
   }
 
   @Test
+  void restoresBackupInFormat1() throws Exception {
+    Path backup;
+    try (FileSystem archive =
+        FileSystems.newFileSystem(Path.of("src/test/resources/backup-format/version-1.zip"))) {
+      backup = copyBackup(archive.getPath("/"));
+    }
+    try (LocalCluster cluster = Clusters.startStableCluster(directory, 2, 384);
+        Connection connection = cluster.openConnection(1)) {
+      runCommand(cluster, "restore", backup).assertSuccess();
+      executeSql(
+          connection, "INSERT INTO \"if\" DEFAULT VALUES; INSERT INTO replaced VALUES ('three')");
+      executeSql(connection, "INSERT INTO public.lepanto_nodes VALUES (2, 'new')");
+
+      for (String check :
+          List.of(
+              "SELECT code = 'longer than one' FROM a_codes WHERE initial = 'x'",
+              "SELECT codes[2] = 'c)' AND \"character\" = 'character' FROM public.lepanto_nodes WHERE id = 2",
+              "SELECT \"values\" AND \"default\" AND owner = '2000-01-01' FROM \"if\"",
+              "SELECT string_agg(second, ' ' ORDER BY second) = 'three two' AND bool_and(third) FROM replaced",
+              "SELECT count = 2 FROM replaced_count",
+              "SELECT count(*) = 1 FROM fresh",
+              "SELECT bool_and(character_maximum_length IS NOT DISTINCT FROM 1) FROM information_schema.columns"
+                  + " WHERE table_schema = 'public' AND column_name IN ('initial', 'value')")) {
+        assertThat(queryValue(connection, check)).as(check).isEqualTo("t");
+      }
+      runCommand(cluster, "backup", directory.resolve("again")).assertSuccess();
+    }
+  }
+
+  @Test
   void writesFilesThatOnlyTheirOwnerCanRead() throws Exception {
     try (Stream<Path> paths = Files.walk(intactBackup)) {
       for (Path path : paths.toList()) {
@@ -243,7 +275,7 @@ class BackupRestoreTest {
 
   @Test
   void namesEveryDamagedFile() throws Exception {
-    Path backup = copyBackup();
+    Path backup = copyBackup(intactBackup);
     runCommand("verify-backup", backup).assertSuccess();
     Path flipped = findDataFile(backup, "heap.f0000");
     Path truncated = findDataFile(backup, "heap.f0001");
@@ -261,7 +293,7 @@ class BackupRestoreTest {
 
   @Test
   void refusesDamagedOrUnfinishedManifest() throws Exception {
-    Path backup = copyBackup();
+    Path backup = copyBackup(intactBackup);
     flipBit(backup.resolve("manifest.json"));
     runCommand("verify-backup", backup).assertFailure("manifest.json is damaged");
 
@@ -270,11 +302,11 @@ class BackupRestoreTest {
     runCommand("verify-backup", backup).assertFailure("holds no complete backup");
   }
 
-  private Path copyBackup() throws IOException {
+  private Path copyBackup(Path source) throws IOException {
     Path copy = Files.createDirectory(directory.resolve("copy"));
-    try (Stream<Path> files = Files.list(intactBackup)) {
+    try (Stream<Path> files = Files.list(source)) {
       for (Path file : files.toList()) {
-        Files.copy(file, copy.resolve(file.getFileName()));
+        Files.copy(file, copy.resolve(file.getFileName().toString()));
       }
     }
     return copy;
