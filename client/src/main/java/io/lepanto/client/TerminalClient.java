@@ -5,6 +5,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -60,8 +63,8 @@ public final class TerminalClient implements AutoCloseable {
 
   /**
    * Like {@link #runTransaction}, but blocks only until an attempt is answered or finds its
-   * fragment unavailable. The rest continues in the background, so later transactions can overtake
-   * this one.
+   * fragment unavailable, and for at most the hedge delay while a rejection is resolved. The rest
+   * continues in the background, so later transactions can overtake this one.
    */
   public CompletableFuture<Outcome> submitTransaction(IdempotentTransaction transaction)
       throws InterruptedException {
@@ -70,6 +73,7 @@ public final class TerminalClient implements AutoCloseable {
     if (directOutcome != null) {
       return CompletableFuture.completedFuture(directOutcome);
     }
+    boolean isResolving = call.hasAnswer();
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     Thread.startVirtualThread(
         () -> {
@@ -79,7 +83,23 @@ public final class TerminalClient implements AutoCloseable {
             outcome.completeExceptionally(failure);
           }
         });
+    if (isResolving) {
+      awaitResolution(outcome);
+    }
     return outcome;
+  }
+
+  /**
+   * Keeps the caller's next transactions off the one connection that is left. Each could take it
+   * between two steps of a resolution, and so make the oldest transaction wait for a failover
+   * again.
+   */
+  private void awaitResolution(CompletableFuture<Outcome> outcome) throws InterruptedException {
+    try {
+      outcome.get(connections.getHedgeDelayNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException | TimeoutException _) {
+      // The caller learns the outcome from the future.
+    }
   }
 
   /**

@@ -39,6 +39,10 @@ final class TransactionCall {
     return answer == null ? null : findDirectOutcome();
   }
 
+  boolean hasAnswer() {
+    return !write.getAnswers().isEmpty();
+  }
+
   Outcome awaitOutcome() throws InterruptedException {
     Response answer = write.awaitAnswer();
     if (answer == null) {
