@@ -8,7 +8,10 @@ import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.io.SystemClock;
 import io.lepanto.common.io.ThreadPriority;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -21,6 +24,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.AbstractEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -60,6 +64,12 @@ public final class NettyRuntime implements AutoCloseable {
    */
   private static final int EVENT_LOOP_CLIENT_COUNT =
       PROCESSOR_COUNT < PROCESSORS_PER_CLIENT_THREAD ? 512 : 0;
+
+  /**
+   * How long a thread runs tasks before it polls its sockets again. With Netty's default of a
+   * second, a query that keeps submitting tasks would hold back every commit.
+   */
+  private static final long TASK_QUANTUM_MILLIS = 2;
 
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
 
@@ -200,7 +210,19 @@ public final class NettyRuntime implements AutoCloseable {
     return new MultiThreadIoEventLoopGroup(
         1,
         threadFactory,
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
+      @Override
+      protected IoEventLoop newChild(
+          Executor executor, IoHandlerFactory handlerFactory, Object... arguments) {
+        return new SingleThreadIoEventLoop(
+            this,
+            executor,
+            handlerFactory,
+            Integer.MAX_VALUE,
+            RejectedExecutionHandlers.reject(),
+            TASK_QUANTUM_MILLIS);
+      }
+    };
   }
 
   public static void shutDownGroup(EventLoopGroup group) {

@@ -8,15 +8,22 @@ import io.lepanto.session.response.Response;
 import io.lepanto.session.response.Response.Severity;
 import io.lepanto.session.response.RowChunk;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Appends backend messages to a buffer: a type byte, a length that counts itself, a payload. */
 final class MessageWriter {
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
-  private final ByteBuf buffer;
+  private ByteBuf buffer;
+
+  /** What precedes {@link #buffer}, once a row has been too large to copy. */
+  private @Nullable CompositeByteBuf earlierParts;
+
   private int lengthOffset;
 
   MessageWriter(ByteBuf buffer) {
@@ -51,6 +58,14 @@ final class MessageWriter {
       }
       case Response.CopyStart start -> writeCopyStart(start);
     }
+  }
+
+  /**
+   * Returns all messages, which refer to the bytes of large rows. The writer must not be used
+   * again.
+   */
+  ByteBuf finishMessages() {
+    return earlierParts == null ? buffer : earlierParts.addComponent(true, buffer);
   }
 
   void writeAuthentication(int code, String payload) {
@@ -103,13 +118,26 @@ final class MessageWriter {
   }
 
   private void writeRows(char type, RowChunk rows) {
-    buffer.ensureWritable(rows.getByteCount() + HEADER_BYTES * rows.getRowCount());
+    buffer.ensureWritable(
+        Math.min(rows.getByteCount(), WriteSlicer.SLICE_BYTES) + HEADER_BYTES * rows.getRowCount());
     int[] offsets = rows.offsets();
     for (int rowIndex = rows.fromRow(); rowIndex < rows.toRow(); rowIndex++) {
       int length = offsets[rowIndex + 1] - offsets[rowIndex];
       buffer.writeByte(type).writeInt(Integer.BYTES + length);
-      buffer.writeBytes(rows.bytes(), offsets[rowIndex], length);
+      if (length <= WriteSlicer.SLICE_BYTES) {
+        buffer.writeBytes(rows.bytes(), offsets[rowIndex], length);
+      } else {
+        appendWithoutCopy(Unpooled.wrappedBuffer(rows.bytes(), offsets[rowIndex], length));
+      }
     }
+  }
+
+  private void appendWithoutCopy(ByteBuf payload) {
+    if (earlierParts == null) {
+      earlierParts = buffer.alloc().compositeBuffer(Integer.MAX_VALUE);
+    }
+    earlierParts.addComponents(true, buffer, payload);
+    buffer = buffer.alloc().ioBuffer();
   }
 
   private void writeRowDescription(List<Response.Field> fields) {

@@ -46,6 +46,7 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
   private volatile boolean isReadingPaused;
   private volatile boolean isOpened;
   private boolean isEnding;
+  private boolean hasSlicer;
 
   /** The requests that the socket's thread has submitted, and the event loop has passed on. */
   private long submittedCount;
@@ -160,15 +161,20 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
 
   @Override
   public void sendResponses(List<Response> responses) {
-    ByteBuf buffer = channel.alloc().ioBuffer();
-    MessageWriter writer = new MessageWriter(buffer);
+    MessageWriter writer = new MessageWriter(channel.alloc().ioBuffer());
     for (Response response : responses) {
       writer.writeResponse(response);
       if (response instanceof Response.Ready) {
         progress.endWait(this);
       }
     }
-    channel.write(buffer, createPromise(responses));
+    ByteBuf messages = writer.finishMessages();
+    // Most connections never have a large result, and so pay nothing for the handler.
+    if (messages.readableBytes() > WriteSlicer.SLICE_BYTES && !hasSlicer) {
+      hasSlicer = true;
+      channel.pipeline().addLast(new WriteSlicer(channel));
+    }
+    channel.write(messages, createPromise(responses));
     events.scheduleFlush(channel);
   }
 
