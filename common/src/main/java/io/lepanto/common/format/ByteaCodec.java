@@ -3,6 +3,7 @@ package io.lepanto.common.format;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.vector.BytesVector;
@@ -36,6 +37,7 @@ final class ByteaCodec extends BytesCodec {
 
   @Override
   public Object parseText(byte[] source, int offset, int length) {
+    AllocationMeter.reserveTemporaryBytes(length);
     byte[] decoded = new byte[getMaxDecodedLength(source, offset, length)];
     int decodedLength = decode(source, offset, length, decoded, 0);
     return decodedLength == decoded.length

@@ -2,6 +2,7 @@ package io.lepanto.session.copy;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.memory.AllocationMeter;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,7 @@ final class InputBuffer {
     if (limit + chunk.length > bytes.length) {
       int requiredBytes = unreadCount + chunk.length;
       if (2 * requiredBytes > bytes.length) {
+        AllocationMeter.reserveGrowth(this, bytes.length, 2L * requiredBytes);
         bytes = Arrays.copyOfRange(bytes, position, position + 2 * requiredBytes);
       } else {
         System.arraycopy(bytes, position, bytes, 0, unreadCount);

@@ -1,5 +1,6 @@
 package io.lepanto.session.copy;
 
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.vector.RowBatch;
 import java.util.Arrays;
 
@@ -24,7 +25,9 @@ final class RecordBlock {
       }
       int length = scanner.recordEnd - scanner.recordStart;
       if (size + length > bytes.length) {
-        bytes = Arrays.copyOf(bytes, size + Math.max(length, size));
+        int capacity = size + Math.max(length, size);
+        AllocationMeter.reserveGrowth(this, bytes.length, capacity);
+        bytes = Arrays.copyOf(bytes, capacity);
       }
       System.arraycopy(scanner.input.bytes, scanner.recordStart, bytes, size, length);
       size += length;
