@@ -4,11 +4,13 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.io.CompilerThreads;
 import io.lepanto.common.io.HeapPopulator;
 import io.lepanto.common.io.InterruptAvoidance;
+import io.lepanto.common.io.ThreadPriority;
 import io.lepanto.rpc.RelayGroups;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +52,8 @@ public final class NodeMain {
                 LoggerFactory.getLogger(NodeMain.class)
                     .info("Avoiding the CPU that handles most interrupts: cpuId={}", cpuId));
     CompilerThreads.lowerPriority();
+    // The quick compiler, and the collector's threads that run outside its pauses.
+    List.of("C1 Compiler", "G1 ").forEach(ThreadPriority.AUXILIARY::applyToThreads);
     Node node =
         Node.startNode(
             configuration, NodeMain::haltProcess, RelayGroups.MAX_DIRECT_COUNT, warmUp::settleJvm);

@@ -21,15 +21,12 @@ public final class HeapPopulator {
   private static final Pattern ANONYMOUS_MAPPING =
       Pattern.compile("(\\p{XDigit}+)-(\\p{XDigit}+) rw-p 0+ 00:00 0 *");
 
-  /** After a page, the thread pauses for this multiple of the time that it took. */
-  private static final int OUTER_PAUSE_FACTOR = 1;
-
-  /** The same for the inner three quarters of the heap, which a node needs much later. */
-  private static final int INNER_PAUSE_FACTOR = 100;
-
   private HeapPopulator() {}
 
-  /** Starts a thread that ends with the last page. It has no effect before Linux 5.14. */
+  /**
+   * Starts a thread that uses at most half of a core, and ends with the last page. It has no effect
+   * before Linux 5.14.
+   */
   public static void startThread(MemorySegment heap) {
     Thread.ofPlatform().daemon().name("heap-populator").start(() -> populateHeap(heap));
   }
@@ -65,15 +62,14 @@ public final class HeapPopulator {
 
   /** G1 takes old regions from the low end and young ones from the high end, so those go first. */
   private static void populateHeap(MemorySegment heap) {
-    ThreadPriority.BACKGROUND.applyToCurrentThread();
+    ThreadPriority.AUXILIARY.applyToCurrentThread();
     int pageBytes = NativeMemory.HUGE_PAGE_BYTES;
     long pageCount = heap.byteSize() / pageBytes;
     for (long step = 0; step < pageCount; step++) {
       long pageIndex = step % 2 == 0 ? step / 2 : pageCount - 1 - step / 2;
       long startNanos = System.nanoTime();
       NativeMemory.populatePages(heap.asSlice(pageIndex * pageBytes, pageBytes));
-      int pauseFactor = step < pageCount / 4 ? OUTER_PAUSE_FACTOR : INNER_PAUSE_FACTOR;
-      LockSupport.parkNanos(pauseFactor * (System.nanoTime() - startNanos));
+      LockSupport.parkNanos(System.nanoTime() - startNanos);
     }
   }
 }

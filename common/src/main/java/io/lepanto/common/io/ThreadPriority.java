@@ -26,6 +26,12 @@ public enum ThreadPriority {
   /** Threads of statements that have cost little so far. */
   SHORT_WORK(0, Duration.ofNanos(500_000)),
 
+  /**
+   * Threads that must outrun long work, but on which no commit waits. Together they would otherwise
+   * leave the event loop less of one core than it needs. Each gets a third of that loop's share.
+   */
+  AUXILIARY(5, Duration.ofMillis(3)),
+
   /** The optimizing compiler, which gets about a seventh of a contended core. */
   COMPILER(8, Duration.ofMillis(3)),
 
@@ -52,6 +58,11 @@ public enum ThreadPriority {
   /** Applies to the calling thread or, from a virtual thread, to its present carrier. */
   public void applyToCurrentThread() {
     applyToThread(CALLING_THREAD_ID);
+  }
+
+  /** Applies to the threads whose name starts with {@code prefix}, and to those that they start. */
+  public void applyToThreads(String prefix) {
+    listThreadIds(prefix).forEach(this::applyToThread);
   }
 
   /** Returns the native ids of this process's threads whose name starts with {@code prefix}. */

@@ -50,7 +50,7 @@ public final class PgWireServer implements AutoCloseable {
 
   private final EventLoopGroup loginGroup =
       NettyRuntime.createGroup(
-          ThreadPriority.BACKGROUND.wrapFactory(new DefaultThreadFactory("login", true)));
+          ThreadPriority.AUXILIARY.wrapFactory(new DefaultThreadFactory("login", true)));
   private final Channel listener;
 
   /** Starts listening. {@code bufferBytes} bounds the large messages in transit to this node. */
