@@ -33,6 +33,12 @@ public final class WorkMeter {
   /** What one task of the event loop may do for a statement: a few milliseconds. */
   public static final long EVENT_LOOP_BUDGET_UNITS = 1 << 20;
 
+  /** The work of building one token, or one node of a syntax tree or a compiled expression. */
+  public static final long TREE_NODE_UNITS = 64;
+
+  private static final int COPIED_BYTES_PER_UNIT = 8;
+  private static final int MAX_UNCHECKED_COPY_BYTES = 64 << 10;
+
   private static final ThreadLocal<WorkMeter> CURRENT =
       ThreadLocal.withInitial(() -> new WorkMeter(Long.MAX_VALUE, () -> {}));
 
@@ -78,6 +84,13 @@ public final class WorkMeter {
   public static void checkRemainingWork(long units) {
     if (CURRENT.get().remainingUnits < units) {
       runCheckpoint();
+    }
+  }
+
+  /** Like {@link #checkRemainingWork}, before a copy that a caller counts only afterwards. */
+  public static void checkBeforeCopy(int byteCount) {
+    if (byteCount > MAX_UNCHECKED_COPY_BYTES) {
+      checkRemainingWork(byteCount / COPIED_BYTES_PER_UNIT);
     }
   }
 

@@ -2,6 +2,7 @@ package io.lepanto.operator.expression;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.format.ArrayValues;
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
@@ -73,6 +74,7 @@ final class ExpressionCompiler {
     int previousDependencyCount = rowDependencyCount;
     Node node = createNode(expression);
     AllocationMeter.reserveBytes(node, NODE_BYTES);
+    WorkMeter.addWork(WorkMeter.TREE_NODE_UNITS);
     boolean isInvariant = rowDependencyCount == previousDependencyCount;
     return isInvariant && !(node instanceof ScalarNode)
         ? ScalarNode.wrap(expression.type().getRepresentation(), node, buffers)

@@ -3,6 +3,7 @@ package io.lepanto.sql.parser;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.format.NumberSyntax;
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.sql.parser.Token.Kind;
 import java.util.ArrayList;
@@ -72,6 +73,7 @@ final class Lexer {
 
   private void addToken(Kind kind, String value) {
     AllocationMeter.reserveBytes(text, BYTES_PER_TOKEN);
+    WorkMeter.addWork(WorkMeter.TREE_NODE_UNITS);
     if (tokens.size() > SyntaxLimits.MAX_TOKEN_COUNT) {
       throw new DatabaseException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

@@ -2,6 +2,7 @@ package io.lepanto.sql.parser;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.sql.ast.Identifier;
 import io.lepanto.sql.ast.RelationName;
 import io.lepanto.sql.parser.Token.Kind;
@@ -294,6 +295,7 @@ final class TokenStream {
 
   /** Parses a child of the current node. Every recursive rule passes through this method. */
   <T> T parseNested(Supplier<T> nodeParser) {
+    WorkMeter.addWork(WorkMeter.TREE_NODE_UNITS);
     int deepestSibling = deepestDescendant;
     checkDepth(++depth, SyntaxLimits.MAX_NESTING);
     deepestDescendant = depth;

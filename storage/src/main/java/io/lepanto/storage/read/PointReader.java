@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Representation;
+import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
 import io.lepanto.common.vector.RowBatch;
@@ -124,6 +126,9 @@ public final class PointReader {
         ColumnVector vector =
             vectors.getColumn(schema.columns().get(column).representation().ordinal());
         version.run().readColumn(reader, schema, version.group(), column, selection, vector);
+        if (vector instanceof BytesVector strings && !strings.isNull(0)) {
+          WorkMeter.checkBeforeCopy(strings.getLengths()[0]);
+        }
         values.add(vector.getValue(0));
       }
     }

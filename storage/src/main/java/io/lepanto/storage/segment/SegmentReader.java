@@ -2,6 +2,7 @@ package io.lepanto.storage.segment;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.simd.Packing;
 import io.lepanto.common.type.ByteString;
@@ -274,6 +275,7 @@ public final class SegmentReader {
       Block value = reference.block();
       bytesRead += value.length();
       if (access.isPointRead()) {
+        WorkMeter.checkBeforeCopy(value.length());
         output.setBytes(index, getAccess().loadBlock(file, value, byte[]::new), 0, value.length());
       } else {
         pending.add(new PendingValue(file, value, output.allocateValue(index, value.length())));

@@ -3,6 +3,7 @@ package io.lepanto.sql.analyzer.scope;
 import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
 
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.analyzer.result.AnalysisErrors;
@@ -125,6 +126,7 @@ public final class AnalysisContext {
   }
 
   public void countNodes(int count) {
+    WorkMeter.addWork(WorkMeter.TREE_NODE_UNITS * count);
     nodeCount += count;
     if (nodeCount > MAX_NODE_COUNT) {
       throw createError(
