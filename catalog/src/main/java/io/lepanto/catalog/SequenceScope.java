@@ -7,6 +7,7 @@ import io.lepanto.sql.ast.RelationName;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.SequenceDescriptor;
 import io.lepanto.sql.catalog.TemporaryNames;
+import io.lepanto.sql.parser.CatalogSql;
 import io.lepanto.sql.parser.Identifiers;
 import io.lepanto.sql.security.AccessPolicy;
 import io.lepanto.sql.security.Principal;
@@ -20,7 +21,7 @@ import java.util.stream.Stream;
 /**
  * What a statement may do with sequences. It travels with a dataflow.
  *
- * @param entriesByName by {@link TemporaryNames#formatQualifiedName}
+ * @param entriesByName by {@link CatalogSql#formatQualifiedName}
  * @param sessionValues see {@link StatementSequences.Effects}
  */
 public record SequenceScope(

@@ -25,7 +25,7 @@ import io.lepanto.sql.catalog.ForeignKey.Action;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.SystemTable;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
-import io.lepanto.sql.catalog.TemporaryNames;
+import io.lepanto.sql.parser.CatalogSql;
 import io.lepanto.sql.parser.Parser;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -259,7 +259,7 @@ final class ReferentialActions {
     IntFunction<String> oldValues = index -> prefix + (index + 1);
     UnaryOperator<String> join =
         keyword -> readsKeysTable ? "%s pg_catalog.%s k".formatted(keyword, KEYS_TABLE) : "";
-    String child = TemporaryNames.formatQualifiedName(action.child().name());
+    String child = CatalogSql.formatQualifiedName(action.child().name());
     String condition = "c." + formatPairs(action.child(), key.columns(), oldValues, " AND c.");
     if (kind == Action.CASCADE && action.isDelete()) {
       return "DELETE FROM %s c %s WHERE %s".formatted(child, join.apply("USING"), condition);
@@ -279,7 +279,7 @@ final class ReferentialActions {
       condition +=
           " AND NOT EXISTS (SELECT 1 FROM %s p WHERE p.%s)"
               .formatted(
-                  TemporaryNames.formatQualifiedName(key.parentName()),
+                  CatalogSql.formatQualifiedName(key.parentName()),
                   formatPairs(action.parent(), key.parentColumns(), oldValues, " AND p."));
     }
     // With FOR UPDATE, a keyed query locks its range and needs no snapshot.

@@ -9,7 +9,7 @@ import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition.CatalogChange;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.SequenceDescriptor;
-import io.lepanto.sql.catalog.TemporaryNames;
+import io.lepanto.sql.parser.CatalogSql;
 import io.lepanto.sql.security.Principal;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.protocol.Futures;
@@ -160,7 +160,7 @@ final class SessionSequences {
       Collection<Relation> relations, Map<String, SequenceDescriptor> sequencesByName) {
     for (Relation relation : relations) {
       if (relation instanceof SequenceDescriptor sequence) {
-        sequencesByName.put(TemporaryNames.formatQualifiedName(sequence.name()), sequence);
+        sequencesByName.put(CatalogSql.formatQualifiedName(sequence.name()), sequence);
       }
     }
   }

@@ -129,7 +129,11 @@ final class SchemaObjectsTest {
         CREATE TABLE children (id integer GENERATED ALWAYS AS IDENTITY,
             parent_id integer REFERENCES parents ON DELETE CASCADE);
         CREATE USER clerk PASSWORD 'secret'""");
-    try (Connection clerk = DriverManager.getConnection(cluster.getJdbcUrl(1), "clerk", "secret")) {
+    try (Connection clerk =
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:%d/lepanto".formatted(cluster.getClientPort(1)),
+            "clerk",
+            "secret")) {
       assertNeedsGrant(clerk, "CREATE TEMP TABLE notes (id serial)", "INSERT ON parents, children");
       assertNeedsGrant(
           clerk, "INSERT INTO parents DEFAULT VALUES", "USAGE ON SEQUENCE parents_id_seq");

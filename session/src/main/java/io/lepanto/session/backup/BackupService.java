@@ -14,7 +14,7 @@ import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.SequenceDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor;
-import io.lepanto.sql.catalog.TemporaryNames;
+import io.lepanto.sql.parser.CatalogSql;
 import io.lepanto.sql.security.AccessPrinter;
 import io.lepanto.storage.ReadView;
 import io.lepanto.storage.TableStatistics;
@@ -83,7 +83,7 @@ public final class BackupService {
         finalStatements.add(
             "SELECT setval('%s', %d, %s)"
                 .formatted(
-                    TemporaryNames.formatQualifiedName(sequence.name()).replace("'", "''"),
+                    CatalogSql.formatQualifiedName(sequence.name()).replace("'", "''"),
                     position.value(),
                     position.isCalled()));
       }

@@ -14,9 +14,9 @@ import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor.CheckConstraint;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
 import io.lepanto.sql.catalog.TableProperties;
-import io.lepanto.sql.catalog.TemporaryNames;
 import io.lepanto.sql.catalog.Validity;
 import io.lepanto.sql.catalog.ViewDescriptor;
+import io.lepanto.sql.parser.CatalogSql;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -181,7 +181,7 @@ final class DefinitionPrinter {
   private void attachSequences(TableDescriptor table) {
     defineColumns(table, table.columns().size());
     for (TableProperties.OwnedSequence owned : table.properties().ownedSequences()) {
-      String name = TemporaryNames.formatQualifiedName(owned.name());
+      String name = CatalogSql.formatQualifiedName(owned.name());
       String column = quoteIdentifier(table.columns().get(owned.columnIndex()).name());
       if (identityNames.contains(owned.name())
           && relationsByName.get(owned.name()) instanceof SequenceDescriptor sequence) {
@@ -196,7 +196,7 @@ final class DefinitionPrinter {
       } else {
         statements.add(
             "ALTER SEQUENCE %s OWNED BY %s.%s"
-                .formatted(name, TemporaryNames.formatQualifiedName(table.name()), column));
+                .formatted(name, CatalogSql.formatQualifiedName(table.name()), column));
       }
     }
   }
@@ -206,10 +206,11 @@ final class DefinitionPrinter {
       addConstraint(
           table,
           key.name(),
-          key.formatDefinition(
+          CatalogSql.formatForeignKey(
+              key,
               table,
               requireNonNull(relationsByName.get(key.parentName())),
-              TemporaryNames.formatQualifiedName(key.parentName())));
+              CatalogSql.formatQualifiedName(key.parentName())));
     }
   }
 

@@ -118,8 +118,8 @@ record DependentObjects(
   void dropDependentViews(Predicate<Dependency> isAffected, String subject, boolean isCascade) {
     for (Relation relation : context.getCatalog().listUserRelations()) {
       if (relation instanceof ViewDescriptor view
-          && definitions.findResult(view.name()) != null
-          && view.dependencies().stream().anyMatch(isAffected)) {
+          && view.dependencies().stream().anyMatch(isAffected)
+          && definitions.findResult(view.name()) != null) {
         cascadeOrFail(subject, "view " + view.name(), isCascade);
         definitions.addChange(view.name(), view, null);
         dropDependentViews(

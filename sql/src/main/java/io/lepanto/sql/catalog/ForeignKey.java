@@ -1,9 +1,6 @@
 package io.lepanto.sql.catalog;
 
-import static io.lepanto.sql.parser.Identifiers.quoteIdentifier;
-
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,23 +62,5 @@ public record ForeignKey(
                     && parentColumns.containsAll(key.columns))
         .findFirst()
         .orElse(null);
-  }
-
-  /** Returns the text of {@code pg_get_constraintdef}, in which the parent is {@code parentSql}. */
-  public String formatDefinition(Relation child, Relation parent, String parentSql) {
-    return "FOREIGN KEY (%s) REFERENCES %s(%s)%s%s%s"
-        .formatted(
-            formatColumns(child, columns),
-            parentSql,
-            formatColumns(parent, parentColumns),
-            onUpdate == Action.NO_ACTION ? "" : " ON UPDATE " + onUpdate.formatSql(),
-            onDelete == Action.NO_ACTION ? "" : " ON DELETE " + onDelete.formatSql(),
-            validity == Validity.VALID ? "" : " NOT VALID");
-  }
-
-  private static String formatColumns(Relation table, List<Integer> columnIndexes) {
-    return columnIndexes.stream()
-        .map(index -> quoteIdentifier(table.columns().get(index).name()))
-        .collect(Collectors.joining(", "));
   }
 }

@@ -1,7 +1,5 @@
 package io.lepanto.sql.catalog;
 
-import static io.lepanto.sql.parser.Identifiers.quoteIdentifier;
-
 /**
  * The names of temporary relations. Such a name begins with the schema of its session and a period,
  * as in {@code pg_temp_0_16400.t}, so it is unique in the cluster like that of any other relation.
@@ -32,11 +30,6 @@ public final class TemporaryNames {
     return isTemporary(relationName)
         ? relationName.substring(0, relationName.indexOf('.') + 1)
         : "";
-  }
-
-  /** Returns SQL that names the relation in its session, even if another one shadows it. */
-  public static String formatQualifiedName(String relationName) {
-    return getSchema(relationName) + "." + quoteIdentifier(removeSchema(relationName));
   }
 
   public static String getSchema(String relationName) {

@@ -13,7 +13,7 @@ import io.lepanto.sql.analyzer.typing.Operand;
 import io.lepanto.sql.ast.ValueExpression;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.SequenceDescriptor;
-import io.lepanto.sql.catalog.TemporaryNames;
+import io.lepanto.sql.parser.CatalogSql;
 import io.lepanto.sql.parser.Identifiers;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
@@ -107,7 +107,7 @@ public record SequenceCalls(Scope scope) {
 
   private static Expression createName(Relation sequence) {
     return new Expression.Constant(
-        DataType.TEXT, ByteString.encodeUtf8(TemporaryNames.formatQualifiedName(sequence.name())));
+        DataType.TEXT, ByteString.encodeUtf8(CatalogSql.formatQualifiedName(sequence.name())));
   }
 
   private Expression createCall(String name, Expression... arguments) {

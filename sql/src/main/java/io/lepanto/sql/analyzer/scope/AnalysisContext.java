@@ -20,6 +20,7 @@ import io.lepanto.sql.catalog.SystemTable;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.TemporaryNames;
 import io.lepanto.sql.catalog.ViewDescriptor;
+import io.lepanto.sql.parser.CatalogSql;
 import io.lepanto.sql.parser.Identifiers;
 import io.lepanto.sql.parser.SyntaxLimits;
 import io.lepanto.sql.plan.Column;
@@ -178,7 +179,7 @@ public final class AnalysisContext {
 
   /** Lets the rest of a DDL statement find a relation that it defines. */
   public void addCreatedRelation(Relation relation) {
-    createdRelations.put(TemporaryNames.formatQualifiedName(relation.name()), relation);
+    createdRelations.put(CatalogSql.formatQualifiedName(relation.name()), relation);
   }
 
   /**
