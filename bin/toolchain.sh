@@ -50,16 +50,16 @@ find_jdk() {
   return 1
 }
 
-# Usage: install_package DIRECTORY_NAME PACKAGE. Fails if no conda client can install PACKAGE.
+# Usage: install_package DIRECTORY_NAME PACKAGE... Fails if no conda client can install them.
 install_package() {
   local prefix=$TOOLCHAIN_DIRECTORY/$1 installer
   [ -f "$prefix/.installed" ] && return
   for installer in micromamba mamba conda; do
     if command -v "$installer" >/dev/null; then
-      echo "Installing $2 from conda-forge into $prefix" >&2
+      echo "Installing ${*:2} from conda-forge into $prefix" >&2
       rm -rf "$prefix"
       if "$installer" create --yes --quiet --prefix "$prefix" --override-channels \
-        --channel conda-forge "$2" >&2; then
+        --channel conda-forge "${@:2}" >&2; then
         touch "$prefix/.installed"
         return
       fi

@@ -86,6 +86,10 @@ public final class CatalogProcedures implements ProcedureHandler {
         fence.insertRow(context);
         yield SUCCESS;
       }
+      case CatalogRequest.SwapLockToken swap ->
+          createResult(
+              CatalogRequest.Version.class,
+              new CatalogRequest.Version(AdvisoryLocks.runSwap(context, swap)));
       case CatalogRequest.FindBatchEnd find ->
           createResult(
               CatalogRequest.RangeEnd.class, BackfillProcedures.findBatchEnd(context, find));

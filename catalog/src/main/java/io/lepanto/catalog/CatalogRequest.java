@@ -61,6 +61,9 @@ public sealed interface CatalogRequest {
 
   record InsertFence(SessionFence fence) implements CatalogRequest {}
 
+  /** A compare-and-set of the row of an advisory lock. Returns its token as {@link Version}. */
+  record SwapLockToken(String key, long expectedToken, long newToken) implements CatalogRequest {}
+
   /** A compare-and-set of one row. Null means that the row is absent. */
   record RowChange(String name, @Nullable Long expectedVersion, @Nullable Row newRow) {}
 

@@ -27,13 +27,18 @@ public final class CatalogSnapshot implements SystemContext.CatalogState {
   private final Map<String, Relation> relationsByName;
   private final AccessPolicy policy;
   private final String temporaryQualifier;
+  private final boolean searchesUserSchema;
 
   CatalogSnapshot(Map<String, Relation> relationsByName, AccessPolicy policy) {
-    this(relationsByName, policy, TemporaryNames.NO_QUALIFIER);
+    this(relationsByName, policy, TemporaryNames.NO_QUALIFIER, true);
   }
 
   private CatalogSnapshot(
-      Map<String, Relation> relationsByName, AccessPolicy policy, String temporaryQualifier) {
+      Map<String, Relation> relationsByName,
+      AccessPolicy policy,
+      String temporaryQualifier,
+      boolean searchesUserSchema) {
+    this.searchesUserSchema = searchesUserSchema;
     this.temporaryQualifier = temporaryQualifier;
     this.policy = policy;
     this.relationsByName = Collections.unmodifiableMap(relationsByName);
@@ -70,7 +75,17 @@ public final class CatalogSnapshot implements SystemContext.CatalogState {
       combined = new LinkedHashMap<>(relationsByName);
       combined.putAll(relations);
     }
-    return new CatalogSnapshot(combined, policy, qualifier);
+    return new CatalogSnapshot(combined, policy, qualifier, searchesUserSchema);
+  }
+
+  @Override
+  public boolean searchesUserSchema() {
+    return searchesUserSchema;
+  }
+
+  /** Returns this state as a session sees it whose search path lacks the user schema. */
+  public CatalogSnapshot hideUserSchema() {
+    return new CatalogSnapshot(relationsByName, policy, temporaryQualifier, false);
   }
 
   /** Returns whether a temporary relation has the name of one of {@code relations}. */
@@ -109,13 +124,14 @@ public final class CatalogSnapshot implements SystemContext.CatalogState {
     for (CatalogChange change : changes) {
       relations.compute(change.name(), (_, _) -> change.after());
     }
-    return new CatalogSnapshot(relations, policy, temporaryQualifier);
+    return new CatalogSnapshot(relations, policy, temporaryQualifier, searchesUserSchema);
   }
 
   public CatalogSnapshot applySecurityChanges(List<SecurityEntry.Change> changes) {
     return changes.isEmpty()
         ? this
-        : new CatalogSnapshot(relationsByName, policy.applyChanges(changes), temporaryQualifier);
+        : new CatalogSnapshot(
+            relationsByName, policy.applyChanges(changes), temporaryQualifier, searchesUserSchema);
   }
 
   public boolean hasSameRelations(CatalogSnapshot other) {
@@ -170,7 +186,8 @@ public final class CatalogSnapshot implements SystemContext.CatalogState {
         : new CatalogSnapshot(
             relationsByName,
             policy.restrictToSnapshot(imported.policy, imported.relationsByName.keySet()),
-            temporaryQualifier);
+            temporaryQualifier,
+            searchesUserSchema);
   }
 
   @Override

@@ -4,9 +4,6 @@ import io.lepanto.catalog.CatalogCache;
 import io.lepanto.catalog.SessionFence;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.common.type.ByteString;
-import io.lepanto.operator.expression.ExpressionEvaluator;
-import io.lepanto.operator.function.StatementContext;
 import io.lepanto.session.SessionTransaction.State;
 import io.lepanto.session.response.RowChunkBuilder;
 import io.lepanto.session.setting.Setting;
@@ -14,12 +11,11 @@ import io.lepanto.session.setting.Settings;
 import io.lepanto.sql.ast.SessionStatement;
 import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.ast.TransactionStatement;
-import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.security.AccessPolicy;
+import io.lepanto.sql.security.RoleDescriptor;
 import io.lepanto.transaction.Transaction;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,40 +68,52 @@ final class ControlStatements {
     };
   }
 
-  String runStatement(SessionStatement statement, Portal portal) {
-    return switch (statement) {
-      case SessionStatement.SetSetting(String name, List<String> values, boolean isLocal) -> {
-        changeSetting(Setting.getByName(name), values, isLocal);
-        yield "SET";
-      }
-      case SessionStatement.ResetSetting reset -> {
-        String name = reset.name();
-        if (name == null) {
-          state.getTransaction().replaceSettings(state.startupSettings);
-        } else {
-          changeSetting(Setting.getByName(name), List.of(), false);
-        }
-        yield "RESET";
-      }
-      case SessionStatement.ShowSetting show -> showSettings(show.name(), portal);
-      case SessionStatement.Deallocate deallocate -> deallocateStatements(deallocate.name());
-      case SessionStatement.DiscardAll _ -> {
-        if (state.getTransaction().getState() != State.IMPLICIT) {
-          throw new DatabaseException(
-              SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
-        }
-        state.getTransaction().replaceSettings(state.startupSettings);
-        state.statements.removeNamedStatements();
-        state.portals.closeAllPortals();
-        state.sequences.setValues(Map.of());
-        state.dropTemporarySchema();
-        yield "DISCARD ALL";
-      }
-      case SessionStatement.DiscardSequences _ -> {
-        state.sequences.setValues(Map.of());
-        yield "DISCARD SEQUENCES";
-      }
-    };
+  CompletableFuture<String> runStatement(SessionStatement statement, Portal portal) {
+    CompletableFuture<?> change = Session.DONE;
+    String tag =
+        switch (statement) {
+          case SessionStatement.SetSetting(String name, List<String> values, boolean isLocal) -> {
+            change =
+                changeSetting(
+                    Setting.getByName(name),
+                    values.isEmpty() ? null : String.join(", ", values),
+                    isLocal);
+            yield "SET";
+          }
+          case SessionStatement.ResetSetting reset -> {
+            String name = reset.name();
+            if (name == null) {
+              state
+                  .getTransaction()
+                  .replaceSettings(state.startupSettings.withRoleOf(state.getSettings()));
+            } else {
+              change = changeSetting(Setting.getByName(name), null, false);
+            }
+            yield "RESET";
+          }
+          case SessionStatement.Unlisten _ -> "UNLISTEN";
+          case SessionStatement.ShowSetting show -> showSettings(show.name(), portal);
+          case SessionStatement.Deallocate deallocate -> deallocateStatements(deallocate.name());
+          case SessionStatement.DiscardAll _ -> {
+            if (state.getTransaction().getState() != State.IMPLICIT) {
+              throw new DatabaseException(
+                  SqlState.ACTIVE_SQL_TRANSACTION,
+                  "DISCARD ALL cannot run inside a transaction block");
+            }
+            state.getTransaction().replaceSettings(state.startupSettings);
+            state.statements.removeNamedStatements();
+            state.portals.closeAllPortals();
+            state.sequences.setValues(Map.of());
+            state.dropTemporarySchema();
+            state.releaseLocks(SessionLocks::releaseSessionLocks);
+            yield "DISCARD ALL";
+          }
+          case SessionStatement.DiscardSequences _ -> {
+            state.sequences.setValues(Map.of());
+            yield "DISCARD SEQUENCES";
+          }
+        };
+    return change.thenApply(_ -> tag);
   }
 
   static DatabaseException createNoBlockError(String commandName) {
@@ -129,7 +137,7 @@ final class ControlStatements {
           SqlState.INVALID_PARAMETER_VALUE, "the token of lepanto_fence must not be empty");
     }
     long roleId = state.getTransaction().getRole().id();
-    SessionFence fence = SessionFence.createForToken(roleId, token);
+    SessionFence fence = SessionFence.createForToken(state.startupSettings.getRole().id(), token);
     return checkCanWrite(roleId)
         .thenCompose(_ -> state.services.catalogWriter().insertFence(fence))
         .thenApply(_ -> "CALL");
@@ -151,29 +159,6 @@ final class ControlStatements {
                     "permission denied for lepanto_fence: the role has no privilege to write");
               }
             });
-  }
-
-  /** Runs a query that consists of calls of set_config, and returns the new values as its row. */
-  String runSettingChanges(Portal portal) {
-    StatementContext context = state.createContext(portal);
-    List<String> newValues = new ArrayList<>();
-    for (Expression.Call call : portal.getQuery().features().getSettingChanges()) {
-      List<@Nullable Object> arguments = new ArrayList<>();
-      call.arguments()
-          .forEach(
-              argument -> arguments.add(ExpressionEvaluator.evaluateConstant(argument, context)));
-      if (!(arguments.getFirst() instanceof ByteString name)) {
-        throw new DatabaseException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
-      }
-      Setting setting = Setting.getByName(name.decodeUtf8());
-      changeSetting(
-          setting,
-          arguments.get(1) instanceof ByteString value ? List.of(value.decodeUtf8()) : List.of(),
-          Objects.equals(arguments.get(2), 1L));
-      newValues.add(state.getTransaction().describeSettings().getValue(setting));
-    }
-    emitRows(Stream.of(newValues), portal);
-    return "SELECT";
   }
 
   private CompletableFuture<Void> importSnapshot(String snapshotId) {
@@ -198,10 +183,37 @@ final class ControlStatements {
     return CompletableFuture.completedFuture(tag);
   }
 
-  private void changeSetting(Setting setting, List<String> values, boolean isLocal) {
-    String value =
-        values.isEmpty() ? state.startupSettings.getValue(setting) : String.join(", ", values);
-    state.getTransaction().changeSetting(setting, value, isLocal);
+  /** A null {@code value} means that of the session's start. */
+  CompletableFuture<Void> changeSetting(Setting setting, @Nullable String value, boolean isLocal) {
+    SessionTransaction transaction = state.getTransaction();
+    String newValue = value == null ? state.startupSettings.getValue(setting) : value;
+    if (setting != Setting.ROLE) {
+      transaction.changeSetting(setting, newValue, isLocal);
+    } else if (newValue.equals("none")) {
+      transaction.changeRole(null, isLocal);
+    } else {
+      return state
+          .registerCancellable(
+              state
+                  .services
+                  .catalogCache()
+                  .confirmEntry(RoleDescriptor.formatKey(newValue))
+                  .thenApply(transaction::addOwnChanges))
+          .thenAccept(
+              catalog ->
+                  transaction.changeRole(authorizeRole(catalog.getPolicy(), newValue), isLocal));
+    }
+    return Session.DONE;
+  }
+
+  private RoleDescriptor authorizeRole(AccessPolicy policy, String name) {
+    RoleDescriptor role = policy.findRole(name);
+    if (role == null) {
+      throw new DatabaseException(
+          SqlState.INVALID_PARAMETER_VALUE, "role \"%s\" does not exist".formatted(name));
+    }
+    policy.checkAssumable(state.startupSettings.getRole().id(), role.id(), name);
+    return role;
   }
 
   private String showSettings(@Nullable String name, Portal portal) {

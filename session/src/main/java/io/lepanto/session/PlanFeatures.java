@@ -2,9 +2,9 @@ package io.lepanto.session;
 
 import io.lepanto.catalog.system.SystemTables;
 import io.lepanto.common.type.ByteString;
-import io.lepanto.operator.function.CatalogFunctions;
+import io.lepanto.operator.function.CatalogProperty;
 import io.lepanto.operator.function.FunctionRegistry;
-import io.lepanto.operator.function.SignalFunctions;
+import io.lepanto.operator.function.SessionFunctions;
 import io.lepanto.sql.analyzer.query.SequenceCalls;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.SequenceDescriptor;
@@ -14,6 +14,7 @@ import io.lepanto.sql.plan.Plan;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanTrees;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,29 +24,22 @@ import java.util.Set;
 /** What an optimized plan needs from its session. */
 final class PlanFeatures {
   private static final String EXPORT_SNAPSHOT = "pg_export_snapshot";
-  private static final String SET_CONFIG = "set_config";
 
-  private final List<Expression.Call> settingChanges;
+  private final Set<CatalogProperty> catalogProperties = EnumSet.noneOf(CatalogProperty.class);
   private final Set<String> systemTableNames = new HashSet<>();
   private final Map<String, SequenceDescriptor> sequencesByName = new HashMap<>();
   private boolean usesSequences;
   private boolean needsWorkerForSequences;
   private boolean readsSettings;
-  private boolean readsDescriptions;
+
   private boolean exportsSnapshot;
-  private boolean signalsSessions;
+  private boolean controlsSession;
   private boolean hasJoin;
 
   PlanFeatures(Plan plan, List<Relation> relations) {
     SessionSequences.addSequences(relations, sequencesByName);
     plan.initPlans().forEach(this::visitNode);
     visitNode(plan.root());
-    settingChanges = findSettingChanges(plan);
-  }
-
-  /** Returns the calls of set_config if they are all that the plan does, or else nothing. */
-  List<Expression.Call> getSettingChanges() {
-    return settingChanges;
   }
 
   Set<String> getSystemTableNames() {
@@ -53,11 +47,11 @@ final class PlanFeatures {
   }
 
   boolean readsSettings() {
-    return readsSettings || readsDescriptions;
+    return readsSettings || !catalogProperties.isEmpty();
   }
 
-  boolean readsDescriptions() {
-    return readsDescriptions;
+  Set<CatalogProperty> getCatalogProperties() {
+    return Collections.unmodifiableSet(catalogProperties);
   }
 
   boolean usesSequences() {
@@ -74,8 +68,8 @@ final class PlanFeatures {
     return needsWorkerForSequences;
   }
 
-  boolean signalsSessions() {
-    return signalsSessions;
+  boolean controlsSession() {
+    return controlsSession;
   }
 
   boolean exportsSnapshot() {
@@ -85,32 +79,6 @@ final class PlanFeatures {
   /** Returns whether the plan's quality depends on table statistics. */
   boolean hasJoin() {
     return hasJoin;
-  }
-
-  private static List<Expression.Call> findSettingChanges(Plan plan) {
-    List<Expression> outputs =
-        switch (plan.root()) {
-          case PlanNode.Project(PlanNode.Values input, _, List<Expression> expressions)
-              when input.rows().equals(List.of(List.of())) ->
-              expressions;
-          case PlanNode.Values values when values.rows().size() == 1 -> values.rows().getFirst();
-          default -> List.of();
-        };
-    return plan.initPlans().isEmpty() && outputs.stream().allMatch(PlanFeatures::isSettingChange)
-        ? outputs.stream().map(Expression.Call.class::cast).toList()
-        : List.of();
-  }
-
-  private static boolean isSettingChange(Expression expression) {
-    return expression instanceof Expression.Call call
-        && call.function().name().equals(SET_CONFIG)
-        && call.arguments().stream().allMatch(PlanFeatures::isConstantOrParameter);
-  }
-
-  private static boolean isConstantOrParameter(Expression expression) {
-    return expression instanceof Expression.Cast cast
-        ? isConstantOrParameter(cast.operand())
-        : expression instanceof Expression.Constant || expression instanceof Expression.Parameter;
   }
 
   private void visitNode(PlanNode node) {
@@ -123,10 +91,15 @@ final class PlanFeatures {
   }
 
   private void visitExpression(Expression expression) {
+    for (CatalogProperty property : CatalogProperty.values()) {
+      if (property.isReadBy(expression)) {
+        catalogProperties.add(property);
+      }
+    }
     if (expression instanceof Expression.Call call) {
       readsSettings |= FunctionRegistry.readsSettings(call.function());
-      readsDescriptions |= CatalogFunctions.DESCRIPTION_READERS.contains(call.function().name());
-      signalsSessions |= SignalFunctions.NAMES.contains(call.function().name());
+
+      controlsSession |= SessionFunctions.NAMES.contains(call.function().name());
       exportsSnapshot |= call.function().name().equals(EXPORT_SNAPSHOT);
       if (SequenceCalls.NAMES.contains(call.function().name())) {
         visitSequenceCall(call);

@@ -1,6 +1,7 @@
 package io.lepanto.session;
 
 import io.lepanto.catalog.SessionFence;
+import io.lepanto.common.error.DatabaseException;
 import io.lepanto.session.backup.BackupProcedure;
 import io.lepanto.session.response.Response;
 import io.lepanto.sql.ast.AccessStatement;
@@ -107,13 +108,23 @@ final class PortalRunner {
           new ControlStatements(state).runStatement(statement).thenAccept(output::finishOutput);
       case CursorStatement statement ->
           new CursorStatements(state, this).runStatement(statement, portal);
-      case SessionStatement statement -> {
-        output.finishOutput(new ControlStatements(state).runStatement(statement, portal));
-        yield Session.DONE;
-      }
-      case DataStatement _ when !portal.getQuery().features().getSettingChanges().isEmpty() -> {
-        output.finishOutput(new ControlStatements(state).runSettingChanges(portal));
-        yield Session.DONE;
+      case SessionStatement statement ->
+          new ControlStatements(state)
+              .runStatement(statement, portal)
+              .thenAccept(output::finishOutput);
+      case Statement.Prepare prepare ->
+          new StatementBinder(state)
+              .runPrepare(prepare, portal.prepared().statement())
+              .thenRun(() -> output.finishOutput("PREPARE"));
+      case Statement.Execute _ ->
+          throw DatabaseException.createUnsupported("EXECUTE of a prepared EXECUTE");
+      case Statement.LockTables lock -> {
+        if (state.getTransaction().getState() == SessionTransaction.State.IMPLICIT
+            && !(state.steps.peek() instanceof Step.BindSimple)) {
+          throw ControlStatements.createNoBlockError("LOCK TABLE");
+        }
+        state.getTransaction().beginStatement("LOCK TABLE", !lock.isAccessShare());
+        yield startWorker(portal, lock.excludesWriters(), statement -> statement.lockTables(lock));
       }
       case DataStatement _ -> startQuery(portal);
       case Statement.Explain explain -> {

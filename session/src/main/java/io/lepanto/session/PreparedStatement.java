@@ -49,7 +49,7 @@ record PreparedStatement(ParsedStatement statement, StatementShape shape) {
   }
 
   /** Fails if DDL has changed what the client was told about the statement. */
-  private void checkShape(@Nullable CompiledQuery query) {
+  void checkShape(@Nullable CompiledQuery query) {
     if (query != null
         && !(statement.getSyntax() instanceof CursorStatement)
         && !query.shape().hasSameTypes(shape)) {

@@ -124,6 +124,7 @@ public final class Session {
       state.stopWork();
       state.portals.closeAllPortals();
       state.audit.endTransaction(state.getTransaction());
+      state.releaseLocks(SessionLocks::releaseSessionLocks);
       state.closeTimers();
       state.dropTemporarySchema();
       state.statements.releaseStatements();

@@ -1,5 +1,6 @@
 package io.lepanto.session;
 
+import io.lepanto.catalog.AdvisoryLocks;
 import io.lepanto.catalog.CatalogCache;
 import io.lepanto.catalog.CatalogWriter;
 import io.lepanto.catalog.CopySelector;
@@ -80,6 +81,7 @@ public final class SessionManager {
             new CatalogWriter(transactions, copies, environment.nodeCount()),
             coordinator.getSequences(),
             new TemporarySchemas(environment, transactions, copies),
+            new AdvisoryLocks(environment, rpc, transactions),
             new StatementCompiler(
                 environment,
                 catalogCache,

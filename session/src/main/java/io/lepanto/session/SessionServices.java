@@ -1,5 +1,6 @@
 package io.lepanto.session;
 
+import io.lepanto.catalog.AdvisoryLocks;
 import io.lepanto.catalog.CatalogCache;
 import io.lepanto.catalog.CatalogWriter;
 import io.lepanto.catalog.SequenceAllocator;
@@ -20,6 +21,7 @@ record SessionServices(
     CatalogWriter catalogWriter,
     SequenceAllocator sequences,
     TemporarySchemas temporarySchemas,
+    AdvisoryLocks advisoryLocks,
     StatementCompiler compiler,
     KeyedExecutor keyedExecutor,
     QueryCoordinator coordinator,

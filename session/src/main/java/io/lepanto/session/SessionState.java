@@ -14,8 +14,10 @@ import io.lepanto.session.setting.Setting;
 import io.lepanto.session.setting.Settings;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +63,7 @@ final class SessionState {
   private String fenceToken = "";
   private @Nullable SessionFence fence;
   private @Nullable CopyInput copyInput;
+  private @Nullable SessionLocks locks;
   private @Nullable CompletableFuture<?> cancellableTask;
 
   SessionState(
@@ -115,7 +118,9 @@ final class SessionState {
     if (!token.equals(fenceToken)) {
       fenceToken = token;
       fence =
-          token.isEmpty() ? null : SessionFence.createForToken(transaction.getRole().id(), token);
+          token.isEmpty()
+              ? null
+              : SessionFence.createForToken(startupSettings.getRole().id(), token);
     }
     return fence;
   }
@@ -175,9 +180,13 @@ final class SessionState {
 
   /** Returns what the expressions of the portal's statement can observe, except for settings. */
   StatementContext createContext(Portal portal) {
+    return createContext(portal.parameters());
+  }
+
+  StatementContext createContext(List<@Nullable Object> parameters) {
     long timestamp = DateTimes.convertUnixMicros(services.environment().clock().getEpochMicros());
     return new StatementContext(
-        portal.parameters(),
+        parameters,
         transaction.fixStartTimestamp(timestamp),
         timestamp,
         getSettings().getTimeZoneName(),
@@ -190,6 +199,20 @@ final class SessionState {
     HeapAccount account = services.coordinator().getHeapBudget().getSessionAccount();
     account.reserveWithoutWait(byteCount);
     account.assignOwner(owner, byteCount);
+  }
+
+  SessionLocks openLocks() {
+    if (locks == null) {
+      locks = new SessionLocks(services.advisoryLocks(), replayLog);
+    }
+    return locks;
+  }
+
+  /** Calls {@code release} if the session has ever used an advisory lock. */
+  void releaseLocks(Consumer<SessionLocks> release) {
+    if (locks != null) {
+      release.accept(locks);
+    }
   }
 
   CopyInput openCopyInput() {
@@ -226,6 +249,9 @@ final class SessionState {
     cancellableTask = null;
     if (savepoint == null) {
       transaction.rollback();
+      if (!transaction.isCommitting()) {
+        releaseLocks(SessionLocks::releaseTransactionLocks);
+      }
       if (pendingRollback == null) {
         pendingRollback = transaction.startRollbackTask(services.environment());
       }
@@ -283,6 +309,7 @@ final class SessionState {
       activity.recordCommit();
     }
     portals.holdRemainingCursors();
+    releaseLocks(SessionLocks::releaseTransactionLocks);
     copyInput = null;
     cancellableTask = null;
     replayLog.reset();

@@ -12,6 +12,7 @@ import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition.CatalogChange;
 import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.ast.TransactionStatement;
+import io.lepanto.sql.security.RoleDescriptor;
 import io.lepanto.sql.security.SecurityEntry;
 import io.lepanto.transaction.Cancellation;
 import io.lepanto.transaction.Transaction;
@@ -400,9 +401,14 @@ public final class SessionTransaction {
     isReadOnly = newIsReadOnly;
   }
 
-  /** May be called from any thread. */
+  /** Returns the role whose privileges apply. The worker of a statement may call it. */
   SessionRole getRole() {
-    return initialSettings.getRole();
+    return currentSettings.getCurrentRole();
+  }
+
+  void changeRole(@Nullable RoleDescriptor role, boolean isLocal) {
+    sessionSettings = isLocal ? sessionSettings : sessionSettings.withCurrentRole(role);
+    currentSettings = currentSettings.withCurrentRole(role);
   }
 
   Settings getSettings() {
@@ -492,8 +498,21 @@ public final class SessionTransaction {
         || !securityChanges.isEmpty();
   }
 
-  /** Returns {@code committedCatalog} together with this transaction's own DDL. */
+  /**
+   * Returns {@code committedCatalog} with this transaction's own DDL and its search path. Fails
+   * with 42501 if the session has lost its membership in the role that it has assumed.
+   */
   CatalogSnapshot viewCatalog(CatalogSnapshot committedCatalog) {
+    Settings settings = currentSettings;
+    CatalogSnapshot catalog = addOwnChanges(committedCatalog);
+    SessionRole role = settings.getCurrentRole();
+    if (role.id() != settings.getRole().id()) {
+      catalog.getPolicy().checkAssumable(settings.getRole().id(), role.id(), role.name());
+    }
+    return settings.searchesUserSchema() ? catalog : catalog.hideUserSchema();
+  }
+
+  CatalogSnapshot addOwnChanges(CatalogSnapshot committedCatalog) {
     if (!hasSnapshot()) {
       snapshotSchema.setPresumed(committedCatalog);
     }

@@ -3,11 +3,14 @@ package io.lepanto.session;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.WorkMeter;
+import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.SessionZone;
+import io.lepanto.operator.function.StatementContext;
 import io.lepanto.session.backup.BackupProcedure;
 import io.lepanto.session.response.Response;
 import io.lepanto.session.setting.Setting;
+import io.lepanto.sql.analyzer.typing.TypeResolver;
 import io.lepanto.sql.ast.CursorStatement;
 import io.lepanto.sql.ast.SessionStatement;
 import io.lepanto.sql.ast.Statement;
@@ -44,6 +47,10 @@ final class StatementBinder {
   }
 
   CompletableFuture<Void> bindSimple(ParsedStatement statement) {
+    if (statement.getSyntax() instanceof Statement.Execute execute) {
+      return bindExecution(execute, UNNAMED, Formats.TEXT)
+          .thenCompose(shape -> shape.returnsRows() ? describePortal(UNNAMED) : Session.DONE);
+    }
     return compileStatement(statement)
         .thenAccept(
             query -> {
@@ -82,22 +89,94 @@ final class StatementBinder {
                     SqlState.SYNTAX_ERROR,
                     "cannot insert multiple commands into a prepared statement");
               }
-              ParsedStatement statement = statements.getFirst();
-              return compileStatement(statement)
-                  .thenAccept(
-                      query -> {
-                        state.statements.addStatement(
-                            parse.statementName(),
-                            new PreparedStatement(
-                                query == null ? statement : statement.declareParameterTypes(query),
-                                describeShape(statement, query)));
-                        state.responses.addResponse(Response.Signal.PARSE_COMPLETE);
-                      });
+              return addStatement(parse.statementName(), statements.getFirst());
+            })
+        .thenCompose(_ -> addResponse(Response.Signal.PARSE_COMPLETE));
+  }
+
+  /** {@code source} is the statement that has the syntax {@code prepare}. */
+  CompletableFuture<Void> runPrepare(Statement.Prepare prepare, ParsedStatement source) {
+    List<DataType> types =
+        prepare.parameterTypes().stream().map(TypeResolver::resolveType).toList();
+    return addStatement(
+        prepare.name(),
+        new ParsedStatement(
+            source.getText(), prepare.statement(), source.getSummary(), types, source.getMemory()));
+  }
+
+  private CompletableFuture<Void> addStatement(String name, ParsedStatement statement) {
+    return compileStatement(statement)
+        .thenAccept(
+            query ->
+                state.statements.addStatement(
+                    name,
+                    new PreparedStatement(
+                        query == null ? statement : statement.declareParameterTypes(query),
+                        describeShape(statement, query))));
+  }
+
+  /** Binds the statement that {@code execute} names to a portal, and returns its shape. */
+  private CompletableFuture<StatementShape> bindExecution(
+      Statement.Execute execute, String portalName, Formats formats) {
+    SessionTransaction transaction = state.getTransaction();
+    transaction.checkAllowed(execute);
+    PreparedStatement prepared = resolveFetch(state.statements.getStatement(execute.name()));
+    StatementContext context = state.createContext(List.of());
+    return compileStatement(prepared.statement())
+        .thenCompose(
+            query ->
+                state.registerCancellable(
+                    Worker.startTask(
+                        state.services.environment(),
+                        () ->
+                            prepared
+                                .statement()
+                                .getMemory()
+                                .callWithAccount(
+                                    () -> {
+                                      prepared.checkShape(query);
+                                      if (prepared.shape().returnsRows()
+                                          && !formats.appliesTo(
+                                              prepared.shape().columnTypes().size())) {
+                                        throw new DatabaseException(
+                                            SqlState.PROTOCOL_VIOLATION,
+                                            "bind message has the wrong number of result formats");
+                                      }
+                                      List<@Nullable Object> values =
+                                          compiler.evaluateArguments(
+                                              execute,
+                                              prepared.shape().parameterTypes(),
+                                              transaction,
+                                              context);
+                                      int byteCount =
+                                          values.stream()
+                                              .mapToInt(
+                                                  value ->
+                                                      value instanceof ByteString bytes
+                                                          ? bytes.getLength()
+                                                          : Long.BYTES)
+                                              .sum();
+                                      return new Portal(
+                                          prepared,
+                                          query,
+                                          values,
+                                          byteCount,
+                                          formats,
+                                          prepared.createOutput());
+                                    }))))
+        .thenApply(
+            portal -> {
+              state.portals.addPortal(portalName, portal);
+              return prepared.shape();
             });
   }
 
   CompletableFuture<Void> bindPortal(Request.Bind bind) {
     PreparedStatement prepared = resolveFetch(state.statements.getStatement(bind.statementName()));
+    if (prepared.statement().getSyntax() instanceof Statement.Execute execute) {
+      return bindExecution(execute, bind.portalName(), bind.resultFormats())
+          .thenCompose(_ -> addResponse(Response.Signal.BIND_COMPLETE));
+    }
     return compileStatement(prepared.statement())
         .thenCompose(
             query -> {
@@ -131,9 +210,13 @@ final class StatementBinder {
   }
 
   CompletableFuture<Void> describeStatement(String name) {
-    StatementShape shape = resolveFetch(state.statements.getStatement(name)).shape();
-    state.responses.addResponse(shape.describeParameters());
-    return addResponse(shape.describeRows(Formats.TEXT));
+    PreparedStatement prepared = state.statements.getStatement(name);
+    PreparedStatement rowSource =
+        prepared.statement().getSyntax() instanceof Statement.Execute execute
+            ? state.statements.getStatement(execute.name())
+            : prepared;
+    state.responses.addResponse(prepared.shape().describeParameters());
+    return addResponse(resolveFetch(rowSource).shape().describeRows(Formats.TEXT));
   }
 
   CompletableFuture<Void> describePortal(String name) {

@@ -10,6 +10,7 @@ import io.lepanto.catalog.RelationVersion;
 import io.lepanto.catalog.security.ErrorFilter;
 import io.lepanto.catalog.security.PlanPermits;
 import io.lepanto.catalog.security.SessionRole;
+import io.lepanto.catalog.system.BuiltInObjects;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
@@ -18,22 +19,20 @@ import io.lepanto.common.memory.HeapBudget;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeOids;
 import io.lepanto.keyed.KeyedStatement;
-import io.lepanto.operator.aggregate.AggregateFunctions;
 import io.lepanto.operator.expression.ExpressionEvaluator;
-import io.lepanto.operator.function.FunctionRegistry;
 import io.lepanto.operator.function.StatementContext;
-import io.lepanto.operator.table.TableFunctions;
-import io.lepanto.operator.window.WindowFunctions;
 import io.lepanto.sql.analyzer.Analyzer;
 import io.lepanto.sql.analyzer.result.AnalyzedStatement;
 import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.catalog.Relation;
-import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.optimizer.Optimizer;
 import io.lepanto.sql.optimizer.StatisticsProvider;
 import io.lepanto.sql.parser.Parser;
 import io.lepanto.sql.parser.StatementSummary;
+import io.lepanto.sql.plan.Expression;
+import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.Plan;
+import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.transaction.protocol.Futures;
 import java.nio.IntBuffer;
 import java.time.Duration;
@@ -44,7 +43,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,15 +66,6 @@ final class StatementCompiler {
   /** A join order is chosen again after this time, since the tables may have grown. */
   private static final long JOIN_PLAN_LIFETIME_NANOS = Duration.ofSeconds(5).toNanos();
 
-  private static final List<FunctionSignature> SIGNATURES =
-      Stream.of(
-              FunctionRegistry.getSignatures(),
-              AggregateFunctions.getSignatures(),
-              WindowFunctions.getSignatures(),
-              TableFunctions.getSignatures())
-          .flatMap(List::stream)
-          .toList();
-
   /** The buffer is never read relatively, so it compares as its array does. */
   private record CacheKey(String text, IntBuffer typeOids) {}
 
@@ -84,7 +73,7 @@ final class StatementCompiler {
   private final CatalogCache catalogCache;
   private final SessionMetrics metrics;
   private final HeapBudget budget;
-  private final Analyzer analyzer = new Analyzer(SIGNATURES);
+  private final Analyzer analyzer = BuiltInObjects.ANALYZER;
   private final Optimizer optimizer;
   private final StatisticsProvider statistics;
   private final Cache<CacheKey, List<ParsedStatement>> cache;
@@ -103,7 +92,7 @@ final class StatementCompiler {
     this.statistics = statistics;
     optimizer =
         new Optimizer(
-            SIGNATURES,
+            BuiltInObjects.SIGNATURES,
             expression ->
                 ExpressionEvaluator.evaluateConstant(expression, StatementContext.DEFAULT),
             statistics);
@@ -193,6 +182,30 @@ final class StatementCompiler {
       // that needs DDL after its snapshot fails that check, which tells the client to retry.
       return analysis.apply(readCatalog(transaction));
     }
+  }
+
+  /** Returns the scalars of the arguments of EXECUTE. Blocks. */
+  List<@Nullable Object> evaluateArguments(
+      Statement.Execute execute,
+      List<DataType> types,
+      SessionTransaction transaction,
+      StatementContext context) {
+    PlanNode.Values values =
+        analyzer.analyzeArguments(
+            execute,
+            transaction.viewCatalog(Futures.awaitResult(catalogCache.getCatalog())),
+            types);
+    List<Expression> row = values.rows().getFirst();
+    PlanFeatures features = new PlanFeatures(new Plan(List.of(), List.of(), values), List.of());
+    if (features.readsSettings()
+        || features.usesSequences()
+        || row.stream().anyMatch(Expressions::hasSubquery)) {
+      throw DatabaseException.createUnsupported(
+          "an argument of EXECUTE that uses a subquery, a sequence, a setting or the catalog");
+    }
+    List<@Nullable Object> scalars = new ArrayList<>();
+    row.forEach(argument -> scalars.add(ExpressionEvaluator.evaluateConstant(argument, context)));
+    return scalars;
   }
 
   /** Returns the catalog with all DDL that has been acknowledged so far. Blocks. */
@@ -292,7 +305,9 @@ final class StatementCompiler {
         query.keyed() == null
             && query.features().hasJoin()
             && environment.clock().getNanos() - query.compiledNanos() > JOIN_PLAN_LIFETIME_NANOS;
+    // A shared plan may have found its relations through another search path.
     return !hasExpired
+        && catalog.searchesUserSchema()
         && catalog.containsVersions(query.relations())
         && !catalog.shadowsAny(query.relations());
   }

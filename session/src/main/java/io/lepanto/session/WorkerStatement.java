@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lepanto.catalog.CatalogSnapshot;
 import io.lepanto.catalog.CatalogWriter;
+import io.lepanto.catalog.RelationVersion;
 import io.lepanto.catalog.RestoreGuard;
 import io.lepanto.catalog.SequenceAllocator;
 import io.lepanto.catalog.SequenceScope;
@@ -11,7 +12,7 @@ import io.lepanto.catalog.monitor.CursorStatus;
 import io.lepanto.catalog.security.AccessPrecedence;
 import io.lepanto.catalog.security.PlanPermits;
 import io.lepanto.catalog.security.ScramVerifier;
-import io.lepanto.catalog.system.ObjectDescriptions;
+import io.lepanto.catalog.system.CatalogProperties;
 import io.lepanto.catalog.system.SystemContext;
 import io.lepanto.catalog.system.SystemTables;
 import io.lepanto.common.error.DatabaseException;
@@ -24,7 +25,7 @@ import io.lepanto.dataflow.QueryRequest.TargetFragment;
 import io.lepanto.dataflow.scheduler.QueryResult;
 import io.lepanto.operator.RowSource;
 import io.lepanto.operator.expression.ExpressionEvaluator;
-import io.lepanto.operator.function.SignalFunctions;
+import io.lepanto.operator.function.SessionFunctions;
 import io.lepanto.operator.function.StatementContext;
 import io.lepanto.operator.write.RowValidator;
 import io.lepanto.session.backup.BackupService;
@@ -83,8 +84,12 @@ final class WorkerStatement implements OnlineAlteration.Runner {
   private static final int COPY_THREAD_COUNT =
       Math.min(8, Runtime.getRuntime().availableProcessors());
 
-  /** The session's state at the start of the statement. The worker reads nothing else of it. */
+  /**
+   * The session's state at the start of the statement. The worker uses {@code state} only through
+   * the event loop.
+   */
   record Inputs(
+      SessionState state,
       SessionServices services,
       SessionTransaction session,
       SessionAudit audit,
@@ -118,6 +123,7 @@ final class WorkerStatement implements OnlineAlteration.Runner {
   static Inputs captureInputs(SessionState state, Portal portal) {
     SessionTransaction session = state.getTransaction();
     return new Inputs(
+        state,
         state.services,
         session,
         state.audit,
@@ -270,6 +276,23 @@ final class WorkerStatement implements OnlineAlteration.Runner {
         new PlanPermits(analyzed.statement().requirements()),
         analyzed.statement().command() != AnalyzedStatement.Command.SELECT);
     return analyzed;
+  }
+
+  String lockTables(Statement.LockTables lock) {
+    CatalogSnapshot catalog = readCatalog();
+    AnalyzedDefinition definition = createAccessAnalyzer(catalog).analyzeLock(lock);
+    if (!lock.waits()) {
+      transaction.setLockTimeout(1);
+    }
+    if (inputs.settings().isOn(Setting.TRANSACTION_READ_ONLY)) {
+      // The snapshot preserves the tables. A lock would make sales queue behind waiting DDL.
+      Futures.awaitResult(transaction.getSnapshot());
+    } else if (!lock.excludesWriters()) {
+      services
+          .catalogWriter()
+          .lockRelations(transaction, RelationVersion.listVersions(definition.dependencies()));
+    }
+    return applyDefinition(definition, catalog);
   }
 
   String runAccessChange(AccessStatement parsed) {
@@ -478,10 +501,11 @@ final class WorkerStatement implements OnlineAlteration.Runner {
     }
     Map<String, RowSource> allSources = new HashMap<>(sources);
     Map<String, String> settings = collectSettings(query.features());
-    if (query.features().readsDescriptions() || !query.features().getSystemTableNames().isEmpty()) {
+    if (!query.features().getCatalogProperties().isEmpty()
+        || !query.features().getSystemTableNames().isEmpty()) {
       SystemContext system =
           new SystemContext(
-              this::readCatalog,
+              this::readDescribedCatalog,
               inputs.settings().collectValues(),
               services.monitor(),
               inputs.session().getRole(),
@@ -489,13 +513,15 @@ final class WorkerStatement implements OnlineAlteration.Runner {
       for (String name : query.features().getSystemTableNames()) {
         allSources.put(name, SystemTables.createSource(name, system));
       }
-      if (query.features().readsDescriptions()) {
-        settings.putAll(ObjectDescriptions.describeObjects(system));
-      }
+      query
+          .features()
+          .getCatalogProperties()
+          .forEach(property -> CatalogProperties.addToSettings(property, system, settings));
     }
     try (var _ =
-        query.features().signalsSessions()
-            ? SignalFunctions.registerSignaler(settings, this::signalSession)
+        query.features().controlsSession()
+            ? SessionFunctions.registerControl(
+                settings, new StatementControl(inputs, this::readPrincipal, sink, settings))
             : null) {
       QueryRequest request =
           new QueryRequest(
@@ -519,10 +545,6 @@ final class WorkerStatement implements OnlineAlteration.Runner {
       }
       return result;
     }
-  }
-
-  private boolean signalSession(int processId, boolean terminates) {
-    return services.monitor().signalSession(readPrincipal(), processId, terminates);
   }
 
   private Map<String, String> collectSettings() {
@@ -562,6 +584,22 @@ final class WorkerStatement implements OnlineAlteration.Runner {
     return inputs.session().getRole().isAdministrator()
         ? Principal.ADMINISTRATOR
         : readCatalog().getPolicy().resolvePrincipal(getRoleId());
+  }
+
+  /**
+   * In a READ ONLY block, the system tables describe the snapshot, so that a dump is consistent.
+   */
+  private CatalogSnapshot readDescribedCatalog() {
+    if (!inputs.isInBlock() || !inputs.settings().isOn(Setting.TRANSACTION_READ_ONLY)) {
+      return readCatalog();
+    }
+    Futures.awaitResult(transaction.getSnapshot());
+    inputs.session().markSnapshotSchemaUnknown();
+    return compiler.analyzeStatement(
+        Futures.awaitResult(services.catalogCache().refreshCatalog()),
+        inputs.session(),
+        true,
+        Function.identity());
   }
 
   private CatalogSnapshot readCatalog() {

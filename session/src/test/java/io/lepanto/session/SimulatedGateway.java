@@ -54,6 +54,7 @@ final class SimulatedGateway {
             new CatalogWriter(transactions, copies, environment.nodeCount()),
             new SequenceAllocator(environment, transactions),
             new TemporarySchemas(environment, transactions, copies),
+            null,
             new StatementCompiler(
                 createPlanningEnvironment(environment),
                 catalog,

@@ -24,6 +24,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks every live node for its state. It uses no transaction or replica, so it works in any
@@ -149,6 +150,21 @@ public final class ClusterMonitor {
       }
     }
     return sizes;
+  }
+
+  /**
+   * Returns the bytes of one copy of each physical table by its id, or null if a fragment is
+   * unavailable.
+   */
+  public @Nullable Map<Long, Long> findStoredBytes() {
+    Map<Integer, List<TableSize>> sizes = collectTableSizes();
+    return sizes.size() < placementMap.getPlacement().getNodeCount()
+        ? null
+        : sizes.values().stream()
+            .flatMap(List::stream)
+            .collect(
+                Collectors.groupingBy(
+                    TableSize::tableId, Collectors.summingLong(TableSize::byteCount)));
   }
 
   /**

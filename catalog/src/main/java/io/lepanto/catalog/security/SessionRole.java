@@ -5,9 +5,11 @@ import io.lepanto.sql.security.RoleDescriptor;
 import io.lepanto.sql.security.RoleSettings;
 
 /**
- * The role that a session logged in as. Its privileges are looked up by id for each statement.
+ * The role that a session logged in as, or has assumed by SET ROLE. Its privileges are looked up by
+ * id for each statement.
  *
- * @param wasSuperuser the attribute at login, which exempts it from limits but grants nothing
+ * @param wasSuperuser the attribute at login, which exempts it from limits but grants nothing. It
+ *     is false for an assumed role.
  * @param settings as of the login
  */
 public record SessionRole(long id, String name, boolean wasSuperuser, RoleSettings settings) {
@@ -19,8 +21,8 @@ public record SessionRole(long id, String name, boolean wasSuperuser, RoleSettin
         role.id(), role.name(), role.isSuperuser(), policy.getRoleSettings(role));
   }
 
-  /** Returns whether it is the built-in superuser, whose privileges need no catalog. */
+  /** Returns whether it is a login of the built-in superuser, whose privileges need no catalog. */
   public boolean isAdministrator() {
-    return id == ADMINISTRATOR.id;
+    return id == ADMINISTRATOR.id && wasSuperuser;
   }
 }

@@ -28,6 +28,7 @@ public final class SystemContext {
   private final ClusterMonitor monitor;
   private final SessionRole role;
   private final List<CursorStatus> cursors;
+  private final DatabaseState state = new DatabaseState(this);
   private @Nullable CatalogState catalog;
 
   public SystemContext(
@@ -41,6 +42,10 @@ public final class SystemContext {
     this.settings = settings;
     this.monitor = monitor;
     this.role = role;
+  }
+
+  DatabaseState getState() {
+    return state;
   }
 
   synchronized CatalogState getCatalog() {

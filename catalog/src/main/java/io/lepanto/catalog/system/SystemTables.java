@@ -14,8 +14,15 @@ import org.jspecify.annotations.Nullable;
 public final class SystemTables {
   private static final Map<String, VirtualTable<?>> TABLES_BY_NAME =
       Stream.of(
-              PgCatalogTables.defineTables(),
-              InformationSchemaTables.defineTables(),
+              Stream.of(
+                      RelationTables.defineTables(),
+                      DatabaseTables.defineTables(),
+                      BuiltInObjects.defineTables(),
+                      RoleTables.defineTables(),
+                      EmptyTables.defineTables(),
+                      InformationSchemaTables.defineTables())
+                  .flatMap(List::stream)
+                  .<VirtualTable<?>>map(VirtualTable.Builder::build),
               MonitorTables.defineTables(),
               Stream.of(AuditTable.defineTable()))
           .<VirtualTable<?>>flatMap(tables -> tables)
@@ -31,6 +38,7 @@ public final class SystemTables {
   static List<SystemTable> listTables() {
     return TABLES_BY_NAME.values().stream()
         .map(table -> table.relation())
+        .filter(table -> !table.name().endsWith(SystemTable.FUNCTION_SUFFIX))
         .sorted(Comparator.comparing(SystemTable::getQualifiedName))
         .toList();
   }
@@ -42,6 +50,6 @@ public final class SystemTables {
   /** Returns the rows of a system table. They can be produced any number of times. */
   public static RowSource createSource(String qualifiedName, SystemContext context) {
     return Objects.requireNonNull(TABLES_BY_NAME.get(qualifiedName))
-        .createSource(new DatabaseState(context));
+        .createSource(context.getState());
   }
 }

@@ -3,10 +3,12 @@ package io.lepanto.catalog.system;
 import io.lepanto.common.format.ArrayValues;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.TypeKind;
 import io.lepanto.common.type.Values;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.operator.BatchConsumer;
 import io.lepanto.operator.RowSource;
+import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.SystemTable;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
 import java.util.ArrayList;
@@ -22,6 +24,16 @@ record VirtualTable<T>(
     SystemTable relation,
     Function<DatabaseState, Stream<T>> lister,
     List<BiFunction<DatabaseState, T, @Nullable Object>> accessors) {
+  /** Begins a table of pg_catalog whose rows come from the relations. */
+  static <T> Builder<T> defineObjectTable(String name, Function<CatalogObjects, Stream<T>> lister) {
+    return defineTable(name, state -> lister.apply(state.getObjects()));
+  }
+
+  /** Begins a table of pg_catalog. */
+  static <T> Builder<T> defineTable(String name, Function<DatabaseState, Stream<T>> lister) {
+    return new Builder<>(Catalog.SYSTEM_SCHEMA, name, lister);
+  }
+
   RowSource createSource(DatabaseState state) {
     return consumers -> {
       BatchConsumer consumer = consumers.get();
@@ -96,7 +108,27 @@ record VirtualTable<T>(
     }
 
     Builder<T> addOid(String names, Function<T, @Nullable Object> accessor) {
-      return addColumns(DataType.BIGINT, names, accessor);
+      return addColumns(DataType.OID, names, accessor);
+    }
+
+    /**
+     * Adds the columns oid and tableoid, which together identify an object in the whole catalog.
+     */
+    Builder<T> addRowOid(Function<T, @Nullable Object> accessor) {
+      return addOid("oid", accessor)
+          .addOid("tableoid", _ -> CatalogObjects.getSystemTableOid(tableName));
+    }
+
+    Builder<T> addName(String names, Function<T, @Nullable Object> accessor) {
+      return addColumns(DataType.NAME, names, accessor);
+    }
+
+    Builder<T> addCode(String names, Function<T, @Nullable Object> accessor) {
+      return addColumns(DataType.of(TypeKind.CODE), names, accessor);
+    }
+
+    Builder<T> addTextArray(String names, Function<T, @Nullable Object> accessor) {
+      return addColumns(DataType.createArray(DataType.TEXT), names, accessor);
     }
 
     Builder<T> addInteger(String names, Function<T, @Nullable Object> accessor) {

@@ -3,6 +3,7 @@ package io.lepanto.common.error;
 /** The SQLSTATE codes that Lepanto reports, under PostgreSQL's condition names. */
 public enum SqlState {
   SUCCESSFUL_COMPLETION("00000"),
+  WARNING("01000"),
   CONNECTION_FAILURE("08006"),
   PROTOCOL_VIOLATION("08P01"),
   FEATURE_NOT_SUPPORTED("0A000"),

@@ -41,6 +41,9 @@ final class ArrayCodec extends TypeCodec {
   @Override
   public Object parseText(byte[] source, int offset, int length) {
     String text = Formats.decodeText(source, offset, length).trim();
+    if (type.isVector()) {
+      text = "{" + text.replaceAll("\\s+", ",") + "}";
+    }
     if (text.startsWith("[")) {
       throw DatabaseException.createUnsupported("an array with explicit bounds");
     } else if (!text.startsWith("{") || !text.endsWith("}")) {
@@ -147,7 +150,7 @@ final class ArrayCodec extends TypeCodec {
 
   @Override
   public void formatText(Object value, BinaryWriter output) {
-    StringJoiner text = new StringJoiner(",", "{", "}");
+    StringJoiner text = type.isVector() ? new StringJoiner(" ") : new StringJoiner(",", "{", "}");
     List<@Nullable Object> elements = ArrayValues.decode((ByteString) value);
     for (Object element : elements) {
       // The decoded elements, their texts and the joined text exist at once.

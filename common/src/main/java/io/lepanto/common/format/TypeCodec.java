@@ -11,6 +11,7 @@ import io.lepanto.common.type.SessionZone;
 import io.lepanto.common.type.TypeKind;
 import io.lepanto.common.vector.ColumnVector;
 import java.time.ZoneId;
+import java.util.UUID;
 
 /**
  * PostgreSQL's text and binary formats of one type. A codec is immutable.
@@ -38,7 +39,10 @@ public abstract class TypeCodec {
       case SMALLINT, INTEGER, BIGINT -> new IntegerCodec(type);
       case NUMERIC -> new NumericCodec(type);
       case REAL, DOUBLE -> new FloatCodec(type);
-      case UNKNOWN, TEXT, VARCHAR, CHAR -> new StringCodec(type);
+      case UNKNOWN, TEXT, VARCHAR, CHAR, NAME, CODE -> new StringCodec(type);
+      case OID -> new OidCodec();
+      case REGCLASS, REGNAMESPACE, REGPROC, REGPROCEDURE, REGROLE, REGTYPE ->
+          new ObjectReferenceCodec(type);
       case BYTEA -> new ByteaCodec(type);
       case UUID -> new UuidCodec(type);
       case DATE, TIMESTAMP, TIMESTAMPTZ -> new DateTimeCodec(type, timeZone);

@@ -30,6 +30,11 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
   public static final DataType TIME = of(TypeKind.TIME);
   public static final DataType JSON = of(TypeKind.JSON);
   public static final DataType JSONB = of(TypeKind.JSONB);
+  public static final DataType NAME = of(TypeKind.NAME);
+  public static final DataType OID = of(TypeKind.OID);
+  public static final DataType SMALLINT_VECTOR =
+      new DataType(TypeKind.ARRAY, UNSPECIFIED, 0, SMALLINT);
+  public static final DataType OID_VECTOR = new DataType(TypeKind.ARRAY, UNSPECIFIED, 0, OID);
 
   /**
    * The type of an expression whose values are of char(n) for several n. Such a value contains its
@@ -60,6 +65,14 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
     return getScalarType().equals(PADDED_CHAR);
   }
 
+  /**
+   * Returns whether this is int2vector or oidvector: an array of the system tables whose subscripts
+   * start at 0, and whose text separates the elements by spaces. The scale marks these types.
+   */
+  public boolean isVector() {
+    return kind == TypeKind.ARRAY && scale == 0;
+  }
+
   /** Returns the element type of an array, and otherwise this type. */
   public DataType getScalarType() {
     return elementType == null ? this : elementType;
@@ -78,7 +91,7 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
   @Override
   public String toString() {
     if (elementType != null) {
-      return elementType + "[]";
+      return isVector() ? TypeOids.getCatalogName(this) : elementType + "[]";
     }
     if (precision == UNSPECIFIED) {
       return kind.getSqlName();

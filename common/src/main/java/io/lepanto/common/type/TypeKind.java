@@ -35,7 +35,19 @@ public enum TypeKind {
   /** Valid JSON in UTF-8, as it was written. */
   JSON("json", 114, Representation.BYTES),
   /** Valid JSON in UTF-8, in the normal form that is also its output. */
-  JSONB("jsonb", 3802, Representation.BYTES);
+  JSONB("jsonb", 3802, Representation.BYTES),
+  /** An identifier in the system tables, held like text. */
+  NAME("name", 19, Representation.BYTES),
+  /** A one-character code in the system tables, held like text. */
+  CODE("\"char\"", 18, Representation.BYTES),
+  /** An unsigned 32-bit object id. */
+  OID("oid", 26, Representation.LONG),
+  REGCLASS("regclass", 2205, Representation.BYTES),
+  REGNAMESPACE("regnamespace", 4089, Representation.BYTES),
+  REGPROC("regproc", 24, Representation.BYTES),
+  REGPROCEDURE("regprocedure", 2202, Representation.BYTES),
+  REGROLE("regrole", 4096, Representation.BYTES),
+  REGTYPE("regtype", 2206, Representation.BYTES);
 
   private final String sqlName;
   private final int oid;
@@ -57,5 +69,10 @@ public enum TypeKind {
 
   public Representation getRepresentation() {
     return representation;
+  }
+
+  /** Returns whether a value is an {@link ObjectReference}. */
+  public boolean isObjectReference() {
+    return compareTo(REGCLASS) >= 0 && compareTo(REGTYPE) <= 0;
   }
 }

@@ -1,5 +1,7 @@
 package io.lepanto.common.type;
 
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -11,14 +13,17 @@ public final class TypeOids {
   /** A numeric's modifier holds its signed scale in 11 bits. */
   private static final int SCALE_MASK = 0x7ff;
 
-  private static final int NAME_OID = 19;
-  private static final int OID_OID = 26;
+  private static final int SMALLINT_VECTOR_OID = 22;
+  private static final int OID_VECTOR_OID = 30;
 
   private record Entry(String catalogName, int length, int arrayOid) {}
 
   private TypeOids() {}
 
   public static int getOid(DataType type) {
+    if (type.isVector()) {
+      return type.equals(DataType.OID_VECTOR) ? OID_VECTOR_OID : SMALLINT_VECTOR_OID;
+    }
     DataType elementType = type.elementType();
     return elementType == null ? type.kind().getOid() : getEntry(elementType.kind()).arrayOid();
   }
@@ -33,8 +38,8 @@ public final class TypeOids {
       }
     }
     return switch (oid) {
-      case NAME_OID -> DataType.TEXT;
-      case OID_OID -> DataType.INTEGER;
+      case SMALLINT_VECTOR_OID -> DataType.SMALLINT_VECTOR;
+      case OID_VECTOR_OID -> DataType.OID_VECTOR;
       default -> null;
     };
   }
@@ -60,6 +65,9 @@ public final class TypeOids {
 
   /** Returns {@code typname}, such as {@code int4} or {@code _text}. */
   public static String getCatalogName(DataType type) {
+    if (type.isVector()) {
+      return getCatalogName(type.getScalarType()) + "vector";
+    }
     DataType elementType = type.elementType();
     return elementType == null
         ? getEntry(type.kind()).catalogName()
@@ -88,6 +96,15 @@ public final class TypeOids {
       case TIME -> new Entry("time", 8, 1183);
       case JSON -> new Entry("json", -1, 199);
       case JSONB -> new Entry("jsonb", -1, 3807);
+      case NAME -> new Entry("name", 64, 1003);
+      case CODE -> new Entry("char", 1, 1002);
+      case OID -> new Entry("oid", 4, 1028);
+      case REGCLASS -> new Entry("regclass", 4, 2210);
+      case REGNAMESPACE -> new Entry("regnamespace", 4, 4090);
+      case REGPROC -> new Entry("regproc", 4, 1008);
+      case REGPROCEDURE -> new Entry("regprocedure", 4, 2207);
+      case REGROLE -> new Entry("regrole", 4, 4097);
+      case REGTYPE -> new Entry("regtype", 4, 2211);
       case ARRAY -> new Entry("anyarray", -1, TypeKind.ARRAY.getOid());
     };
   }
@@ -96,5 +113,15 @@ public final class TypeOids {
   public static int decodeScale(int bits) {
     int unusedBitCount = Integer.numberOfLeadingZeros(SCALE_MASK);
     return bits << unusedBitCount >> unusedBitCount;
+  }
+
+  /** Returns the oid for a signed or unsigned 32-bit {@code number}, or fails with 22003. */
+  public static long convertToOid(long number) {
+    if (number < Integer.MIN_VALUE || number >> Integer.SIZE > 0) {
+      throw new DatabaseException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "value \"%d\" is out of range for type oid".formatted(number));
+    }
+    return Integer.toUnsignedLong((int) number);
   }
 }

@@ -117,6 +117,13 @@ public final class Utf8 {
             SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + type);
       }
       end = limit;
+    } else if (type.kind() == TypeKind.CODE) {
+      end = skipCharacters(bytes, offset, end, 1);
+    } else if (type.kind() == TypeKind.NAME && length >= TypeOids.getLength(type)) {
+      end = offset + TypeOids.getLength(type) - 1;
+      while (isContinuation(bytes[end])) {
+        end--;
+      }
     }
     boolean isTrimmed = type.kind() == TypeKind.CHAR && !type.containsPadding();
     return (isTrimmed ? trimSpaces(bytes, offset, end) : end) - offset;

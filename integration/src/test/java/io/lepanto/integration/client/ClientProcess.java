@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** A client program whose environment points at node 0 of a cluster. */
+/** A client program whose environment points at a server, by default node 0 of a cluster. */
 public final class ClientProcess implements AutoCloseable {
   private static final long TIMEOUT_SECONDS = 300;
 
@@ -18,6 +18,10 @@ public final class ClientProcess implements AutoCloseable {
   private final Path outputFile;
 
   ClientProcess(LocalCluster cluster, List<String> command) throws IOException {
+    this(Endpoint.createForNode(cluster, 0), command);
+  }
+
+  private ClientProcess(Endpoint server, List<String> command) throws IOException {
     outputFile = Files.createTempFile("lepanto-client", ".log");
     ProcessBuilder builder =
         new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(outputFile.toFile());
@@ -29,11 +33,13 @@ public final class ClientProcess implements AutoCloseable {
                 "PGHOST",
                 "127.0.0.1",
                 "PGPORT",
-                Integer.toString(cluster.getClientPort(0)),
+                Integer.toString(server.port()),
+                "PGDATABASE",
+                server.user(),
                 "PGUSER",
-                LocalCluster.USER_NAME,
+                server.user(),
                 "PGPASSWORD",
-                cluster.readPassword(),
+                server.password(),
                 "LC_ALL",
                 "C"));
     process = builder.start();
@@ -43,7 +49,12 @@ public final class ClientProcess implements AutoCloseable {
   /** Runs {@code command}, expects it to succeed, and returns its output. */
   public static String runCommand(LocalCluster cluster, String... command)
       throws IOException, InterruptedException {
-    try (ClientProcess client = new ClientProcess(cluster, List.of(command))) {
+    return runCommand(Endpoint.createForNode(cluster, 0), command);
+  }
+
+  public static String runCommand(Endpoint server, String... command)
+      throws IOException, InterruptedException {
+    try (ClientProcess client = new ClientProcess(server, List.of(command))) {
       String output = client.awaitOutput();
       assertThat(client.process.exitValue()).as(output).isZero();
       return output;

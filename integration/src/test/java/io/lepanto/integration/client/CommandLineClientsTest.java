@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs psql, pgbench and node-postgres. */
+/** Runs psql, pgbench, node-postgres and knex. */
 @ExtendWith(SharedServers.class)
 final class CommandLineClientsTest {
   private final LocalCluster cluster;
@@ -186,8 +186,9 @@ final class CommandLineClientsTest {
         .isEqualTo("600|t|t\n");
   }
 
-  @Test
-  void nodePostgresRunsQueriesAndCursors() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"client.js", "knex.js"})
+  void nodeProgramPasses(String program) throws Exception {
     runCommand(
         cluster,
         "npm",
@@ -197,7 +198,7 @@ final class CommandLineClientsTest {
         "--prefer-offline",
         "--no-audit",
         "--no-fund");
-    assertThat(runCommand(cluster, "node", "src/test/node/client.js")).isEqualTo("passed\n");
+    assertThat(runCommand(cluster, "node", "src/test/node/" + program)).isEqualTo("passed\n");
   }
 
   private String runPsql(String... commands) throws Exception {

@@ -23,12 +23,19 @@ final class ArrayFunctions {
         "array_constructor(any...) any[]",
         call -> IntStream.range(0, call.getCount()).mapToObj(call::getScalar).toList());
     functions.define(
-        "array_subscript(any[], int4) any",
-        call -> {
-          List<@Nullable Object> elements = call.getArray(0);
-          int subscript = call.getInt(1);
-          return subscript < 1 || subscript > elements.size() ? null : elements.get(subscript - 1);
-        });
+        "array_subscript(any[], int4) any", call -> findElement(call, call.getLong(1) - 1));
+    functions.define(
+        "lepanto_zero_based_subscript(any[], int4) any",
+        call -> findElement(call, call.getLong(1)));
+    functions.define(
+        "lepanto_zero_based_subscript(name, int4) char",
+        call ->
+            call.getInt(1) < 0
+                ? null
+                : splitCharacters(call.getText(0)).stream()
+                    .skip(call.getInt(1))
+                    .findFirst()
+                    .orElse(""));
     functions.define(
         "lepanto_array_slice(any[], int4, int4) any[]",
         call -> {
@@ -38,10 +45,20 @@ final class ArrayFunctions {
         });
     functions.define("cardinality(any[]) int4", call -> call.getArray(0).size());
     functions.define(
-        "array_length array_upper(any[], int4) int4",
+        "array_length(any[], int4) int4",
         call -> hasDimension(call, call.getInt(1)) ? call.getArray(0).size() : null);
     functions.define(
-        "array_lower(any[], int4) int4", call -> hasDimension(call, call.getInt(1)) ? 1 : null);
+        "array_upper(any[], int4) int4",
+        call -> hasDimension(call, call.getInt(1)) ? getUpperBound(call) : null);
+    functions.define(
+        "array_lower(any[], int4) int4",
+        call -> hasDimension(call, call.getInt(1)) ? getLowerBound(call) : null);
+    functions.define(
+        "lepanto_generate_subscripts_array(any[], int4) int4[]",
+        call ->
+            hasDimension(call, call.getInt(1))
+                ? IntStream.rangeClosed(getLowerBound(call), getUpperBound(call)).boxed().toList()
+                : null);
     functions.define("array_ndims(any[]) int4", call -> hasDimension(call, 1) ? 1 : null);
     functions.defineNullable(
         "|| array_cat(any[], any[]) any[]",
@@ -94,6 +111,19 @@ final class ArrayFunctions {
                 : call.getArray(0).stream()
                     .map(value -> isSecondArgument(call, value) ? call.getScalar(2) : value)
                     .toList());
+  }
+
+  private static @Nullable Object findElement(Arguments call, long index) {
+    List<@Nullable Object> elements = call.getArray(0);
+    return index < 0 || index >= elements.size() ? null : elements.get((int) index);
+  }
+
+  private static int getLowerBound(Arguments call) {
+    return call.getType(0).isVector() ? 0 : 1;
+  }
+
+  private static int getUpperBound(Arguments call) {
+    return getLowerBound(call) + call.getArray(0).size() - 1;
   }
 
   private static boolean hasDimension(Arguments call, int dimension) {

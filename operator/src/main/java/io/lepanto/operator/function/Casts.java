@@ -46,7 +46,9 @@ public final class Casts {
         || (isString(source)
             && isString(target)
             && isUnconstrained
-            && target.kind() != TypeKind.CHAR)
+            && target.kind() != TypeKind.CHAR
+            && TypeOids.getLength(target) < 0)
+        || (source.kind() == TypeKind.OID && target.kind() == TypeKind.BIGINT)
         || (isInteger(source)
             && isInteger(target)
             && TypeOids.getLength(source) <= TypeOids.getLength(target))
@@ -73,6 +75,9 @@ public final class Casts {
   public static Kernel createKernel(DataType source, DataType target, boolean isExplicit) {
     if (isString(target)) {
       return new RowKernel(List.of(source), call -> convertToString(call, target, isExplicit));
+    } else if (target.kind().isObjectReference()) {
+      return new RowKernel(
+          List.of(source), call -> ObjectNames.convertToReference(call, target.kind()).encode());
     } else if (isString(source)) {
       return new RowKernel(
           List.of(source),
@@ -81,6 +86,13 @@ public final class Casts {
       return createArrayKernel(source.elementType(), target.elementType(), isExplicit);
     } else if (isInteger(source) && target.kind() == TypeKind.BOOLEAN) {
       return LongKernel.createUnary(value -> value == 0 ? 0 : 1);
+    } else if (target.kind() == TypeKind.OID) {
+      return new RowKernel(List.of(source), call -> ObjectNames.getOid(call, 0));
+    } else if (isInteger(target)
+        && (source.kind() == TypeKind.OID || source.kind().isObjectReference())) {
+      return new RowKernel(
+          List.of(source),
+          call -> roundToInteger(BigDecimal.valueOf(ObjectNames.getOid(call, 0)), target.kind()));
     } else if (isNumber(source) && isNumber(target)) {
       return createNumberKernel(source, target);
     } else if (source.kind() == TypeKind.TIME || target.kind() == TypeKind.TIME) {
@@ -277,9 +289,9 @@ public final class Casts {
         });
   }
 
-  private static boolean isString(DataType type) {
+  static boolean isString(DataType type) {
     return switch (type.kind()) {
-      case UNKNOWN, TEXT, VARCHAR, CHAR -> true;
+      case UNKNOWN, TEXT, VARCHAR, CHAR, NAME, CODE -> true;
       default -> false;
     };
   }

@@ -8,80 +8,219 @@ import io.lepanto.common.type.TypeOids;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions with which PostgreSQL's clients interpret the tables of pg_catalog. */
-public final class CatalogFunctions {
-  /** The functions that read the object descriptions which the session adds to the settings. */
-  public static final Set<String> DESCRIPTION_READERS =
-      Set.of(
-          "lepanto_object_id",
-          "lepanto_object_name",
-          "pg_get_constraintdef",
-          "pg_get_indexdef",
-          "pg_get_userbyid",
-          "pg_get_viewdef",
-          "pg_table_is_visible",
-          "to_regclass");
-
+final class CatalogFunctions {
   private static final List<String> SIZE_UNITS = List.of("bytes", "kB", "MB", "GB", "TB", "PB");
-  private static final Pattern NAME_PART = Pattern.compile("\"((?:[^\"]|\"\")*+)\"|[^\"]+");
+
+  /** The privileges of the owner and of PUBLIC on a new object, by the code of its kind. */
+  private static final Map<String, List<String>> DEFAULT_PRIVILEGES =
+      Map.of(
+          "r",
+          List.of("arwdDxt", ""),
+          "s",
+          List.of("rwU", ""),
+          "n",
+          List.of("UC", ""),
+          "d",
+          List.of("CTc", "Tc"),
+          "f",
+          List.of("X", "X"),
+          "l",
+          List.of("U", "U"),
+          "T",
+          List.of("U", "U"),
+          "t",
+          List.of("C", ""));
 
   private CatalogFunctions() {}
 
   static void define(Definitions functions) {
-    functions.defineNullable("format_type(int8, int4) text", CatalogFunctions::formatType);
-    functions.define("lepanto_object_id(text, text) int8 stable", CatalogFunctions::getObjectId);
+    defineNames(functions);
+    defineDefinitions(functions);
+    defineSizes(functions);
     functions.define(
-        "lepanto_object_name(text, int8) text stable",
-        call ->
-            Objects.requireNonNullElse(
-                findName(call, call.getText(0), call.getLong(1)), Long.toString(call.getLong(1))));
-    functions.define("to_regclass(text) text stable", CatalogFunctions::findClassName);
-    functions.define("pg_table_is_visible(int8) bool stable", CatalogFunctions::isClassVisible);
-    functions.define("pg_type_is_visible(int8) bool", _ -> true);
-    functions.define("pg_relation_is_publishable(int8) bool", _ -> false);
+        "acldefault(char, oid) text[] stable", CatalogFunctions::listDefaultPrivileges);
+    functions.define("obj_description(oid) text stable", call -> findComment(call, 0));
+    functions.define("obj_description(oid, text) text stable", call -> findComment(call, 0));
     functions.define(
-        "pg_get_userbyid(int8) text stable",
-        call ->
-            Objects.requireNonNullElse(
-                findText(call, "role." + call.getLong(0)),
-                "unknown (OID=" + call.getLong(0) + ")"));
+        "col_description(oid, int4) text stable", call -> findComment(call, call.getInt(1)));
+    functions.define("lepanto_pg_options_to_table_array(text[]) text[]", call -> call.getScalar(0));
+    functions.define(
+        "lepanto_pg_options_to_table_option_name(text) text",
+        call -> call.getText(0).split("=", 2)[0]);
+    functions.define(
+        "lepanto_pg_options_to_table_option_value(text) text",
+        call -> Stream.of(call.getText(0).split("=", 2)).skip(1).findFirst().orElse(null));
     functions.define("pg_encoding_to_char(int4) text", _ -> "UTF8");
+
+    // These describe features that Lepanto lacks.
     functions.define("pg_is_in_recovery() bool", _ -> false);
+    functions.define("pg_relation_is_publishable(oid) bool", _ -> false);
+    functions.define("lepanto_pg_partition_ancestors_array(regclass) regclass[]", _ -> List.of());
+    functions.define("shobj_description(oid, text) text", _ -> null);
+    functions.define("pg_get_ruledef pg_get_triggerdef(oid, bool) text", _ -> null);
     functions.define(
-        "pg_get_indexdef(int8) text stable",
-        call -> findText(call, "indexdef." + call.getLong(0) + ".0"));
-    functions.define(
-        "pg_get_indexdef(int8, int4, bool) text stable", CatalogFunctions::findIndexDefinition);
-    for (String prettyArgument : new String[] {"", ", bool"}) {
-      // Defaults and constraints are stored as SQL text.
-      functions.define(
-          "pg_get_expr(text, int8" + prettyArgument + ") text", call -> call.getText(0));
-      for (String kind : new String[] {"constraintdef", "viewdef", "ruledef"}) {
-        functions.define(
-            "pg_get_" + kind + "(int8" + prettyArgument + ") text stable",
-            call -> findText(call, kind + "." + call.getLong(0)));
-      }
-    }
-    // Sizes on disk are not tracked for each table, so they are NULL, as for an unknown OID.
-    functions.define("pg_table_size(int8) int8", _ -> null);
-    functions.define("pg_size_pretty(int8) text", call -> formatSize(call.getLong(0)));
-    // No object has a comment or extended statistics.
-    functions.define("obj_description shobj_description(int8, text) text", _ -> null);
-    functions.define("obj_description pg_get_statisticsobjdef_columns(int8) text", _ -> null);
-    functions.define("col_description(int8, int4) text", _ -> null);
+        "pg_get_ruledef pg_get_triggerdef pg_get_partkeydef pg_get_statisticsobjdef_columns(oid) text",
+        _ -> null);
   }
 
-  /** Column 0 selects the whole definition, whose pretty form omits the table's schema. */
-  private static @Nullable String findIndexDefinition(Arguments call) {
-    int columnNumber = call.getInt(1);
-    String suffix = columnNumber == 0 && call.getLong(2) != 0 ? ".pretty" : "." + columnNumber;
-    return findText(call, "indexdef." + call.getLong(0) + suffix);
+  private static void defineNames(Definitions functions) {
+    functions.defineNullable("format_type(oid, int4) text", CatalogFunctions::formatType);
+    functions.define(
+        "oidvectortypes(oid[]) text",
+        call ->
+            call.getArray(0).stream()
+                .filter(Objects::nonNull)
+                .map(oid -> ObjectNames.createReference(call, TypeKind.REGTYPE, (Long) oid).name())
+                .collect(Collectors.joining(", ")));
+    for (TypeKind kind :
+        List.of(
+            TypeKind.REGCLASS,
+            TypeKind.REGNAMESPACE,
+            TypeKind.REGPROC,
+            TypeKind.REGROLE,
+            TypeKind.REGTYPE)) {
+      functions.define(
+          "to_%1$s(text) %1$s stable".formatted(kind.getSqlName()),
+          call -> {
+            Long oid = ObjectNames.findOid(call, kind, call.getText(0));
+            return oid == null ? null : ObjectNames.createReference(call, kind, oid).encode();
+          });
+    }
+    functions.define("pg_table_is_visible(oid) bool stable", CatalogFunctions::isClassVisible);
+    functions.define(
+        "pg_type_is_visible pg_function_is_visible pg_collation_is_visible(oid) bool", _ -> true);
+    functions.define(
+        "pg_operator_is_visible pg_opclass_is_visible pg_opfamily_is_visible(oid) bool", _ -> true);
+    functions.define(
+        "pg_my_temp_schema() oid stable",
+        call ->
+            Objects.requireNonNullElse(
+                ObjectNames.findOid(call, TypeKind.REGNAMESPACE, "pg_temp"), 0L));
+    // A session sees no temporary schema but its own.
+    functions.define("pg_is_other_temp_schema(oid) bool", _ -> false);
+    functions.define(
+        "pg_get_serial_sequence(text, text) text stable", CatalogFunctions::findOwnedSequence);
+    functions.define(
+        "pg_get_userbyid(oid) name stable",
+        call -> {
+          String name = CatalogProperty.ROLE_NAME.findText(call, call.getLong(0));
+          return name == null
+              ? "unknown (OID=" + call.getLong(0) + ")"
+              : ObjectNames.removeQuotes(name);
+        });
+    // There are no composite values, so the result is the text of PostgreSQL's record.
+    functions.define(
+        "pg_identify_object(oid, oid, int4) text stable",
+        call -> CatalogProperty.IDENTITY.findText(call, call.getLong(1) + "." + call.getInt(2)));
+  }
+
+  private static void defineDefinitions(Definitions functions) {
+    for (String pretty : List.of("", ", bool")) {
+      // Defaults and constraints are stored as SQL text.
+      functions.define("pg_get_expr(text, oid%s) text".formatted(pretty), call -> call.getText(0));
+      defineReader(
+          functions,
+          "pg_get_constraintdef(oid%s)".formatted(pretty),
+          CatalogProperty.CONSTRAINT_DEFINITION);
+      defineReader(
+          functions, "pg_get_viewdef(oid%s)".formatted(pretty), CatalogProperty.VIEW_DEFINITION);
+      defineReader(
+          functions, "pg_get_viewdef(text%s)".formatted(pretty), CatalogProperty.VIEW_DEFINITION);
+    }
+    defineReader(functions, "pg_get_function_result(oid)", CatalogProperty.FUNCTION_RESULT);
+    defineReader(
+        functions,
+        "pg_get_function_arguments pg_get_function_identity_arguments(oid)",
+        CatalogProperty.FUNCTION_ARGUMENTS);
+    functions.define("pg_get_indexdef(oid) text stable", call -> findIndexDefinition(call, 0));
+    functions.define(
+        "pg_get_indexdef(oid, int4, bool) text stable",
+        call ->
+            findIndexDefinition(
+                call, call.getInt(1) == 0 && call.getLong(2) != 0 ? -1 : call.getInt(1)));
+  }
+
+  private static void defineReader(
+      Definitions functions, String signature, CatalogProperty property) {
+    functions.define(
+        signature + " text stable",
+        call -> property.findText(call, ObjectNames.resolveArgument(call, 0, TypeKind.REGCLASS)));
+  }
+
+  private static void defineSizes(Definitions functions) {
+    functions.define("pg_size_pretty(int8) text", call -> formatSize(call.getLong(0)));
+    functions.define(
+        "pg_table_size pg_relation_size(regclass) int8 stable",
+        call -> findSize(call, ObjectNames.getOid(call, 0) + ".rows"));
+    functions.define(
+        "pg_indexes_size(regclass) int8 stable",
+        call -> findSize(call, ObjectNames.getOid(call, 0) + ".indexes"));
+    functions.define(
+        "pg_total_relation_size(regclass) int8 stable",
+        call -> findSize(call, ObjectNames.getOid(call, 0) + ".total"));
+    for (String type : List.of("text", "oid")) {
+      functions.define(
+          "pg_database_size(%s) int8 stable".formatted(type),
+          call -> {
+            checkDatabase(call, 0);
+            return findSize(call, "database");
+          });
+    }
+  }
+
+  /** Fails with 3D000 if an argument is the name of another database. */
+  static void checkDatabase(Arguments call, int index) {
+    if (Casts.isString(call.getType(index))
+        && !call.getText(index).equals(SystemFunctions.DEFAULT_NAME)) {
+      throw new DatabaseException(
+          SqlState.INVALID_CATALOG_NAME,
+          "database \"%s\" does not exist".formatted(call.getText(index)));
+    }
+  }
+
+  private static @Nullable String findOwnedSequence(Arguments call) {
+    String name =
+        CatalogProperty.OWNED_SEQUENCE.findText(
+            call, ObjectNames.resolveArgument(call, 0, TypeKind.REGCLASS) + "." + call.getText(1));
+    if (name == null) {
+      throw new DatabaseException(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"%s\" of relation \"%s\" does not exist"
+              .formatted(call.getText(1), call.getText(0)));
+    }
+    return name.isEmpty() ? null : name;
+  }
+
+  private static @Nullable Long findSize(Arguments call, String object) {
+    String size = CatalogProperty.SIZE.findText(call, object);
+    return size == null ? null : Long.valueOf(size);
+  }
+
+  private static @Nullable String findComment(Arguments call, int columnNumber) {
+    return CatalogProperty.COMMENT.findText(call, call.getLong(0) + "." + columnNumber);
+  }
+
+  private static @Nullable String findIndexDefinition(Arguments call, int columnNumber) {
+    return CatalogProperty.INDEX_DEFINITION.findText(call, call.getLong(0) + "." + columnNumber);
+  }
+
+  private static @Nullable List<String> listDefaultPrivileges(Arguments call) {
+    List<String> letters = DEFAULT_PRIVILEGES.get(call.getText(0));
+    if (letters == null) {
+      return null;
+    }
+    String owner = ObjectNames.createReference(call, TypeKind.REGROLE, call.getLong(1)).name();
+    String ownerItem = owner + "=" + letters.getFirst() + "/" + owner;
+    return letters.getLast().isEmpty()
+        ? List.of(ownerItem)
+        : List.of("=" + letters.getLast() + "/" + owner, ownerItem);
   }
 
   private static @Nullable String formatType(Arguments call) {
@@ -128,49 +267,9 @@ public final class CatalogFunctions {
     };
   }
 
-  private static long getObjectId(Arguments call) {
-    String kind = call.getText(0);
-    String name = call.getText(1);
-    String id = name.matches("\\d{1,18}") ? name : findId(call, kind, name);
-    if (id == null) {
-      boolean isClass = kind.equals("regclass");
-      throw new DatabaseException(
-          isClass ? SqlState.UNDEFINED_TABLE : SqlState.UNDEFINED_OBJECT,
-          "%s \"%s\" does not exist".formatted(isClass ? "relation" : kind, name));
-    }
-    return Long.parseLong(id);
-  }
-
-  private static @Nullable String findClassName(Arguments call) {
-    String id = findId(call, "regclass", call.getText(0));
-    return id == null ? null : findName(call, "regclass", Long.parseLong(id));
-  }
-
+  /** A relation is visible unless its name needs a schema. No schema's name needs quotes. */
   private static @Nullable Boolean isClassVisible(Arguments call) {
-    String name = findName(call, "regclass", call.getLong(0));
-    return name == null ? null : !name.startsWith("information_schema.");
-  }
-
-  /** Resolves a possibly qualified name, whose unquoted parts are folded to lower case. */
-  private static @Nullable String findId(Arguments call, String kind, String name) {
-    StringBuilder key = new StringBuilder(kind + ".id.");
-    NAME_PART
-        .matcher(name.strip())
-        .results()
-        .forEach(
-            part ->
-                key.append(
-                    part.group(1) == null
-                        ? part.group().toLowerCase(Locale.ROOT)
-                        : part.group(1).replace("\"\"", "\"")));
-    return findText(call, key.toString());
-  }
-
-  private static @Nullable String findName(Arguments call, String kind, long oid) {
-    return findText(call, kind + ".name." + oid);
-  }
-
-  private static @Nullable String findText(Arguments call, String key) {
-    return call.getContext().settings().get("lepanto." + key);
+    String name = CatalogProperty.CLASS_NAME.findText(call, call.getLong(0));
+    return name == null ? null : name.startsWith("\"") || !name.contains(".");
   }
 }

@@ -29,7 +29,7 @@ public final class FunctionRegistry {
   /** Returns whether a function may read {@link StatementContext#settings}. */
   public static boolean readsSettings(FunctionSignature signature) {
     return SystemFunctions.SETTING_READERS.contains(signature.name())
-        || SignalFunctions.NAMES.contains(signature.name());
+        || SessionFunctions.NAMES.contains(signature.name());
   }
 
   private static Map<FunctionSignature, ScalarFunction> defineFunctions() {
@@ -56,9 +56,10 @@ public final class FunctionRegistry {
     JsonEditors.define(definitions);
     FrameBoundFunctions.define(definitions);
     SystemFunctions.define(definitions);
-    SignalFunctions.define(definitions);
+    SessionFunctions.define(definitions);
     SequenceFunctions.define(definitions);
     CatalogFunctions.define(definitions);
+    PrivilegeFunctions.define(definitions);
     return definitions.getFunctions();
   }
 }

@@ -5,8 +5,11 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.common.table.Partitioning;
 import io.lepanto.common.type.DateTimes;
 import io.lepanto.common.type.Hashing;
+import io.lepanto.sql.catalog.Catalog;
+import io.lepanto.sql.parser.Identifiers;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -21,6 +24,8 @@ final class SystemFunctions {
   static final Set<String> SETTING_READERS =
       Set.of(
           "current_setting",
+          "current_schema",
+          "current_schemas",
           "current_user",
           "session_user",
           "current_role",
@@ -29,7 +34,7 @@ final class SystemFunctions {
           "pg_export_snapshot",
           "pg_backend_pid");
 
-  private static final String DEFAULT_NAME = "lepanto";
+  static final String DEFAULT_NAME = "lepanto";
 
   private SystemFunctions() {}
 
@@ -71,16 +76,10 @@ final class SystemFunctions {
   private static void defineSettings(Definitions functions) {
     functions.define("current_setting(text) text stable", SystemFunctions::getSetting);
     functions.define("current_setting(text, bool) text stable", SystemFunctions::getSetting);
-    // The session runs the supported form itself, because it changes the session's state.
-    functions.defineNullable(
-        "set_config(text, text, bool) text volatile",
-        _ -> {
-          throw DatabaseException.createUnsupported(
-              "set_config in anything but a SELECT of only such calls, with constants or parameters,");
-        });
+
+    functions.define("session_user() text stable", SystemFunctions::getSessionUser);
     functions.define(
-        "current_user session_user current_role user() text stable",
-        call -> call.getContext().settings().getOrDefault("session_authorization", DEFAULT_NAME));
+        "current_user current_role user() text stable", SystemFunctions::getCurrentUser);
     functions.define("current_database current_catalog() text", _ -> DEFAULT_NAME);
     functions.define(
         "pg_export_snapshot() text volatile",
@@ -90,10 +89,11 @@ final class SystemFunctions {
         call ->
             Integer.parseInt(
                 call.getContext().settings().getOrDefault("lepanto.backend_pid", "0")));
-    functions.define("current_schema() text", _ -> "public");
     functions.define(
-        "current_schemas(bool) text[]",
-        call -> call.getLong(0) == 0 ? List.of("public") : List.of("pg_catalog", "public"));
+        "current_schema() text stable",
+        call -> listSchemas(call, false).stream().findFirst().orElse(null));
+    functions.define(
+        "current_schemas(bool) text[] stable", call -> listSchemas(call, call.getLong(0) != 0));
     functions.define(
         "version() text stable",
         call ->
@@ -134,5 +134,27 @@ final class SystemFunctions {
           SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
     }
     return value;
+  }
+
+  private static String getSessionUser(Arguments call) {
+    return call.getContext().settings().getOrDefault("session_authorization", DEFAULT_NAME);
+  }
+
+  static String getCurrentUser(Arguments call) {
+    String role = call.getContext().settings().getOrDefault("role", "none");
+    return role.equals("none") ? getSessionUser(call) : role;
+  }
+
+  /** Returns the existing schemas of the search path. */
+  private static List<String> listSchemas(Arguments call, boolean includesImplicit) {
+    List<String> schemas =
+        new ArrayList<>(
+            Identifiers.parseNameList(
+                call.getContext().settings().getOrDefault("search_path", Catalog.USER_SCHEMA)));
+    schemas.retainAll(List.of(Catalog.SYSTEM_SCHEMA, Catalog.USER_SCHEMA));
+    if (includesImplicit && !schemas.contains(Catalog.SYSTEM_SCHEMA)) {
+      schemas.addFirst(Catalog.SYSTEM_SCHEMA);
+    }
+    return schemas;
   }
 }

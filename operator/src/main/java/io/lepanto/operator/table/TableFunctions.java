@@ -85,12 +85,6 @@ public final class TableFunctions {
         List.of(DataType.createArray(DataType.UNKNOWN)),
         DataType.UNKNOWN,
         (arguments, _) -> createElementGenerator((ByteString) arguments.getFirst()));
-    // No table is a partition. psql calls this function to describe a table.
-    register(
-        "pg_partition_ancestors",
-        List.of(DataType.BIGINT),
-        DataType.BIGINT,
-        (_, _) -> ValueGenerator.fromIterator(Collections.emptyIterator()));
   }
 
   private TableFunctions() {}

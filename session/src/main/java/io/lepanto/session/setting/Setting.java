@@ -24,10 +24,13 @@ import org.jspecify.annotations.Nullable;
 public enum Setting {
   APPLICATION_NAME("", SettingValues::normalizeLabel),
   BYTEA_OUTPUT("hex", acceptOnly("hex")),
+  CHECK_FUNCTION_BODIES("on", acceptBoolean()),
   CLIENT_ENCODING("UTF8", SettingValues::normalizeEncoding),
   CLIENT_MIN_MESSAGES("notice", acceptChoice("debug1", "log", "notice", "warning", "error")),
   CLIENT_WAIT_TIMEOUT("6h", SettingValues.DURATION::normalizeValue),
   DATESTYLE("ISO, MDY", SettingValues::normalizeDateStyle),
+  DEFAULT_TABLE_ACCESS_METHOD("heap", acceptOnly("heap")),
+  DEFAULT_TABLESPACE("", acceptOnly("", "pg_default")),
   DEFAULT_TRANSACTION_ISOLATION("serializable", SettingValues::normalizeIsolation),
   DEFAULT_TRANSACTION_READ_ONLY("off", acceptBoolean()),
   EXCHANGE_CREDIT("0", SettingValues.MEMORY::normalizeValue),
@@ -37,6 +40,7 @@ public enum Setting {
   INTEGER_DATETIMES("on", null),
   INTERVALSTYLE("postgres", acceptOnly("postgres")),
   IS_SUPERUSER("on", null),
+  JIT("off", acceptOnly("off")),
   JOIN_DISTRIBUTION(
       "automatic", acceptChoice("automatic", "broadcast", "broadcast_probe", "repartition")),
   LC_COLLATE("C", null),
@@ -59,6 +63,9 @@ public enum Setting {
   PASSWORD_ENCRYPTION("scram-sha-256", acceptOnly("scram-sha-256")),
   QUERY_MEMORY_LIMIT("0", SettingValues.MEMORY::normalizeValue),
   RELAY_FAN_OUT("16", acceptChoice("0", "1", "2", "4", "8", "16", "32", "64")),
+  /** Only SET and set_config can give it another value; see {@link Settings#withCurrentRole}. */
+  ROLE("none", acceptOnly("none")),
+  ROW_SECURITY("on", acceptBoolean()),
   RUNTIME_FILTERS("on", acceptBoolean()),
   SEARCH_PATH("\"$user\", public", SettingValues::normalizeSearchPath),
   SERVER_ENCODING("UTF8", null),
@@ -69,13 +76,16 @@ public enum Setting {
   SKEW_HANDLING("on", acceptChoice("on", "off", "aggressive")),
   STANDARD_CONFORMING_STRINGS("on", acceptOnly("on")),
   STATEMENT_TIMEOUT("0", SettingValues.DURATION::normalizeValue),
+  SYNCHRONIZE_SEQSCANS("off", acceptOnly("off")),
   SYNCHRONOUS_COMMIT("on", acceptOnly("on")),
   TABLE_SCAN_PROCEDURES("on", acceptBooleanOr("aggressive")),
   TIMEZONE("UTC", SettingValues::normalizeTimeZone),
   TOP_GROUP_PRUNING("on", acceptChoice("on", "off", "aggressive")),
   TRANSACTION_ISOLATION("serializable", SettingValues::normalizeIsolation),
   /** Belongs to the transaction; see {@code SessionTransaction.setReadOnly}. */
-  TRANSACTION_READ_ONLY("off", acceptBoolean());
+  TRANSACTION_READ_ONLY("off", acceptBoolean()),
+  TRANSACTION_TIMEOUT("0", acceptOnly("0")),
+  XMLOPTION("content", acceptChoice("content", "document"));
 
   /** The settings whose values the client receives at start-up and after every change. */
   public static final Set<Setting> REPORTED =
@@ -102,14 +112,14 @@ public enum Setting {
       Pattern.compile(
           """
           (enable|debug|geqo|jit|lc|log|parallel|m(ax|in)_parallel|tcp|track|vacuum)(_\\w+)?
-          | \\w+_(cost|collapse_limit|io_concurrency) | (maintenance_)?work_mem | xml(binary|option)
-          | default_(statistics_target|table_access_method|tablespace|text_search_config)
+          | \\w+_(cost|collapse_limit|io_concurrency) | (maintenance_)?work_mem | xmlbinary
+          | default_(statistics_target|text_search_config)
           | default_(toast_compression|with_oids) | (default_)?transaction_deferrable
-          | array_nulls | backslash_quote | check_function_bodies | constraint_exclusion
+          | array_nulls | backslash_quote  | constraint_exclusion
           | deadlock_timeout | effective_cache_size | escape_string_warning | hash_mem_multiplier
-          | max_(connections|prepared_transactions|stack_depth) | plan_cache_mode | role | row_security
+          | max_(connections|prepared_transactions|stack_depth) | plan_cache_mode
           | session_replication_role | temp_(buffers|file_limit|tablespaces) | timezone_abbreviations
-          | transaction_timeout | transform_null_equals | (?!lepanto\\.)\\w+\\.[\\w.]+
+          | transform_null_equals | (?!lepanto\\.)\\w+\\.[\\w.]+
           """,
           Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
 

@@ -7,7 +7,6 @@ import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.Interval;
 import io.lepanto.common.type.TimeZones;
-import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.parser.SyntaxLimits;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
@@ -130,8 +129,7 @@ final class SettingValues {
   }
 
   static String normalizeSearchPath(String name, String value) {
-    boolean findsUserSchema = splitList(value.replace("\"", "")).contains(Catalog.USER_SCHEMA);
-    checkSupported(findsUserSchema && value.length() <= MAX_SEARCH_PATH_LENGTH, name, value);
+    checkSupported(value.length() <= MAX_SEARCH_PATH_LENGTH, name, value);
     return value;
   }
 

@@ -8,11 +8,16 @@ import io.lepanto.dataflow.QueryOptions;
 import io.lepanto.keyed.TableScanPolicy;
 import io.lepanto.session.response.Response;
 import io.lepanto.sql.ast.AccessStatement.ChangeRoleSetting;
+import io.lepanto.sql.catalog.Catalog;
+import io.lepanto.sql.parser.Identifiers;
+import io.lepanto.sql.security.RoleDescriptor;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A value for every {@link Setting}. Immutable, so a rollback only restores a reference. */
 public final class Settings {
@@ -32,6 +37,8 @@ public final class Settings {
 
   private final EnumMap<Setting, String> changedValues;
   private final SessionRole role;
+  private final SessionRole currentRole;
+  private final boolean searchesUserSchema;
   private final String timeZoneName;
   private final SessionZone timeZone;
   private final Duration statementTimeout;
@@ -40,7 +47,12 @@ public final class Settings {
   private final Duration preemptionTimeout;
   private final Duration clientWaitTimeout;
 
-  private Settings(EnumMap<Setting, String> changedValues, SessionRole role) {
+  private Settings(
+      EnumMap<Setting, String> changedValues, SessionRole role, SessionRole currentRole) {
+    this.currentRole = currentRole;
+    String searchPath = changedValues.get(Setting.SEARCH_PATH);
+    searchesUserSchema =
+        searchPath == null || Identifiers.parseNameList(searchPath).contains(Catalog.USER_SCHEMA);
     this.role = role;
     this.changedValues = changedValues;
     timeZoneName = getValue(Setting.TIMEZONE);
@@ -61,7 +73,30 @@ public final class Settings {
     checkRoleLimit(setting, normalizedValue);
     EnumMap<Setting, String> values = new EnumMap<>(changedValues);
     values.put(setting, normalizedValue);
-    return new Settings(values, role);
+    return new Settings(values, role, currentRole);
+  }
+
+  /** Returns the settings after SET ROLE, which the caller has authorized. Null means NONE. */
+  public Settings withCurrentRole(@Nullable RoleDescriptor newRole) {
+    EnumMap<Setting, String> values = new EnumMap<>(changedValues);
+    values.compute(Setting.ROLE, (_, _) -> newRole == null ? null : newRole.name());
+    values.put(
+        Setting.IS_SUPERUSER,
+        (newRole == null ? role.wasSuperuser() : newRole.isSuperuser()) ? "on" : "off");
+    return new Settings(
+        values,
+        role,
+        newRole == null || newRole.id() == role.id()
+            ? role
+            : new SessionRole(newRole.id(), newRole.name(), false, role.settings()));
+  }
+
+  /** Returns these settings with the current role of {@code other}, which RESET ALL keeps. */
+  public Settings withRoleOf(Settings other) {
+    EnumMap<Setting, String> values = new EnumMap<>(changedValues);
+    List.of(Setting.ROLE, Setting.IS_SUPERUSER)
+        .forEach(setting -> values.put(setting, other.getValue(setting)));
+    return new Settings(values, role, other.currentRole);
   }
 
   /** Returns the default settings of a session of {@code role}. */
@@ -70,7 +105,7 @@ public final class Settings {
     role.settings().values().forEach((name, value) -> values.put(Setting.getByName(name), value));
     values.put(Setting.SESSION_AUTHORIZATION, role.name());
     values.put(Setting.IS_SUPERUSER, role.wasSuperuser() ? "on" : "off");
-    return new Settings(values, role);
+    return new Settings(values, role, role);
   }
 
   /** Validates {@code change}, and returns it with the usual spellings of its name and value. */
@@ -83,8 +118,18 @@ public final class Settings {
     return new ChangeRoleSetting(change.role(), setting.getKey(), value);
   }
 
+  /** Returns the role that logged in. */
   public SessionRole getRole() {
     return role;
+  }
+
+  /** Returns the role whose privileges apply. */
+  public SessionRole getCurrentRole() {
+    return currentRole;
+  }
+
+  public boolean searchesUserSchema() {
+    return searchesUserSchema;
   }
 
   public String getValue(Setting setting) {

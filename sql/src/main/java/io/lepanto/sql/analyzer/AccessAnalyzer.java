@@ -13,6 +13,7 @@ import io.lepanto.sql.ast.AccessStatement.PrivilegeItem;
 import io.lepanto.sql.ast.AccessStatement.RoleName;
 import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.ast.RelationName;
+import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.ForeignKey;
 import io.lepanto.sql.catalog.Relation;
@@ -110,6 +111,7 @@ public final class AccessAnalyzer {
         editor.replaceEntry(AccessList.formatKey(change.name()), null);
       }
     }
+    new CommentAnalyzer(editor).applyDefinition(statement, definition);
     if (definition.load() != null) {
       policy.checkRequirements(principal.id(), definition.load().requirements());
     }
@@ -164,6 +166,36 @@ public final class AccessAnalyzer {
       case DefinitionStatement.CreateTable _ -> false;
       default -> true;
     };
+  }
+
+  /**
+   * Analyzes LOCK TABLE. Its tables become dependencies. If the mode excludes writers, they also
+   * get new versions, which locks their catalog rows as DDL does.
+   */
+  public AnalyzedDefinition analyzeLock(Statement.LockTables lock) {
+    List<Privilege> sufficient =
+        new ArrayList<>(List.of(Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE));
+    if (!lock.excludesWriters()) {
+      sufficient.addFirst(lock.isAccessShare() ? Privilege.SELECT : Privilege.INSERT);
+    }
+    for (RelationName name : lock.tables()) {
+      Relation relation = editor.getRelation(name);
+      if (!(relation instanceof TableDescriptor)) {
+        throw DatabaseException.createUnsupported("locking a " + relation.getKindName());
+      }
+      if (sufficient.stream()
+          .noneMatch(
+              privilege ->
+                  editor
+                      .getPolicy()
+                      .hasPrivilege(editor.getPrincipal(), relation.name(), privilege))) {
+        throw new Requirement(relation, sufficient.getFirst(), Set.of(), null).createDenial();
+      }
+      if (lock.excludesWriters()) {
+        editor.invalidatePlans(relation);
+      }
+    }
+    return editor.createDefinition("LOCK TABLE");
   }
 
   private String changeTablePrivileges(AccessStatement.ChangeTablePrivileges change) {

@@ -4,12 +4,14 @@ import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
 
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
+import io.lepanto.sql.analyzer.query.ExpressionAnalyzer;
 import io.lepanto.sql.analyzer.query.QueryAnalyzer;
 import io.lepanto.sql.analyzer.result.AnalyzedCopy;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
 import io.lepanto.sql.analyzer.result.AnalyzedStatement;
 import io.lepanto.sql.analyzer.result.AnalyzedStatement.Command;
 import io.lepanto.sql.analyzer.scope.AnalysisContext;
+import io.lepanto.sql.analyzer.scope.Clause;
 import io.lepanto.sql.analyzer.scope.Scope;
 import io.lepanto.sql.analyzer.typing.Coercer;
 import io.lepanto.sql.analyzer.typing.OverloadResolver;
@@ -23,6 +25,7 @@ import io.lepanto.sql.ast.Statement;
 import io.lepanto.sql.ast.ValueExpression.ColumnName;
 import io.lepanto.sql.ast.ValueExpression.Wildcard;
 import io.lepanto.sql.catalog.Catalog;
+import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
 import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.Column;
@@ -36,6 +39,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 
@@ -85,6 +89,33 @@ public final class Analyzer {
               queries.analyzeWith(
                   delete.with(), scope -> UpdateAnalyzer.analyzeDelete(scope, delete)));
     };
+  }
+
+  /** Analyzes the arguments of EXECUTE into a plan of one row that has {@code parameterTypes}. */
+  public PlanNode.Values analyzeArguments(
+      Statement.Execute execute, Catalog catalog, List<DataType> parameterTypes) {
+    if (execute.arguments().size() != parameterTypes.size()) {
+      throw createError(
+          SqlState.SYNTAX_ERROR,
+          "wrong number of parameters for prepared statement \"%s\": expected=%d, actual=%d"
+              .formatted(execute.name(), parameterTypes.size(), execute.arguments().size()));
+    }
+    AnalysisContext context = createUtilityContext(catalog);
+    ExpressionAnalyzer expressions =
+        new ExpressionAnalyzer(Scope.createRoot(context, null).withClause(Clause.VALUES));
+    List<Expression> row = new ArrayList<>();
+    for (DataType type : parameterTypes) {
+      row.add(
+          context
+              .getCoercer()
+              .coerceArgument(
+                  expressions.analyzeOperand(execute.arguments().get(row.size())),
+                  type,
+                  "EXECUTE"));
+    }
+    return new PlanNode.Values(
+        parameterTypes.stream().map(type -> context.createColumn("argument", type)).toList(),
+        List.of(row));
   }
 
   /** Analyzes the table, columns and query of a COPY, but not its options. */
@@ -158,6 +189,11 @@ public final class Analyzer {
   public AnalyzedDefinition analyzeDefinition(
       DefinitionStatement statement, Catalog catalog, LongSupplier idGenerator) {
     return analyzeDefinition(statement, catalog, idGenerator, UnaryOperator.identity());
+  }
+
+  /** {@code nameFormatter} returns the SQL that names a relation of {@code catalog}. */
+  public StoredSqlPrinter createPrinter(Catalog catalog, Function<Relation, String> nameFormatter) {
+    return new StoredSqlPrinter(createUtilityContext(catalog), nameFormatter);
   }
 
   private AnalysisContext createUtilityContext(Catalog catalog) {

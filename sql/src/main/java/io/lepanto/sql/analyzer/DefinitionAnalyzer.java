@@ -107,6 +107,8 @@ final class DefinitionAnalyzer {
               new RenameAnalyzer(context, idGenerator, this, indexes, rename).renameObject();
           case DefinitionStatement.CreateIndex create -> indexes.createIndex(create);
           case DefinitionStatement.Reindex reindex -> indexes.rebuildIndexes(reindex);
+          case DefinitionStatement.Comment comment ->
+              CommentAnalyzer.resolveRelation(comment, context, indexes);
           case DefinitionStatement.DropIndex drop -> indexes.dropIndexes(drop);
           case DefinitionStatement.CreateSequence create -> sequences.createSequence(create);
           case DefinitionStatement.AlterSequence alter -> sequences.alterSequence(alter);
@@ -274,6 +276,12 @@ final class DefinitionAnalyzer {
     if (TemporaryNames.SCHEMA_ALIAS.equals(schema)) {
       return context.findRelation(name);
     }
+    if (schema == null && !context.getCatalog().searchesUserSchema()) {
+      throw createError(
+          SqlState.INVALID_SCHEMA_NAME,
+          "no schema has been selected to create in",
+          name.position());
+    }
     if (schema != null && !schema.equals(Catalog.USER_SCHEMA)) {
       throw schema.equals(Catalog.SYSTEM_SCHEMA) || schema.equals("information_schema")
           ? createError(
@@ -335,6 +343,7 @@ final class DefinitionAnalyzer {
           .forEach(column -> sequences.addColumn(builder, column, UnaryOperator.identity()));
       // The primary key comes first, so that a UNIQUE constraint on the same columns is redundant.
       create.constraints().stream()
+          .filter(constraint -> !DistributionConstraint.isDeclaredBy(constraint))
           .sorted(
               Comparator.comparingInt(
                   constraint ->
@@ -342,7 +351,7 @@ final class DefinitionAnalyzer {
                           ? 0
                           : constraint instanceof DefinitionStatement.ForeignKeyConstraint ? 2 : 1))
           .forEach(builder::addConstraint);
-      builder.setDistribution(create.distribution(), notices);
+      builder.setDistribution(DistributionConstraint.findDistribution(create), notices);
       TableDescriptor table = builder.buildTable(idGenerator);
       addChange(table.name(), null, table);
       invalidateParents(List.of(), table);

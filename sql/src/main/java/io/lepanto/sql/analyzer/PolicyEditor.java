@@ -73,6 +73,10 @@ final class PolicyEditor {
         .toList();
   }
 
+  Map<String, String> getInitialComments(String relationName) {
+    return initialPolicy.getComments(relationName);
+  }
+
   long allocateId() {
     return idGenerator.getAsLong();
   }
@@ -101,7 +105,7 @@ final class PolicyEditor {
     Relation relation =
         catalog.findRelation(
             Objects.requireNonNullElse(name.schema(), Catalog.USER_SCHEMA), name.name());
-    if (relation == null && name.schema() == null) {
+    if ((relation == null || !catalog.searchesUserSchema()) && name.schema() == null) {
       relation = catalog.findRelation(Catalog.SYSTEM_SCHEMA, name.name());
     }
     if (relation == null) {

@@ -203,6 +203,9 @@ final class TableBuilder {
       throw AnalysisErrors.createDuplicateColumn(column.name(), AnalysisErrors.NO_POSITION);
     }
     ColumnLimits.checkTableColumnCount(columns.size() + (column.isHidden() ? 0 : 1));
+    if (column.type().getScalarType().kind().isObjectReference()) {
+      throw DatabaseException.createUnsupported("a table column of type " + column.type());
+    }
     columns.add(column);
     storedColumns.add(new ColumnSchema(column.type().getRepresentation(), missingValue));
   }
@@ -333,7 +336,7 @@ final class TableBuilder {
   }
 
   /** Validates a CHECK condition, and returns the indexes of the columns that it references. */
-  private List<Integer> listCheckColumns(ValueExpression condition) {
+  List<Integer> listCheckColumns(ValueExpression condition) {
     TableDescriptor draft =
         createDescriptor(0, new TableSchema(0, storedColumns, List.of(), List.of()));
     List<Column> row = context.createColumns(draft);
@@ -419,6 +422,10 @@ final class TableBuilder {
   /** Returns {@code declaredName}, or PostgreSQL's default name: table, columns and label. */
   private String chooseConstraintName(
       @Nullable String declaredName, List<Integer> columnIndexes, String label) {
+    if (DistributionConstraint.NAME.equals(declaredName)) {
+      throw DatabaseException.createUnsupported(
+          "the constraint name " + declaredName + " outside a CHECK of CREATE TABLE");
+    }
     if (declaredName != null) {
       if (hasConstraint(declaredName)) {
         throw createError(

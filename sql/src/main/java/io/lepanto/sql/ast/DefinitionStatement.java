@@ -63,6 +63,16 @@ public sealed interface DefinitionStatement extends Statement {
   /** {@code REINDEX TABLE} or {@code REINDEX INDEX}. */
   record Reindex(boolean isTable, RelationName name, boolean isConcurrent) implements IndexBuild {}
 
+  /**
+   * {@code COMMENT}.
+   *
+   * @param kindName the keyword after ON, in lower case
+   * @param part the column or the constraint
+   * @param text empty to remove the comment
+   */
+  record Comment(String kindName, RelationName relation, @Nullable Identifier part, String text)
+      implements DefinitionStatement {}
+
   /** {@code DROP INDEX}. */
   record DropIndex(List<RelationName> names, boolean ifExists, boolean isCascade)
       implements DefinitionStatement {}

@@ -26,4 +26,7 @@ public sealed interface SessionStatement extends Statement {
 
   /** {@code DISCARD ALL}. */
   record DiscardAll() implements SessionStatement {}
+
+  /** {@code UNLISTEN}, which has nothing to do because LISTEN is not supported. */
+  record Unlisten() implements SessionStatement {}
 }

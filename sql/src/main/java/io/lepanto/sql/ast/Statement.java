@@ -17,6 +17,9 @@ public sealed interface Statement
         Statement.Explain,
         Statement.Copy,
         Statement.Call,
+        Statement.LockTables,
+        Statement.Prepare,
+        Statement.Execute,
         Statement.Maintenance {
 
   /** {@code EXPLAIN}. The parser refuses options that these components do not express. */
@@ -47,4 +50,22 @@ public sealed interface Statement
 
   /** {@code CALL} of a built-in procedure, with the text of its constant arguments. */
   record Call(String name, List<String> arguments) implements Statement {}
+
+  /** {@code LOCK TABLE}. {@code mode} has the keywords before MODE, in upper case. */
+  record LockTables(List<RelationName> tables, String mode, boolean waits) implements Statement {
+    public boolean isAccessShare() {
+      return mode.equals("ACCESS SHARE");
+    }
+
+    public boolean excludesWriters() {
+      return !isAccessShare() && !mode.startsWith("ROW");
+    }
+  }
+
+  /** {@code PREPARE}. */
+  record Prepare(String name, List<TypeName> parameterTypes, DataStatement statement)
+      implements Statement {}
+
+  /** {@code EXECUTE}. */
+  record Execute(String name, List<ValueExpression> arguments) implements Statement {}
 }

@@ -21,4 +21,9 @@ public interface Catalog {
   default String getTemporaryQualifier() {
     return TemporaryNames.NO_QUALIFIER;
   }
+
+  /** Returns whether the session's search path contains {@link #USER_SCHEMA}. */
+  default boolean searchesUserSchema() {
+    return true;
+  }
 }

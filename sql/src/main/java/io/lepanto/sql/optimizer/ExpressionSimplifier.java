@@ -94,7 +94,10 @@ final class ExpressionSimplifier {
     boolean isImmutable =
         switch (expression) {
           case Call call -> call.function().volatility() == Volatility.IMMUTABLE;
-          case Cast cast -> !usesTimeZone(cast.type()) && !usesTimeZone(cast.operand().type());
+          case Cast cast ->
+              !usesTimeZone(cast.type())
+                  && !usesTimeZone(cast.operand().type())
+                  && !cast.type().getScalarType().kind().isObjectReference();
           case Comparison _, IsNull _, InList _, ArrayAny _, Coalesce _, Not _ -> true;
           default -> false;
         };

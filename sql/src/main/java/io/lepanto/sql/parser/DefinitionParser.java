@@ -231,7 +231,7 @@ final class DefinitionParser {
     return tokens.readConstant(CommitAction.values());
   }
 
-  private @Nullable Distribution parseDistribution() {
+  @Nullable Distribution parseDistribution() {
     int position = tokens.getPosition();
     if (!tokens.acceptTokens("distributed")) {
       return null;

@@ -6,14 +6,18 @@ import io.lepanto.sql.ast.RelationName;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** PostgreSQL's rules for identifiers: reserved words, truncation and quoting. */
 public final class Identifiers {
   private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_]*");
+  private static final Pattern LIST_ELEMENT = Pattern.compile("(?:\"[^\"]*+\")++|[^\\s,\"]++");
   private static final Pattern UPPER_CASE = Pattern.compile("[A-Z]+");
   private static final Pattern QUALIFIED_NAME =
       Pattern.compile("(?:%1$s\\.)?%1$s".formatted("\\s*+((?:\"[^\"]*+\")++|[^\\s.\"]++)\\s*+"));
@@ -78,7 +82,7 @@ public final class Identifiers {
     return !RESERVED_WORDS.contains(word);
   }
 
-  static boolean isBareLabel(String word) {
+  public static boolean isBareLabel(String word) {
     return !NON_LABEL_WORDS.contains(word);
   }
 
@@ -126,5 +130,26 @@ public final class Identifiers {
                 .matcher(text)
                 .replaceAll(letters -> letters.group().toLowerCase(Locale.ROOT)),
         SyntaxLimits.MAX_IDENTIFIER_BYTES);
+  }
+
+  /** Returns each word that is not a plain name everywhere, with its code in pg_get_keywords. */
+  public static Map<String, String> mapKeywordCategories() {
+    Map<String, String> categories = new TreeMap<>();
+    NON_LABEL_WORDS.forEach(word -> categories.put(word, "U"));
+    UNSUPPORTED_CALL_WORDS.forEach(word -> categories.put(word, "C"));
+    SYNTAX_WORDS.forEach(word -> categories.put(word, "C"));
+    FUNCTION_ONLY_WORDS.forEach(word -> categories.put(word, "T"));
+    RESERVED_WORDS.forEach(word -> categories.put(word, "R"));
+    return categories;
+  }
+
+  /** Returns the distinct names of a list in which commas separate possibly quoted names. */
+  public static List<String> parseNameList(String list) {
+    return LIST_ELEMENT
+        .matcher(list)
+        .results()
+        .map(element -> unquoteName(element.group()))
+        .distinct()
+        .toList();
   }
 }

@@ -1,15 +1,19 @@
 package io.lepanto.sql.parser;
 
+import io.lepanto.sql.ast.DefinitionStatement;
 import io.lepanto.sql.ast.Option;
 import io.lepanto.sql.ast.Query;
 import io.lepanto.sql.ast.RelationName;
 import io.lepanto.sql.ast.Statement;
+import io.lepanto.sql.ast.TypeName;
 import io.lepanto.sql.ast.ValueExpression;
 import io.lepanto.sql.parser.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses PostgreSQL's dialect into a syntax tree, without consulting the catalog.
@@ -20,10 +24,7 @@ import java.util.Set;
 public final class Parser {
   private static final Set<String> UNSUPPORTED_STATEMENTS =
       Identifiers.splitWords(
-          """
-          checkpoint cluster comment do execute import listen load
-          lock merge notify prepare reassign refresh security
-          unlisten""");
+          "checkpoint cluster do import listen load merge notify reassign refresh security");
 
   private final TokenStream tokens;
   private final QueryParser queries;
@@ -69,6 +70,29 @@ public final class Parser {
     return parser.requireEnd(parser.queries.getExpressionParser().parseExpression());
   }
 
+  /** Parses text that consists of exactly one type name. */
+  public static TypeName parseTypeName(String sql) {
+    Parser parser = new Parser(sql);
+    return parser.requireEnd(new TypeNameParser(parser.tokens).parseTypeName());
+  }
+
+  /** Parses text that consists of exactly one DISTRIBUTED clause, or is empty. */
+  public static DefinitionStatement.@Nullable Distribution parseDistribution(String sql) {
+    Parser parser = new Parser(sql);
+    return parser.requireEnd(
+        new DefinitionParser(parser.tokens, parser.queries).parseDistribution());
+  }
+
+  /** Returns whether an expression needs no parentheses as the DEFAULT of a column definition. */
+  public static boolean isRestrictedExpression(String sql) {
+    Parser parser = new Parser(sql);
+    boolean isNegation = parser.tokens.isAt("not");
+    parser.queries.getExpressionParser().parseRestrictedExpression();
+    return !isNegation
+        && parser.tokens.isAtKind(Kind.END)
+        && !Pattern.compile("(?i)\\b(at\\s+time|collate)\\b").matcher(sql).find();
+  }
+
   private <T> T requireEnd(T result) {
     if (!tokens.isAtKind(Kind.END)) {
       throw tokens.createSyntaxError();
@@ -96,6 +120,8 @@ public final class Parser {
       case "copy" -> new CopyParser(tokens, dataStatements).parseCopy();
       case "declare", "fetch", "move", "close" ->
           new CursorParser(tokens, queries).parseStatement();
+      case "comment", "lock", "prepare", "execute", "unlisten" ->
+          new UtilityParser(tokens, queries).parseStatement();
       case "explain" -> parseExplain();
       case "call" -> parseCall();
       case "vacuum", "analyze", "analyse" -> parseMaintenance();

@@ -119,7 +119,7 @@ final class SessionStatementParser {
     tokens.refuseKeywords("session", "authorization");
     boolean isLocal = !tokens.acceptTokens("session") && tokens.acceptTokens("local");
     tokens.refuseKeywords("session", "authorization");
-    tokens.refuseAnyKeyword("SET", "role", "constraints", "xml", "catalog");
+    tokens.refuseAnyKeyword("SET", "constraints", "xml", "catalog");
     if (tokens.acceptTokens("transaction")) {
       return tokens.acceptTokens("snapshot")
           ? new TransactionStatement.SetSnapshot(tokens.expectKind(Kind.STRING))
@@ -128,16 +128,25 @@ final class SessionStatementParser {
     if (tokens.acceptTokens("time", "zone")) {
       return new SetSetting("timezone", parseTimeZone(), isLocal);
     }
+    if (tokens.acceptTokens("role")) {
+      tokens.acceptAny("to", "=");
+      return new SetSetting("role", parseValues(), isLocal);
+    }
     if (tokens.acceptTokens("names")) {
       return new SetSetting("client_encoding", parseValues(), isLocal);
     }
     if (tokens.acceptTokens("schema")) {
-      return new SetSetting("search_path", parseValues(), isLocal);
+      return new SetSetting("search_path", parseSchemas(), isLocal);
     }
     String name = parseSettingName();
     tokens.refuseKeywords("from", "current");
     tokens.expectAny("to", "=");
-    return new SetSetting(name, parseValues(), isLocal);
+    return new SetSetting(
+        name, name.equals("search_path") ? parseSchemas() : parseValues(), isLocal);
+  }
+
+  private List<String> parseSchemas() {
+    return parseValues().stream().map(Identifiers::quoteIdentifier).toList();
   }
 
   private List<String> parseTimeZone() {

@@ -74,7 +74,19 @@ public final class SourceEditor {
    * Replaces each constant by which nextval, currval or setval may name the sequence {@code name}.
    */
   public static String replaceSequence(String sql, String name, String literal) {
-    String schema = TemporaryNames.getSchema(name);
+    return replaceSequences(
+        sql,
+        used ->
+            used.name().equals(TemporaryNames.removeSchema(name))
+                    && (used.schema() == null
+                        || TemporaryNames.getSchema(name).equals(used.schema()))
+                ? literal
+                : null);
+  }
+
+  /** Replaces each constant sequence name for which {@code replacer} returns a literal. */
+  public static String replaceSequences(
+      String sql, Function<RelationName, @Nullable String> replacer) {
     return replaceTokens(
         sql,
         tokens -> {
@@ -86,12 +98,11 @@ public final class SourceEditor {
               || !tokens.peekToken(distance).value().matches("(next|curr|set)val")) {
             return null;
           }
-          RelationName used = Identifiers.parseRelationName(tokens.peekToken().value(), 0);
-          if (!used.name().equals(TemporaryNames.removeSchema(name))
-              || (used.schema() != null && !schema.equals(used.schema()))) {
-            return null;
+          String literal =
+              replacer.apply(Identifiers.parseRelationName(tokens.peekToken().value(), 0));
+          if (literal != null) {
+            tokens.readToken();
           }
-          tokens.readToken();
           return literal;
         });
   }

@@ -1,5 +1,7 @@
 package io.lepanto.sql.security;
 
+import io.lepanto.common.error.DatabaseException;
+import io.lepanto.common.error.SqlState;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.TemporaryNames;
 import io.lepanto.sql.security.AccessList.Grant;
@@ -146,6 +148,52 @@ public final class AccessPolicy {
   /** Returns whether {@code principal} has a privilege on the whole relation. */
   public boolean hasPrivilege(Principal principal, String relationName, Privilege privilege) {
     return listGrantedColumns(principal, relationName, privilege).contains(Grant.ALL_COLUMNS);
+  }
+
+  /**
+   * Returns the grants on a whole relation or the schema, with those of its owner and of built-in
+   * roles.
+   */
+  public Stream<Grant> listEffectiveGrants(String relationName) {
+    AccessList list = getAccessList(relationName);
+    Stream<Grant> implied =
+        Stream.of(
+                list.ownerId(),
+                RoleDescriptor.READ_ALL_DATA.id(),
+                RoleDescriptor.WRITE_ALL_DATA.id())
+            .map(this::resolvePrincipal)
+            .flatMap(
+                role ->
+                    Stream.of(Privilege.values())
+                        .filter(privilege -> hasPrivilege(role, relationName, privilege))
+                        .map(
+                            privilege ->
+                                new Grant(
+                                    TemporaryNames.isTemporary(relationName)
+                                        ? RoleDescriptor.PUBLIC_ID
+                                        : role.id(),
+                                    privilege,
+                                    Grant.ALL_COLUMNS)));
+    return Stream.concat(
+        implied, list.grants().stream().filter(grant -> grant.columnIndex() == Grant.ALL_COLUMNS));
+  }
+
+  /** Returns the texts of a relation's {@link RelationComments}. */
+  public Map<String, String> getComments(String relationName) {
+    return findEntry(RelationComments.formatKey(relationName)) instanceof RelationComments comments
+        ? comments.textsByPart()
+        : Map.of();
+  }
+
+  /** Fails with 42501 unless SET ROLE is permitted. Members do not gain SUPERUSER through it. */
+  public void checkAssumable(long loginRoleId, long roleId, String roleName) {
+    Principal login = resolvePrincipal(loginRoleId);
+    RoleDescriptor role = findRole(roleId);
+    if (role == null || !login.hasRole(roleId) || (role.isSuperuser() && !login.isSuperuser())) {
+      throw new DatabaseException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied to set role \"%s\"".formatted(roleName));
+    }
   }
 
   /** Returns whether the role owns a relation, or has any privilege other than SELECT. */

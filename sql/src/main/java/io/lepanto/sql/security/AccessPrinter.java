@@ -14,11 +14,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Formats an {@link AccessPolicy} as SQL, and as the access lists of PostgreSQL's catalog. */
 public record AccessPrinter(AccessPolicy policy) {
-  /** Returns the statements that recreate all roles, and the privileges on {@code relations}. */
+  /**
+   * Returns the statements that recreate all roles, and the privileges and comments on {@code
+   * relations}.
+   */
   public List<String> formatStatements(Collection<Relation> relations) {
     List<String> statements = new ArrayList<>();
     List<RoleDescriptor> roles =
@@ -43,6 +47,7 @@ public record AccessPrinter(AccessPolicy policy) {
       statements.add("GRANT CREATE ON SCHEMA public TO " + formatRole(grant.granteeId()));
     }
     relations.forEach(relation -> addPrivileges(relation, statements));
+    relations.forEach(relation -> addComments(relation, statements));
     return statements;
   }
 
@@ -50,28 +55,30 @@ public record AccessPrinter(AccessPolicy policy) {
    * Returns items such as {@code alice=ar/lepanto} for a column or for {@link Grant#ALL_COLUMNS},
    * or null if nothing was granted on it.
    */
-  public @Nullable List<String> formatItems(String relationName, int columnIndex) {
-    Map<Long, Set<Privilege>> privilegesByGrantee = new LinkedHashMap<>();
-    for (Grant grant : listGrants(relationName)) {
-      if (grant.columnIndex() == columnIndex) {
-        privilegesByGrantee
-            .computeIfAbsent(grant.granteeId(), _ -> EnumSet.noneOf(Privilege.class))
-            .add(grant.privilege());
-      }
-    }
-    if (privilegesByGrantee.isEmpty()) {
+  public @Nullable List<String> formatItems(Relation relation, int columnIndex) {
+    String owner = formatRole(policy.getAccessList(relation.name()).ownerId());
+    List<String> items =
+        formatGrants(
+            listGrants(relation.name()).stream()
+                .filter(grant -> grant.columnIndex() == columnIndex),
+            owner);
+    if (items.isEmpty()) {
       return null;
     }
-    long ownerId = policy.getAccessList(relationName).ownerId();
-    List<String> items = new ArrayList<>();
     if (columnIndex == Grant.ALL_COLUMNS) {
-      boolean isSchema = relationName.equals(AccessList.SCHEMA);
-      items.add(
-          formatItem(
-              ownerId, isSchema ? List.of(Privilege.CREATE) : Privilege.listForTables(), ownerId));
+      items.addFirst(formatItem(owner, Privilege.listApplicable(relation), owner));
     }
-    privilegesByGrantee.forEach(
-        (granteeId, privileges) -> items.add(formatItem(granteeId, privileges, ownerId)));
+    return items;
+  }
+
+  /** Returns the items of the user schema, which every role may use. */
+  public List<String> formatSchemaItems() {
+    String owner = RoleDescriptor.DATABASE_OWNER.name();
+    Grant usage = new Grant(RoleDescriptor.PUBLIC_ID, Privilege.USAGE, Grant.ALL_COLUMNS);
+    List<String> items =
+        formatGrants(
+            Stream.concat(Stream.of(usage), listGrants(AccessList.SCHEMA).stream()), owner);
+    items.addFirst(formatItem(owner, List.of(Privilege.USAGE, Privilege.CREATE), owner));
     return items;
   }
 
@@ -113,6 +120,16 @@ public record AccessPrinter(AccessPolicy policy) {
     }
   }
 
+  private void addComments(Relation relation, List<String> statements) {
+    Map<String, String> texts = policy.getComments(relation.name());
+    for (Map.Entry<String, String> part : RelationComments.describeParts(relation).entrySet()) {
+      String text = texts.get(part.getKey());
+      if (text != null) {
+        statements.add("COMMENT ON %s IS '%s'".formatted(part.getValue(), text.replace("'", "''")));
+      }
+    }
+  }
+
   /** Omits grants to a role that was dropped concurrently. */
   private List<Grant> listGrants(String relationName) {
     return policy.getAccessList(relationName).grants().stream()
@@ -123,14 +140,26 @@ public record AccessPrinter(AccessPolicy policy) {
         .toList();
   }
 
-  private String formatItem(long granteeId, Collection<Privilege> privileges, long ownerId) {
-    return "%s=%s/%s"
-        .formatted(
-            granteeId == RoleDescriptor.PUBLIC_ID ? "" : formatRole(granteeId),
-            privileges.stream()
-                .map(privilege -> "" + privilege.getLetter())
-                .collect(Collectors.joining()),
-            formatRole(ownerId));
+  private List<String> formatGrants(Stream<Grant> grants, String owner) {
+    Map<Long, Set<Privilege>> privilegesByGrantee = new LinkedHashMap<>();
+    grants.forEach(
+        grant ->
+            privilegesByGrantee
+                .computeIfAbsent(grant.granteeId(), _ -> EnumSet.noneOf(Privilege.class))
+                .add(grant.privilege()));
+    List<String> items = new ArrayList<>();
+    privilegesByGrantee.forEach(
+        (id, privileges) ->
+            items.add(
+                formatItem(
+                    id == RoleDescriptor.PUBLIC_ID ? "" : formatRole(id), privileges, owner)));
+    return items;
+  }
+
+  private static String formatItem(String grantee, Collection<Privilege> privileges, String owner) {
+    return privileges.stream()
+        .map(privilege -> "" + privilege.getLetter())
+        .collect(Collectors.joining("", grantee + "=", "/" + owner));
   }
 
   private String formatRole(long roleId) {

@@ -25,6 +25,13 @@ public record RoleDescriptor(
   /** The superuser whose password is in each node's {@code password_file}. */
   public static final RoleDescriptor ADMINISTRATOR = createBuiltIn(10, "lepanto", true);
 
+  /** Only the system tables show these two. */
+  public static final RoleDescriptor DATABASE_OWNER =
+      createBuiltIn(6171, "pg_database_owner", false);
+
+  public static final RoleDescriptor READ_ALL_STATISTICS =
+      createBuiltIn(3375, "pg_read_all_stats", false);
+
   static final RoleDescriptor MONITOR = createBuiltIn(3373, "pg_monitor", false);
   static final RoleDescriptor READ_ALL_DATA = createBuiltIn(6181, "pg_read_all_data", false);
   static final RoleDescriptor WRITE_ALL_DATA = createBuiltIn(6182, "pg_write_all_data", false);

@@ -3,7 +3,8 @@ package io.lepanto.sql.security;
 import org.jspecify.annotations.Nullable;
 
 /** A row of the catalog that belongs to the {@link AccessPolicy}. */
-public sealed interface SecurityEntry permits RoleDescriptor, AccessList, RoleSettings {
+public sealed interface SecurityEntry
+    permits RoleDescriptor, AccessList, RoleSettings, RelationComments {
   /** No relation's name can begin with it. */
   String KEY_PREFIX = "\0";
 

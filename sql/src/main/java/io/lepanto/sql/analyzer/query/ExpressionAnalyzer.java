@@ -68,7 +68,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves the names and types of scalar expressions within one scope.
@@ -79,9 +78,6 @@ import org.jspecify.annotations.Nullable;
 public final class ExpressionAnalyzer {
   private static final Set<String> BYTE_ORDER_COLLATIONS =
       Set.of("C", "POSIX", "default", "ucs_basic");
-
-  private static final Set<String> OBJECT_ID_TYPES =
-      Set.of("regclass", "regtype", "regnamespace", "regproc");
 
   private final Scope scope;
   private final Coercer coercer;
@@ -284,6 +280,16 @@ public final class ExpressionAnalyzer {
       return new JsonAnalyzer(scope, this, functions)
           .analyzeSubscript(array, analyzeOperand(subscript.index()));
     }
+    if (subscript.lastIndex() == null
+        && (array.getType().isVector() || array.getType().kind() == TypeKind.NAME)) {
+      return functions.resolveCall(
+          "lepanto_zero_based_subscript",
+          List.of(array, analyzeIndex(subscript.index())),
+          array.position());
+    } else if (array.getType().isVector()) {
+      throw AnalysisErrors.createUnsupported(
+          "a slice of type " + array.getType(), array.position());
+    }
     if (array.getType().kind() != TypeKind.ARRAY) {
       throw createError(
           SqlState.DATATYPE_MISMATCH,
@@ -343,30 +349,7 @@ public final class ExpressionAnalyzer {
         new Case(branches, values.getFirst(), type), "CASE");
   }
 
-  /** Returns the type of {@code expression} if it is a cast to a type such as regclass. */
-  private static @Nullable String findObjectIdType(ValueExpression expression) {
-    return expression instanceof TypeCast cast
-            && !cast.type().isArray()
-            && OBJECT_ID_TYPES.contains(cast.type().name())
-        ? cast.type().name()
-        : null;
-  }
-
-  /**
-   * These types have no values of their own: a cast turns a name into an id, or an id into a name.
-   */
-  private Expression convertObjectId(String typeName, Expression operand, int position) {
-    Expression kind = new Constant(DataType.TEXT, ByteString.encodeUtf8(typeName));
-    String function =
-        TypeRules.isInteger(operand.type()) ? "lepanto_object_name" : "lepanto_object_id";
-    return functions.createCall(function, List.of(kind, operand), position);
-  }
-
   private Expression analyzeCast(TypeCast cast) {
-    String objectIdType = findObjectIdType(cast);
-    if (objectIdType != null) {
-      return convertObjectId(objectIdType, analyzeValue(cast.operand()), cast.position());
-    }
     DataType type = TypeResolver.resolveType(cast.type());
     ValueExpression operand = cast.operand();
     if (operand instanceof ArrayConstructor array && cast.type().isArray()) {
@@ -389,12 +372,6 @@ public final class ExpressionAnalyzer {
                 new BitStringAnalyzer(this, functions).prepareCast(operand, type),
                 operand.position())
             : analyzeOperand(operand);
-    String sourceIdType = findObjectIdType(operand);
-    if (sourceIdType != null && TypeRules.isInteger(value.getType()) != TypeRules.isInteger(type)) {
-      value =
-          new Operand(
-              convertObjectId(sourceIdType, value.expression(), cast.position()), value.position());
-    }
     return coercer.castExplicitly(value, type, cast.position());
   }
 

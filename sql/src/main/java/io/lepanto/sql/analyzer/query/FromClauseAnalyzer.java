@@ -3,13 +3,8 @@ package io.lepanto.sql.analyzer.query;
 import static io.lepanto.sql.analyzer.result.AnalysisErrors.createError;
 
 import io.lepanto.common.error.SqlState;
-import io.lepanto.common.type.DataType;
-import io.lepanto.sql.analyzer.result.AnalysisErrors;
 import io.lepanto.sql.analyzer.scope.AnalysisContext;
-import io.lepanto.sql.analyzer.scope.Clause;
 import io.lepanto.sql.analyzer.scope.CommonTable;
-import io.lepanto.sql.analyzer.scope.Output;
-import io.lepanto.sql.analyzer.scope.ProjectionBuilder;
 import io.lepanto.sql.analyzer.scope.QueryResult;
 import io.lepanto.sql.analyzer.scope.RangeVariable;
 import io.lepanto.sql.analyzer.scope.RangeVariable.Field;
@@ -18,20 +13,14 @@ import io.lepanto.sql.analyzer.scope.Scope;
 import io.lepanto.sql.ast.FromItem;
 import io.lepanto.sql.ast.Identifier;
 import io.lepanto.sql.ast.RelationName;
-import io.lepanto.sql.ast.ValueExpression.FunctionCall;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.SequenceDescriptor;
 import io.lepanto.sql.catalog.SystemTable;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.ViewDescriptor;
 import io.lepanto.sql.catalog.ViewDescriptor.Dependency;
-import io.lepanto.sql.function.JsonSetFunction;
 import io.lepanto.sql.parser.Parser;
 import io.lepanto.sql.plan.Column;
-import io.lepanto.sql.plan.Expression;
-import io.lepanto.sql.plan.Expression.Call;
-import io.lepanto.sql.plan.Expression.Cast;
-import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.PlanNode;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -186,59 +175,11 @@ public final class FromClauseAnalyzer {
   }
 
   private RowSource analyzeFunction(FromItem.TableFunction function) {
-    FunctionCall call = function.call();
-    Scope argumentScope = scope.withClause(Clause.FROM_FUNCTION);
-    ExpressionAnalyzer expressions = new ExpressionAnalyzer(argumentScope);
-    String columnName = function.alias() == null ? call.name() : function.alias().name();
-    FunctionAnalyzer functions = new FunctionAnalyzer(argumentScope, expressions);
-    JsonSetFunction jsonFunction = JsonSetFunction.findByName(call.name());
-    if (jsonFunction != null) {
-      QueryResult result =
-          new JsonAnalyzer(argumentScope, expressions, functions)
-              .analyzeSource(function, jsonFunction, columnName);
-      return createFunctionSource(call, result);
-    }
-    PlanNode plan = RowSource.SINGLE_ROW;
-    List<Expression> values;
-    if (function.hasOrdinality()) {
-      if (!call.name().equals("unnest")) {
-        throw AnalysisErrors.createUnsupported(
-            "WITH ORDINALITY on a function other than unnest", call.position());
-      }
-      ProjectionBuilder projection = new ProjectionBuilder(context, plan);
-      Column array =
-          projection.addColumn(functions.resolveArguments(call).arguments().getFirst(), "array");
-      ArrayExpansion expansion =
-          new ArrayExpansion(functions, new ColumnReference(array), call.position());
-      Column index = context.createColumn("index", DataType.INTEGER);
-      plan =
-          RowSource.joinTableFunction(
-              context, projection.buildPlan(), expansion.createIndexSeries(), index);
-      Expression indexValue = new ColumnReference(index);
-      values =
-          List.of(
-              expansion.createElement(indexValue), new Cast(indexValue, DataType.BIGINT, false));
-    } else if (context.getOverloads().isSetReturning(call.name())) {
-      Call resolved = functions.resolveArguments(call);
-      Column column = context.createColumn(columnName, resolved.type());
-      plan = RowSource.joinTableFunction(context, plan, resolved, column);
-      values = List.of(new ColumnReference(column));
-    } else {
-      values = List.of(expressions.analyzeValue(call));
-    }
-    List<String> names = List.of(columnName, "ordinality").subList(0, values.size());
-    List<Output> outputs =
-        IntStream.range(0, values.size())
-            .mapToObj(index -> new Output(names.get(index), values.get(index), call.position()))
-            .toList();
-    return createFunctionSource(call, new QueryResult(plan, outputs));
-  }
-
-  private RowSource createFunctionSource(FunctionCall call, QueryResult result) {
+    QueryResult result = new TableFunctionAnalyzer(scope).analyzeFunction(function);
     PlanNode plan = result.createPlan(context);
     if (plan.getOutputs().size() == 1) {
       context.getScalarSourceColumns().addAll(plan.getOutputs());
     }
-    return createSource(call.name(), plan, result.getNames());
+    return createSource(function.call().name(), plan, result.getNames());
   }
 }

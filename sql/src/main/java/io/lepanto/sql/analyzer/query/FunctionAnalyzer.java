@@ -37,6 +37,7 @@ import io.lepanto.sql.plan.Expression.Comparison;
 import io.lepanto.sql.plan.Expression.Constant;
 import io.lepanto.sql.plan.Expressions;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -147,11 +148,17 @@ public final class FunctionAnalyzer {
       requireArguments(call, !operands.isEmpty());
       Coercer.chooseCommonType(operands, name.toUpperCase(Locale.ROOT));
     }
+    String arrayFunction = ArrayExpansion.formatArrayFunction(name);
     Call resolved =
-        resolveCall(
-            name.equals("user") || name.equals("current_role") ? "current_user" : name,
-            operands,
-            call.position());
+        context.getOverloads().hasFunction(arrayFunction)
+            ? createCall(
+                "unnest",
+                List.of(resolveCall(arrayFunction, operands, call.position())),
+                call.position())
+            : resolveCall(
+                name.equals("user") || name.equals("current_role") ? "current_user" : name,
+                operands,
+                call.position());
     Kind kind = resolved.function().kind();
     if (kind == Kind.AGGREGATE && call.arguments().isEmpty()) {
       throw createMisuseError(
@@ -385,12 +392,21 @@ public final class FunctionAnalyzer {
           "set-returning functions are not allowed in " + scope.clause().getDescription(),
           call.position());
     }
+    scope
+        .level()
+        .rejectOrigin(
+            resolved.arguments(),
+            Origin.SET_RETURNING,
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "nested set-returning functions are not supported");
     Column output = context.createColumn(call.name(), resolved.type());
     Expression reference =
         scope.level().addUse(resolved, Origin.SET_RETURNING, output, false, call.position());
-    if (scope.level().getUses(Call.class).size() > 1) {
+    Collection<Call> calls = scope.level().getUses(Call.class).values();
+    if (calls.size() > 1 && !calls.stream().allMatch(ArrayExpansion::isUnnest)) {
       throw AnalysisErrors.createUnsupported(
-          "more than one set-returning function in a select list", call.position());
+          "combining set-returning functions other than unnest and generate_subscripts",
+          call.position());
     }
     return reference;
   }

@@ -133,6 +133,7 @@ final class GroupingPlanner {
       if (scan.columns().contains(column)) {
         List<Expression> primaryKey =
             Expressions.selectReferences(scan.columns(), scan.table().schema().keyColumns());
+        context.getDependencies().getTablesGroupedByKey().add(scan.table().name());
         return sets.stream().allMatch(set -> set.containsAll(primaryKey));
       }
     }

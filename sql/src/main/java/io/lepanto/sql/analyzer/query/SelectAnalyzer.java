@@ -110,7 +110,7 @@ public final class SelectAnalyzer {
     if (keyReferences.stream()
         .anyMatch(reference -> setReturningCalls.containsKey(reference.column()))) {
       // The function's values are grouped, so they become part of the input.
-      setReturningCalls.forEach(this::joinSetReturningCall);
+      plan = ArrayExpansion.joinCalls(scope, plan, setReturningCalls);
       setReturningCalls.keySet().forEach(scope.level()::treatAsInput);
       setReturningCalls.clear();
     }
@@ -129,7 +129,7 @@ public final class SelectAnalyzer {
     windows = projectVolatileWindowKeys(windows);
     plan = WindowPlanner.addWindows(context, plan, windows);
     if (orderBy.isEmpty() || usesInKeys(setReturningCalls.keySet())) {
-      setReturningCalls.forEach(this::joinSetReturningCall);
+      plan = ArrayExpansion.joinCalls(scope, plan, setReturningCalls);
       setReturningCalls.clear();
     }
     if (select.isDistinct()) {
@@ -149,7 +149,7 @@ public final class SelectAnalyzer {
     if (!sortKeys.isEmpty()) {
       plan = new PlanNode.Sort(plan, sortKeys);
     }
-    setReturningCalls.forEach(this::joinSetReturningCall);
+    plan = ArrayExpansion.joinCalls(scope, plan, setReturningCalls);
     return new QueryResult(plan, outputs.getVisibleOutputs(), sortKeys);
   }
 
@@ -222,10 +222,6 @@ public final class SelectAnalyzer {
     return !select.groupBy().isEmpty()
         || select.having() != null
         || scope.level().hasColumns(Origin.AGGREGATE);
-  }
-
-  private void joinSetReturningCall(Column output, Call call) {
-    plan = RowSource.joinTableFunction(context, plan, call, output);
   }
 
   private List<Ordering> getOrderings() {

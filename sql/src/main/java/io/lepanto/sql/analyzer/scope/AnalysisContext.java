@@ -55,7 +55,7 @@ public final class AnalysisContext {
   private final OriginTracker origins = new OriginTracker();
   private final PrivilegeTracker privileges = new PrivilegeTracker();
   private final Map<String, Relation> createdRelations = new HashMap<>();
-  private boolean searchesTemporarySchema = true;
+  private List<String> searchPath;
   private int nextId;
   private int nodeCount;
   private int depth;
@@ -64,6 +64,8 @@ public final class AnalysisContext {
 
   public AnalysisContext(Catalog catalog, OverloadResolver overloads, Coercer coercer) {
     this.catalog = catalog;
+    searchPath =
+        catalog.searchesUserSchema() ? SEARCH_PATH : SEARCH_PATH.subList(0, SEARCH_PATH.size() - 1);
     this.overloads = overloads;
     this.coercer = coercer;
   }
@@ -150,10 +152,7 @@ public final class AnalysisContext {
   /** Searches the temporary, the system and the user schema, unless {@code name} is qualified. */
   public @Nullable Relation findRelation(RelationName name) {
     String declaredSchema = name.schema();
-    for (String schema :
-        declaredSchema == null
-            ? SEARCH_PATH.subList(searchesTemporarySchema ? 0 : 1, SEARCH_PATH.size())
-            : List.of(declaredSchema)) {
+    for (String schema : declaredSchema == null ? searchPath : List.of(declaredSchema)) {
       Relation created =
           createdRelations.get(schema + "." + Identifiers.quoteIdentifier(name.name()));
       if (created != null) {
@@ -187,10 +186,11 @@ public final class AnalysisContext {
    * one's names.
    */
   public <T> T analyzeStoredText(Relation owner, Supplier<T> analysis) {
-    boolean previous = searchesTemporarySchema;
-    searchesTemporarySchema = TemporaryNames.isTemporary(owner.name());
+    List<String> previous = searchPath;
+    searchPath =
+        SEARCH_PATH.subList(TemporaryNames.isTemporary(owner.name()) ? 0 : 1, SEARCH_PATH.size());
     T result = analysis.get();
-    searchesTemporarySchema = previous;
+    searchPath = previous;
     return result;
   }
 

@@ -24,6 +24,7 @@ public final class DependencyTracker {
   private final Map<Integer, Column> checkColumnsByPosition = new HashMap<>();
   private final List<RelationRead> reads = new ArrayList<>();
   private final Set<Column> referencedColumns = new HashSet<>();
+  private final Set<String> tablesGroupedByKey = new HashSet<>();
 
   /** Records a read of {@code relation}, whose columns the plan calls {@code columns}. */
   public void addRead(Relation relation, List<Column> columns) {
@@ -45,6 +46,11 @@ public final class DependencyTracker {
         .filter(read -> read.relationName().equals(relation.name()))
         .map(ViewRead::position)
         .collect(Collectors.toSet());
+  }
+
+  /** Returns the modifiable names of the tables whose primary keys a GROUP BY relies on. */
+  public Set<String> getTablesGroupedByKey() {
+    return tablesGroupedByKey;
   }
 
   void addCheckReference(Column column, int position) {

@@ -93,6 +93,12 @@ public final class Coercer {
   }
 
   private Expression assignType(Operand operand, DataType target) {
+    if (target.getScalarType().kind().isObjectReference()) {
+      // A cast resolves the name at each execution, since a cached plan outlives catalog changes.
+      return assignType(
+          operand,
+          target.kind() == TypeKind.ARRAY ? DataType.createArray(DataType.TEXT) : DataType.TEXT);
+    }
     DataType baseType = TypeRules.getBaseType(target);
     if (operand.expression() instanceof Parameter parameter) {
       DataType previous = parameterTypes.set(parameter.index(), baseType);
@@ -109,7 +115,9 @@ public final class Coercer {
       return new Constant(target, null);
     }
     return Literals.parseString(
-        text, target.containsPadding() ? target : baseType, operand.position());
+        text,
+        target.containsPadding() || target.isVector() ? target : baseType,
+        operand.position());
   }
 
   /** Gives {@code operand} the type text if it has none. */

@@ -9,6 +9,7 @@ import io.lepanto.common.type.TypeKind;
 import io.lepanto.sql.analyzer.result.AnalysisErrors;
 import io.lepanto.sql.ast.TypeName;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ public final class TypeResolver {
       Pattern.compile(
           "timetz|jsonpath|xml|money|bit|varbit|inet|cidr|macaddr8?|point|line|lseg|box"
               + "|path|polygon|circle|tsvector|tsquery|(small|big)?serial[248]?|record|[cxt]id"
-              + "|xid8|oidvector|_[a-z\\d]+|(pg|txid)_snapshot|aclitem|void|unknown"
+              + "|xid8|_[a-z\\d]+|(pg|txid)_snapshot|aclitem|void|unknown"
               + "|pg_lsn|reg[a-z]+|(int4|int8|num|ts|tstz|date)(multi)?range");
 
   private TypeResolver() {}
@@ -51,11 +52,11 @@ public final class TypeResolver {
       case "bool" -> DataType.BOOLEAN;
       case "int2" -> DataType.SMALLINT;
       case "int4" -> DataType.INTEGER;
-      case "int8", "oid" -> DataType.BIGINT;
+      case "int8" -> DataType.BIGINT;
       case "numeric" -> DataType.NUMERIC;
       case "float4" -> DataType.REAL;
       case "float8" -> DataType.DOUBLE;
-      case "text", "name", "char" -> DataType.TEXT;
+      case "text" -> DataType.TEXT;
       case "varchar" -> DataType.of(TypeKind.VARCHAR);
       case "bpchar" -> DataType.of(TypeKind.CHAR);
       case "bytea" -> DataType.BYTEA;
@@ -67,7 +68,18 @@ public final class TypeResolver {
       case "json" -> DataType.JSON;
       case "jsonb" -> DataType.JSONB;
       case "interval" -> DataType.INTERVAL;
-      case "int2vector" -> DataType.createArray(DataType.SMALLINT);
+      case "int2vector" -> DataType.SMALLINT_VECTOR;
+      case "oidvector" -> DataType.OID_VECTOR;
+      case "char" -> DataType.of(TypeKind.CODE);
+      case "name",
+          "oid",
+          "regclass",
+          "regnamespace",
+          "regproc",
+          "regprocedure",
+          "regrole",
+          "regtype" ->
+          DataType.of(TypeKind.valueOf(name.toUpperCase(Locale.ROOT)));
       default -> null;
     };
   }

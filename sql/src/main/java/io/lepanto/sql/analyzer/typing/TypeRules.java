@@ -28,7 +28,7 @@ public final class TypeRules {
         TypeKind.NUMERIC,
         TypeKind.REAL,
         TypeKind.DOUBLE),
-    STRING(TypeKind.CHAR, TypeKind.VARCHAR, TypeKind.TEXT),
+    STRING(TypeKind.CODE, TypeKind.NAME, TypeKind.CHAR, TypeKind.VARCHAR, TypeKind.TEXT),
     DATETIME(TypeKind.TIME, TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ),
     BOOLEAN(TypeKind.BOOLEAN),
     TIMESPAN(TypeKind.INTERVAL),
@@ -65,6 +65,14 @@ public final class TypeRules {
         || type.kind() == TypeKind.BIGINT;
   }
 
+  private static boolean isObjectId(DataType type) {
+    return type.kind() == TypeKind.OID || type.kind().isObjectReference();
+  }
+
+  private static boolean isCatalogString(DataType type) {
+    return type.kind() == TypeKind.NAME || type.kind() == TypeKind.CODE;
+  }
+
   public static Category getCategory(DataType type) {
     for (Category category : Category.values()) {
       if (category.kinds.contains(type.kind())) {
@@ -99,6 +107,15 @@ public final class TypeRules {
     }
     if (isUnknown(source) || source.kind() == target.kind()) {
       return CastContext.IMPLICIT;
+    }
+    if (isObjectId(target)
+        && (isObjectId(source)
+            || isInteger(source)
+            || (target.kind() == TypeKind.REGCLASS && getCategory(source) == Category.STRING))) {
+      return CastContext.IMPLICIT;
+    }
+    if ((isObjectId(source) && isInteger(target)) || isCatalogString(target)) {
+      return CastContext.ASSIGNMENT;
     }
     Category sourceCategory = getCategory(source);
     Category targetCategory = getCategory(target);
@@ -160,6 +177,9 @@ public final class TypeRules {
     if (common.getScalarType().kind() == TypeKind.JSON) {
       return null;
     }
+    if (isObjectId(common)) {
+      return DataType.OID;
+    }
     if (getCategory(common) == Category.STRING) {
       List<TypeKind> kinds = List.of(left.kind(), right.kind());
       boolean ignoresPadding = kinds.contains(TypeKind.CHAR) && !kinds.contains(TypeKind.TEXT);
@@ -179,7 +199,8 @@ public final class TypeRules {
       return isComparableAs(type.elementType(), comparisonType.elementType());
     }
     return (type.kind() == comparisonType.kind() && !type.containsPadding())
-        || (isInteger(type) && isInteger(comparisonType))
-        || (type.kind() == TypeKind.VARCHAR && comparisonType.kind() == TypeKind.TEXT);
+        || (isInteger(type) && (isInteger(comparisonType) || comparisonType.kind() == TypeKind.OID))
+        || ((type.kind() == TypeKind.VARCHAR || isCatalogString(type))
+            && comparisonType.kind() == TypeKind.TEXT);
   }
 }

@@ -13,7 +13,7 @@ final class UnsupportedFunctions {
       Pattern.compile(
           """
           (pg|jsonb?|lo|txid|ts|inet|enum|range|brin|gin|unicode|uuid|regexp)_\\w+ | \\w*to_(jsonb?|tsquery|tsvector|xml\\w*)
-          | array_(dims|fill|positions|reverse|sample|shuffle|sort) | trim_array | generate_subscripts
+          | array_(dims|fill|positions|reverse|sample|shuffle|sort) | trim_array
           | a?(sin|cos|tan|cot)d | atan2d | a(sin|cos|tan)h | erfc? | l?gamma | min_scale | random_normal | setseed
           | casefold | convert | crc32c? | normalize | parse_ident | set_bit | string_to_table | unistr
           | to_(ascii|bin|number|oct) | (to_)?reg(class|collation|namespace|oper|operator|proc|procedure|role|type|typemod)
