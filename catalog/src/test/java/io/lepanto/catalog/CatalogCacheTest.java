@@ -73,6 +73,11 @@ class CatalogCacheTest {
     }
 
     @Override
+    public boolean isBusierThanPeers() {
+      return false;
+    }
+
+    @Override
     public void addListener(Consumer<Placement> listener) {
       throw new UnsupportedOperationException();
     }

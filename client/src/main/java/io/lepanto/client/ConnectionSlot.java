@@ -8,6 +8,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 
 /**
  * One of a terminal's connections, which moves to another node when its own fails. Only the thread
@@ -26,6 +27,7 @@ final class ConnectionSlot {
   private volatile String fenceToken = "";
   private volatile boolean isClosed;
   private volatile long lastActivityNanos;
+  private @Nullable String lastRedirectCount;
 
   ConnectionSlot(ClusterEndpoints endpoints, int nodeIndex, Duration attemptTimeout) {
     this.endpoints = endpoints;
@@ -55,6 +57,17 @@ final class ConnectionSlot {
 
   boolean isAcquired() {
     return isAcquired.get();
+  }
+
+  /** Returns whether the node has asked, since the last call, that another one be preferred. */
+  boolean takeRedirect() {
+    String count =
+        connection instanceof PGConnection driver
+            ? driver.getParameterStatus("lepanto.redirect_count")
+            : null;
+    boolean isRedirected = count != null && !count.equals(lastRedirectCount);
+    lastRedirectCount = count;
+    return isRedirected;
   }
 
   void recordActivity() {

@@ -57,6 +57,7 @@ final class HedgedCall {
 
   HedgedCall(TerminalConnections connections, ConnectionTask<Boolean> task, long deadlineNanos) {
     this(connections, task, deadlineNanos, new LinkedBlockingQueue<>(), () -> false);
+    firstSlotIndex = connections.getPreferredSlotIndex();
   }
 
   private HedgedCall(

@@ -51,6 +51,7 @@ public final class TerminalClient implements AutoCloseable {
    * between nodes with one that passes. Any other key is still correct.
    */
   public LongPredicate createLocalKeyFilter() {
+    connections.enableRedirects();
     connections.returnToHomeNodeIfDue(System.nanoTime());
     int nodeIndex = connections.getNextNodeIndex();
     return key -> Fragments.computeFragment(key, connections.getNodeCount()) == nodeIndex;

@@ -30,9 +30,13 @@ final class TerminalConnections {
   /** The mean time after which a connection that has moved tries its home node again. */
   static final Duration RETURN_DELAY = Duration.ofMinutes(2);
 
+  /** The mean time for which the standby goes first after the other node has asked for that. */
+  private static final Duration REDIRECT_DURATION = Duration.ofSeconds(40);
+
   private final ClusterEndpoints endpoints;
   private final int homeNodeIndex;
   private volatile long nextReturnNanos = System.nanoTime();
+  private volatile long redirectEndNanos = System.nanoTime();
   private final List<ConnectionSlot> slots = new ArrayList<>(2);
   private final AtomicBoolean isReconnecting = new AtomicBoolean();
   private final Semaphore loginPermits = new Semaphore(MAX_PENDING_LOGINS);
@@ -44,6 +48,7 @@ final class TerminalConnections {
   private volatile long smoothedLatencyNanos;
 
   private volatile long lastLatencyNanos;
+  private volatile boolean followsRedirects;
   private final Duration minHedgeDelay;
 
   TerminalConnections(ClusterEndpoints endpoints, int nodeIndex, RetryPolicy policy) {
@@ -85,9 +90,21 @@ final class TerminalConnections {
     return endpoints.getNodeCount();
   }
 
+  /** Only a client whose keys follow its gateway obeys a redirect. */
+  void enableRedirects() {
+    followsRedirects = true;
+  }
+
+  /** Returns the index of the slot on which a new call starts. */
+  int getPreferredSlotIndex() {
+    return followsRedirects && System.nanoTime() - redirectEndNanos < 0 ? slots.size() - 1 : 0;
+  }
+
   /** Returns the node of the slot that {@link #acquireSlot} would choose for a new call. */
   int getNextNodeIndex() {
-    for (ConnectionSlot slot : slots) {
+    int firstIndex = getPreferredSlotIndex();
+    for (int step = 0; step < slots.size(); step++) {
+      ConnectionSlot slot = slots.get((firstIndex + step) % slots.size());
       if (slot.isConnected() && !slot.isAcquired()) {
         return slot.getNodeIndex();
       }
@@ -154,6 +171,11 @@ final class TerminalConnections {
     ConnectionSlot slot = attempt.getSlot();
     try {
       Response response = runTask(attempt, task);
+      if (slot.takeRedirect()) {
+        redirectEndNanos =
+            System.nanoTime()
+                + (slot.equals(slots.getFirst()) ? drawDelayNanos(REDIRECT_DURATION) : 0);
+      }
       boolean isOnlyRoute =
           response.errorClass() == ErrorClass.UNAVAILABLE
               && slots.size() == 1
@@ -223,9 +245,11 @@ final class TerminalConnections {
   }
 
   private void postponeReturn() {
-    long meanNanos = RETURN_DELAY.toNanos();
-    nextReturnNanos =
-        System.nanoTime() + meanNanos / 2 + ThreadLocalRandom.current().nextLong(meanNanos);
+    nextReturnNanos = System.nanoTime() + drawDelayNanos(RETURN_DELAY);
+  }
+
+  private static long drawDelayNanos(Duration mean) {
+    return mean.toNanos() / 2 + ThreadLocalRandom.current().nextLong(mean.toNanos());
   }
 
   private void returnToHomeNode() {

@@ -17,6 +17,9 @@ public interface PlacementMap {
    */
   boolean isSilent(int nodeId, Duration threshold);
 
+  /** Returns whether this node's event loop has for seconds been much busier than nearby ones. */
+  boolean isBusierThanPeers();
+
   /**
    * Adds a permanent listener, which receives each new view on the event loop. A paused node closes
    * no connection, so requests in flight must be redirected when their fragment's primary changes.

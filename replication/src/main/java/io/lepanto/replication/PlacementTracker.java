@@ -2,6 +2,7 @@ package io.lepanto.replication;
 
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.io.TrafficClass;
+import io.lepanto.replication.membership.FailureDetector;
 import io.lepanto.replication.membership.Liveness;
 import io.lepanto.replication.membership.NodeIdentity;
 import io.lepanto.replication.register.FragmentConfiguration;
@@ -20,7 +21,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +67,7 @@ final class PlacementTracker implements PlacementMap {
   private final List<Consumer<Placement>> listeners = new CopyOnWriteArrayList<>();
   private Consumer<FragmentConfiguration> configurationListener = _ -> {};
   private volatile Placement placement;
-  private volatile IntToLongFunction silenceNanosByNodeId = _ -> 0;
+  private volatile @Nullable FailureDetector detector;
   private boolean isPublicationScheduled;
   private long nextPublicationNanos;
   private long tickCount;
@@ -90,8 +90,8 @@ final class PlacementTracker implements PlacementMap {
 
   /** Starts receiving announcements. {@code listener} learns each later configuration at once. */
   void start(
-      NodeIdentity self, Consumer<FragmentConfiguration> listener, IntToLongFunction silenceNanos) {
-    silenceNanosByNodeId = silenceNanos;
+      NodeIdentity self, Consumer<FragmentConfiguration> listener, FailureDetector detector) {
+    this.detector = detector;
     liveRuns.put(self.nodeId(), self);
     markGroupsStale(self.nodeId());
     configurationListener = listener;
@@ -111,7 +111,14 @@ final class PlacementTracker implements PlacementMap {
 
   @Override
   public boolean isSilent(int nodeId, Duration threshold) {
-    return silenceNanosByNodeId.applyAsLong(nodeId) >= threshold.toNanos();
+    FailureDetector current = detector;
+    return current != null && current.getSilenceNanos(nodeId) >= threshold.toNanos();
+  }
+
+  @Override
+  public boolean isBusierThanPeers() {
+    FailureDetector current = detector;
+    return current != null && current.isBusierThanPeers();
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.lepanto.replication.register.FragmentGroup;
 import io.lepanto.rpc.Rpc;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -213,7 +214,7 @@ public final class ReplicationService {
       store.start(replica);
     }
     new ReplicaRouter(rpc, environment.eventLoop(), replicas, tracker).registerHandlers();
-    tracker.start(self, this::deliverConfiguration, detector::getSilenceNanos);
+    tracker.start(self, this::deliverConfiguration, detector);
     detector.start();
     new Scrubber(environment, options, files.acceptors(), files.stores()).start();
   }
@@ -312,10 +313,14 @@ public final class ReplicationService {
       replicas.values().forEach(Replica::onTick);
       tracker.setLocalRefusals(listRefusals());
       tracker.onTick();
-      statuses =
-          replicas.values().stream()
-              .flatMap(r -> r.findStatus(tracker.getPlacement()).stream())
-              .toList();
+      List<ReplicaStatus> newStatuses = new ArrayList<>(replicas.size());
+      for (Replica replica : replicas.values()) {
+        ReplicaStatus status = replica.findStatus(tracker.getPlacement()).orElse(null);
+        if (status != null) {
+          newStatuses.add(status);
+        }
+      }
+      statuses = Collections.unmodifiableList(newStatuses);
       if (!isReady) {
         boolean isOverdue =
             environment.clock().getNanos() - startNanos

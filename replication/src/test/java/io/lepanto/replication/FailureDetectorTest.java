@@ -111,6 +111,22 @@ class FailureDetectorTest {
     assertThat(causesFailover(stallMillis)).isEqualTo(expectsFailover);
   }
 
+  @ParameterizedTest
+  @CsvSource({"17, 10, true", "12, 10, false", "60, 60, false", "4, 1, false"})
+  void reportsOnlyLoadFarAboveNearbyNodes(int ownPercent, int otherPercent, boolean expectsReport) {
+    boolean hasReported = false;
+    for (int stepIndex = 0; stepIndex < 100; stepIndex++) {
+      for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+        cluster
+            .getNode(nodeId)
+            .addCpuTime(Duration.ofMillis(nodeId == 1 ? ownPercent : otherPercent));
+      }
+      runFor(100);
+      hasReported |= cluster.getService(1).getPlacementMap().isBusierThanPeers();
+    }
+    assertThat(hasReported).isEqualTo(expectsReport);
+  }
+
   @Test
   void lowersRaisedTimeoutOverTime() {
     stallAllNodes(3, 150);

@@ -66,6 +66,7 @@ public final class NetworkRpc implements Rpc {
   private final NodeEnvironment environment;
   private final PendingRequests pendingRequests;
   private final Map<Integer, Registration> registrations = new ConcurrentHashMap<>();
+  private final Map<String, RequestHandler<?, ?>> requestHandlersByName = new ConcurrentHashMap<>();
   private final List<ConnectionListener> connectionListeners = new CopyOnWriteArrayList<>();
 
   /** Reused for every envelope that the event loop encodes. */
@@ -103,6 +104,7 @@ public final class NetworkRpc implements Rpc {
   @Override
   public <Q, R> void registerRequestHandler(RequestType<Q, R> type, RequestHandler<Q, R> handler) {
     var codec = RecordCodec.of(type.requestClass());
+    requestHandlersByName.putIfAbsent(type.name(), handler);
     registerReceiver(
         type.name(),
         (sourceNodeId, requestId, body) -> {
@@ -155,6 +157,55 @@ public final class NetworkRpc implements Rpc {
     return response;
   }
 
+  @Override
+  @SuppressWarnings("unchecked") // A name belongs to one request type.
+  public <Q, R> CompletableFuture<R> sendImmutableRequest(
+      int destinationNodeId, RequestType<Q, R> type, Q request, Duration timeout) {
+    RequestHandler<Q, R> handler =
+        destinationNodeId == environment.nodeId()
+            ? (RequestHandler<Q, R>) requestHandlersByName.get(type.name())
+            : null;
+    if (handler == null) {
+      return sendRequest(destinationNodeId, type, request, timeout);
+    }
+    long requestId = pendingRequests.createRequestId();
+    CompletableFuture<R> response =
+        pendingRequests.addRequest(requestId, destinationNodeId, type, timeout);
+    environment
+        .eventLoop()
+        .execute(() -> serveLocalRequest(type, handler, request, requestId, response));
+    return response;
+  }
+
+  /** Completes {@code response} in a task of its own, as a message would. */
+  private <Q, R> void serveLocalRequest(
+      RequestType<Q, R> type,
+      RequestHandler<Q, R> handler,
+      Q request,
+      long requestId,
+      CompletableFuture<R> response) {
+    CompletableFuture<R> result;
+    try {
+      result = handler.handleRequest(environment.nodeId(), request);
+    } catch (RuntimeException | StackOverflowError failure) {
+      result = CompletableFuture.failedFuture(failure);
+    }
+    result.whenComplete(
+        (value, failure) ->
+            environment
+                .eventLoop()
+                .execute(
+                    () -> {
+                      pendingRequests.removeRequest(requestId);
+                      if (failure == null) {
+                        response.complete(value);
+                      } else {
+                        response.completeExceptionally(
+                            new DatabaseException(reportFailure(type.name(), failure)));
+                      }
+                    }));
+  }
+
   private void registerReceiver(String name, Receiver receiver) {
     Registration previous =
         registrations.putIfAbsent(name.hashCode(), new Registration(name, receiver));
@@ -199,11 +250,16 @@ public final class NetworkRpc implements Rpc {
   }
 
   private BinaryWriter encodeFailure(String name, long requestId, Throwable failure) {
+    return encodeEnvelope(
+        Kind.FAILURE, name, requestId, ErrorReport.class, reportFailure(name, failure));
+  }
+
+  private static ErrorReport reportFailure(String name, Throwable failure) {
     DatabaseException error = DatabaseException.fromThrowable(failure);
     if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
       LOGGER.error("Request handler failed: type={}", name, error);
     }
-    return encodeEnvelope(Kind.FAILURE, name, requestId, ErrorReport.class, error.getReport());
+    return error.getReport();
   }
 
   /** The result is valid until the calling thread encodes another envelope. */

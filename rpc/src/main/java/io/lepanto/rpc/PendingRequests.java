@@ -65,6 +65,10 @@ final class PendingRequests {
     return response;
   }
 
+  void removeRequest(long requestId) {
+    requests.remove(requestId);
+  }
+
   void completeRequest(long requestId, boolean isFailure, BinaryReader body) {
     Request<?> request = requests.remove(requestId);
     if (request == null) {

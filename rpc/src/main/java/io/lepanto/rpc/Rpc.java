@@ -68,4 +68,13 @@ public interface Rpc {
    */
   <Q, R> CompletableFuture<R> sendRequest(
       int destinationNodeId, RequestType<Q, R> type, Q request, Duration timeout);
+
+  /**
+   * Like {@link #sendRequest} for the class COMMIT, if nobody modifies the request or the response
+   * afterwards. Within one node, neither is then serialized.
+   */
+  default <Q, R> CompletableFuture<R> sendImmutableRequest(
+      int destinationNodeId, RequestType<Q, R> type, Q request, Duration timeout) {
+    return sendRequest(destinationNodeId, type, request, timeout);
+  }
 }

@@ -23,6 +23,7 @@ import io.lepanto.rpc.security.TlsContexts;
 import io.lepanto.server.console.ConsoleHandler;
 import io.lepanto.server.monitor.LocalInspector;
 import io.lepanto.server.monitor.NodeSampler;
+import io.lepanto.server.pgwire.ClientRedirector;
 import io.lepanto.server.pgwire.PgWireServer;
 import io.lepanto.server.security.Authenticator;
 import io.lepanto.session.SessionManager;
@@ -185,6 +186,9 @@ public final class Node implements AutoCloseable {
             tls,
             authenticator,
             sessionManager,
+            new ClientRedirector(
+                    environment.nodeId(), replication.getPlacementMap(), environment.clock())
+                ::shouldRedirectClient,
             memory.messageBufferBytes()));
     environment.eventLoop().execute(this::serveWhenReady);
   }

@@ -95,6 +95,13 @@ public final class SimulatedNode implements Clock {
     }
   }
 
+  /** Adds to the CPU time that the event loop reports, without delaying it. */
+  public void addCpuTime(Duration duration) {
+    if (process != null) {
+      process.addCpuTime(duration);
+    }
+  }
+
   public void resume() {
     if (process != null) {
       process.resume();

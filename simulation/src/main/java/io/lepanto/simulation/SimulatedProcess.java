@@ -12,6 +12,7 @@ final class SimulatedProcess implements EventLoop {
   private final Simulation simulation;
   private final Queue<Runnable> suspendedTasks = new ArrayDeque<>();
   private final Queue<Runnable> lazyTasks = new ArrayDeque<>();
+  private long cpuNanos;
   private boolean isAlive = true;
   private boolean isPaused;
   private boolean isEventLoopBlocked;
@@ -48,6 +49,15 @@ final class SimulatedProcess implements EventLoop {
   @Override
   public void scheduleWatchdog(Duration delay, Runnable task) {
     submitTask(delay.toNanos(), false, task);
+  }
+
+  @Override
+  public long getCpuNanos() {
+    return cpuNanos;
+  }
+
+  void addCpuTime(Duration duration) {
+    cpuNanos += duration.toNanos();
   }
 
   @Override

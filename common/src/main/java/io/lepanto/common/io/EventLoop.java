@@ -31,6 +31,9 @@ public interface EventLoop extends Executor {
    */
   void scheduleWatchdog(Duration delay, Runnable task);
 
+  /** Returns the CPU time that the event loop has used. Only the event loop may call it. */
+  long getCpuNanos();
+
   /** Returns whether the calling thread is the event loop. */
   boolean isInEventLoop();
 

@@ -94,6 +94,7 @@ public final class FailureDetector {
   private final Host host;
   private final SuspicionTimeout timeout;
   private final SuspicionThresholds thresholds;
+  private final RelativeLoad load;
   private final HeartbeatSchedule schedule;
   private final HeartbeatWatchdog watchdog;
   private final List<Peer> peers;
@@ -131,6 +132,7 @@ public final class FailureDetector {
     this.host = host;
     timeout = new SuspicionTimeout(minimumTimeout);
     thresholds = new SuspicionThresholds(timeout);
+    load = new RelativeLoad(environment.eventLoop(), getNanos());
     schedule = new HeartbeatSchedule(environment, timeout);
     int nodeCount = environment.nodeCount();
     peers =
@@ -189,6 +191,11 @@ public final class FailureDetector {
   /** Returns the time since the last sign of life of a node. Any thread may call it. */
   public long getSilenceNanos(int nodeId) {
     return nodeId == self.nodeId() ? 0 : getNanos() - peers.get(nodeId).heardNanos;
+  }
+
+  /** Returns whether this node is much busier than the nearby ones. Any thread may call it. */
+  public boolean isBusierThanPeers() {
+    return load.isAbovePeers();
   }
 
   public boolean isLive(int nodeId) {
@@ -269,6 +276,7 @@ public final class FailureDetector {
     long latenessNanos = Math.max(0, nowNanos - nextTickNanos);
     long tickCount = Math.max(1, (nextTickNanos - lastTickNanos + TICK_NANOS / 2) / TICK_NANOS);
     timeout.updateTimeout(nowNanos, nearbyPeers);
+    load.sampleIfDue(nowNanos, nearbyPeers);
     lastTickNanos = nowNanos;
     needsLongTimeout = host.needsLongTimeout();
     isIdle = host.isIdle();
@@ -394,6 +402,7 @@ public final class FailureDetector {
             timeout.getNanos(),
             host.getDiskStallNanos(),
             timeout.getUsualStallNanos(),
+            load.getUtilization(),
             peer.getLatenessNanos(lastTickNanos) <= timeout.getNanos(),
             peer.isReportedSilent,
             needsLongTimeout,

@@ -10,6 +10,7 @@ import io.lepanto.rpc.MessageType;
  * @param intervalNanos the time after which the next one is late
  * @param timeoutNanos how late the sender lets the receiver's heartbeats be
  * @param usualStallNanos the sender's report for the {@link SuspicionTimeout}
+ * @param utilization the sender's report for the {@link RelativeLoad}
  * @param isReceiverHealthy whether the receiver's own heartbeats arrive in time
  * @param requestsReply asks for a heartbeat at once, because the receiver is reported silent
  * @param requestsPromptHeartbeats asks the receiver for the short interval and the control class
@@ -23,6 +24,7 @@ record Heartbeat(
     long timeoutNanos,
     long diskStallNanos,
     long usualStallNanos,
+    double utilization,
     boolean isReceiverHealthy,
     boolean requestsReply,
     boolean needsLongTimeout,

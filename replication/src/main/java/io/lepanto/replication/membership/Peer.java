@@ -1,6 +1,9 @@
 package io.lepanto.replication.membership;
 
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +71,21 @@ final class Peer {
     distance = Math.min(offset, nodeCount - offset);
     heardNanos = nowNanos;
     promptRequestEndNanos = nowNanos;
+  }
+
+  /** Returns the upper median of {@code ownValue} and the values in the last heartbeats. */
+  static double computeMedianReport(
+      double ownValue, List<Peer> peers, ToDoubleFunction<Heartbeat> report) {
+    double[] values = new double[peers.size() + 1];
+    int valueCount = 0;
+    values[valueCount++] = ownValue;
+    for (Peer peer : peers) {
+      if (peer.heartbeat != null) {
+        values[valueCount++] = report.applyAsDouble(peer.heartbeat);
+      }
+    }
+    Arrays.sort(values, 0, valueCount);
+    return values[valueCount / 2];
   }
 
   boolean isLive() {

@@ -2,7 +2,6 @@ package io.lepanto.replication.membership;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 
@@ -61,17 +60,12 @@ final class SuspicionTimeout {
     if (recentStalls.removeIf(stall -> nowNanos - stall.endNanos() > STALL_WINDOW_NANOS)) {
       updateUsualStall();
     }
-    long[] reports = new long[nearbyPeers.size() + 1];
-    int reportCount = 0;
-    reports[reportCount++] = usualStallNanos;
-    for (Peer peer : nearbyPeers) {
-      Heartbeat heartbeat = peer.heartbeat;
-      if (heartbeat != null) {
-        reports[reportCount++] = heartbeat.usualStallNanos();
-      }
-    }
-    Arrays.sort(reports, 0, reportCount);
-    long medianNanos = reports[reportCount / 2];
+    long medianNanos =
+        (long)
+            Peer.computeMedianReport(
+                (double) usualStallNanos,
+                nearbyPeers,
+                heartbeat -> (double) heartbeat.usualStallNanos());
     // A failover after this time still meets the latency budget, unless the usual stall misses it.
     long budgetNanos = minimumNanos * 3 / 2;
     long limitNanos = medianNanos > budgetNanos ? MAX_TIMEOUT_NANOS : budgetNanos;

@@ -43,6 +43,7 @@ class SuspicionThresholdsTest {
             0,
             0,
             0,
+            0,
             true,
             false,
             false,

@@ -25,6 +25,8 @@ import io.netty.util.concurrent.AbstractEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -47,6 +49,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class NettyRuntime implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyRuntime.class);
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int PROCESSORS_PER_TRANSPORT_THREAD = 4;
   private static final int MAX_TRANSPORT_THREADS = 4;
 
@@ -258,6 +261,11 @@ public final class NettyRuntime implements AutoCloseable {
       } catch (RejectedExecutionException rejection) {
         return () -> {};
       }
+    }
+
+    @Override
+    public long getCpuNanos() {
+      return THREADS.getCurrentThreadCpuTime();
     }
 
     @Override

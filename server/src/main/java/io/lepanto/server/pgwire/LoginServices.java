@@ -4,6 +4,7 @@ import io.lepanto.rpc.security.TlsContexts;
 import io.lepanto.server.security.Authenticator;
 import io.lepanto.session.SessionManager;
 import io.netty.channel.EventLoopGroup;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ record LoginServices(
     EventLoopGroup sessionLoop,
     ClientEventQueue events,
     ProgressSender progress,
+    BooleanSupplier redirector,
     Supplier<EventLoopGroup> socketLoops,
     SessionManager sessionManager,
     ConnectionLimits limits) {}

@@ -18,6 +18,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,6 +61,7 @@ public final class PgWireServer implements AutoCloseable {
       @Nullable TlsContexts tls,
       Authenticator authenticator,
       SessionManager sessionManager,
+      BooleanSupplier redirector,
       long bufferBytes)
       throws IOException {
     ConnectionLimits limits =
@@ -72,6 +74,7 @@ public final class PgWireServer implements AutoCloseable {
             runtime.getEventLoopGroup(),
             new ClientEventQueue(runtime.getEventLoopGroup().next()),
             new ProgressSender(runtime.getEventLoopGroup().next()),
+            redirector,
             () ->
                 runtime.chooseClientGroup(
                     sessionManager.getSessionCount(), sessionManager.getMaxSessionCount()),

@@ -47,12 +47,14 @@ final class ProgressSender {
     scheduleTimer();
   }
 
-  void endWait(Recipient recipient) {
-    waits.remove(recipient);
+  /** Returns whether {@code recipient} was waiting. */
+  boolean endWait(Recipient recipient) {
+    boolean wasWaiting = waits.remove(recipient) != null;
     if (timer != null && waits.isEmpty()) {
       timer.cancel(false); // It would wake an idle event loop for nothing.
       timer = null;
     }
+    return wasWaiting;
   }
 
   private void scheduleTimer() {

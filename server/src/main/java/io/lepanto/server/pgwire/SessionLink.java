@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +39,7 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
   private final Channel channel;
   private final ClientEventQueue events;
   private final ProgressSender progress;
+  private final BooleanSupplier redirector;
   private final ConnectionLimits limits;
 
   /** The size of the requests in the event queue and in the session's queue. */
@@ -46,6 +48,7 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
   private volatile boolean isReadingPaused;
   private volatile boolean isOpened;
   private boolean isEnding;
+  private long redirectCount;
   private boolean hasSlicer;
 
   /** The requests that the socket's thread has submitted, and the event loop has passed on. */
@@ -65,7 +68,12 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
   private @Nullable Session session;
 
   SessionLink(
-      Channel channel, ClientEventQueue events, ProgressSender progress, ConnectionLimits limits) {
+      Channel channel,
+      ClientEventQueue events,
+      ProgressSender progress,
+      BooleanSupplier redirector,
+      ConnectionLimits limits) {
+    this.redirector = redirector;
     this.progress = progress;
     this.channel = channel;
     this.events = events;
@@ -163,10 +171,13 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
   public void sendResponses(List<Response> responses) {
     MessageWriter writer = new MessageWriter(channel.alloc().ioBuffer());
     for (Response response : responses) {
-      writer.writeResponse(response);
-      if (response instanceof Response.Ready) {
-        progress.endWait(this);
+      if (response instanceof Response.Ready
+          && progress.endWait(this)
+          && redirector.getAsBoolean()) {
+        writer.writeResponse(
+            new Response.ParameterStatus("lepanto.redirect_count", Long.toString(++redirectCount)));
       }
+      writer.writeResponse(response);
     }
     ByteBuf messages = writer.finishMessages();
     // Most connections never have a large result, and so pay nothing for the handler.

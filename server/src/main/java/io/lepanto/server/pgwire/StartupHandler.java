@@ -252,7 +252,11 @@ final class StartupHandler extends ByteToMessageDecoder {
   private void startSession(ChannelHandlerContext context, StartupParameters startup) {
     SessionLink link =
         new SessionLink(
-            context.channel(), services.events(), services.progress(), services.limits());
+            context.channel(),
+            services.events(),
+            services.progress(),
+            services.redirector(),
+            services.limits());
     link.openSession(connection -> services.sessionManager().openSession(startup, connection));
     // The link then chooses when to close the socket of a client that has left.
     context.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);

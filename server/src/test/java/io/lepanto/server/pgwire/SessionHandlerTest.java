@@ -29,7 +29,9 @@ final class SessionHandlerTest {
   SessionHandlerTest() {
     channel.freezeTime();
     events = new ClientEventQueue(channel.eventLoop());
-    link = new SessionLink(channel, events, new ProgressSender(channel.eventLoop()), limits);
+    link =
+        new SessionLink(
+            channel, events, new ProgressSender(channel.eventLoop()), () -> false, limits);
     channel.pipeline().addLast(new SessionHandler(channel, link, limits));
   }
 

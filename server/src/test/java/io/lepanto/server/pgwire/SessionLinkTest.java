@@ -17,6 +17,7 @@ final class SessionLinkTest {
           channel,
           new ClientEventQueue(channel.eventLoop()),
           new ProgressSender(channel.eventLoop()),
+          () -> false,
           limits);
 
   @Test

@@ -305,7 +305,7 @@ public final class PrimaryRouter {
       int nodeId = findReachablePrimary();
       if (nodeId != NO_NODE) {
         awaitResponse(
-            nodeId, request.fragmentId(), rpc.sendRequest(nodeId, type, request, timeout));
+            nodeId, request.fragmentId(), rpc.sendImmutableRequest(nodeId, type, request, timeout));
       } else if (delivery == Delivery.FORWARDED) {
         result.completeExceptionally(createUnavailableError(request.fragmentId()));
       } else {
