@@ -1,5 +1,8 @@
 package io.lepanto.server;
 
+import io.lepanto.common.io.PageCache;
+import java.io.UncheckedIOException;
+import java.util.stream.Stream;
 import io.lepanto.common.io.Disk;
 import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.io.FileModes;
@@ -103,6 +106,15 @@ final class ScratchCluster implements AutoCloseable {
     EventLoop eventLoop = nodes.get(nodeId).getEventLoop();
     eventLoop.scheduleWatchdog(Duration.ZERO, pause);
     eventLoop.execute(pause);
+  }
+
+  /** Asks Linux to drop the data files of a node from its page cache. */
+  void evictFiles(int nodeId) throws IOException {
+    try (Stream<Path> paths = Files.walk(configurations.get(nodeId).dataDirectory())) {
+      paths.filter(path -> path.toString().endsWith(".dat")).forEach(PageCache::evictFile);
+    } catch (UncheckedIOException _) {
+      // The node has deleted a file meanwhile.
+    }
   }
 
   /** Closes a node without a hand-over, as a crash would, and starts it again. */

@@ -15,10 +15,12 @@ import org.slf4j.LoggerFactory;
  * journal/compilation.md.
  */
 final class WarmUp {
-  private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
-  private static final Duration QUERIES_TIMEOUT =
-      Duration.ofSeconds(PROCESSOR_COUNT == 1 ? 30 : 10);
-  private static final Duration COMPILER_TIMEOUT = Duration.ofSeconds(3);
+  private static final long HEAP_MEGABYTES = Runtime.getRuntime().maxMemory() >> 20;
+
+  /** A small heap suggests a trial or a test, for which a quick start matters more. */
+  private static final Duration QUERIES_TIMEOUT = Duration.ofSeconds(HEAP_MEGABYTES < 1536 ? 10 : 30);
+
+  private static final Duration COMPILER_TIMEOUT = Duration.ofSeconds(1);
 
   /** Returns the number of statements that succeeded. */
   @FunctionalInterface
@@ -33,8 +35,8 @@ final class WarmUp {
   WarmUp(NodeConfiguration configuration) {
     dataDirectory = configuration.dataDirectory();
     scope =
-        configuration.limits().warmUpScope().limitToHeap(Runtime.getRuntime().maxMemory() >> 20);
-    isDeferred = scope.isDeferred(PROCESSOR_COUNT);
+        configuration.limits().warmUpScope().limitToHeap(HEAP_MEGABYTES);
+    isDeferred = scope == WarmUpScope.BACKGROUND;
   }
 
   /** Runs the phases that precede the node's start. */
@@ -48,12 +50,12 @@ final class WarmUp {
           () -> true,
           () -> WarmUpTransactions.runTransactions(dataDirectory, isDeferred));
     }
-    if (scope.runsQueriesBeforeStart(PROCESSOR_COUNT)) {
+    if (scope == WarmUpScope.ALL) {
       WarmUpTimer timer = new WarmUpTimer();
       runPhase(
           "queries",
           () -> true,
-          () -> WarmUpQueries.runQueries(dataDirectory, () -> !timer.hasElapsed(QUERIES_TIMEOUT)));
+          () -> WarmUpQueries.runQueries(dataDirectory, () -> awaitCompiler(timer)));
     }
   }
 
@@ -65,7 +67,7 @@ final class WarmUp {
     // Each of the next two collections would copy all recovered state, in a pause of 40 to 60 ms.
     System.gc();
     System.gc();
-    if (scope.runsQueriesBeforeStart(PROCESSOR_COUNT)) {
+    if (scope == WarmUpScope.ALL) {
       CompilerThreads.awaitIdle(COMPILER_TIMEOUT);
     }
   }
@@ -75,6 +77,12 @@ final class WarmUp {
     if (isDeferred) {
       Thread.ofPlatform().daemon().name("warm-up").start(() -> runDeferredQueries(node));
     }
+  }
+
+  /** A long queue would make the compiler drop or postpone methods. */
+  private static boolean awaitCompiler(WarmUpTimer timer) {
+    CompilerThreads.awaitIdle(COMPILER_TIMEOUT);
+    return !timer.hasElapsed(QUERIES_TIMEOUT);
   }
 
   private void runDeferredQueries(Node node) {

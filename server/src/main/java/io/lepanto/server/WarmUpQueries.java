@@ -38,7 +38,9 @@ final class WarmUpQueries {
   private static final int ROW_COUNT = 70_000;
 
   /** Scanning a row again costs a hundredth of loading another. */
-  private static final int COPY_COUNT = 6;
+  private static final int COPY_COUNT = Runtime.getRuntime().availableProcessors() == 1 ? 5 : 12;
+
+  private static final String ROUND_PREFIX = "RESET ALL; ";
 
   /** The strategies that only large inputs or slow links would choose, one for each round. */
   private static final List<String> STRATEGIES =
@@ -54,7 +56,9 @@ final class WarmUpQueries {
           new Column("dense", "integer", "n * n % 8999"),
           new Column("nullable", "bigint", "CASE WHEN n % 5 > 0 THEN n * 7919 % 60013 * 977 END"),
           new Column("clustered", "smallint", "n / 30000"),
-          new Column("skewed", "integer", "100000 / (n * n % 1009 + 1) * 100"),
+          new Column("skewed", "integer", "CASE WHEN n % 7 > 0 THEN n * 7919 % 999983 ELSE 5 END"),
+          new Column("coded", "integer", "n * n % (7 + n / 33000 * 45) * 1000003"),
+          new Column("constant", "integer", "1"),
           new Column("runs", "bigint", "n * 3 / 10"),
           new Column(
               "flags", "bigint", "(1::int8 << n::int4 % 61) | (1 << n::int4 % 29) | n % 64"));
@@ -63,7 +67,7 @@ final class WarmUpQueries {
       List.of(
           new Column("pooled", "text", "'value ' || n % 31"),
           new Column("exact", "numeric(12, 2)", "n * n % 99991 * 0.01"),
-          new Column("varied", "text", "'a longer value ' || n % 5003"),
+          new Column("varied", "text", "'a longer value ' || nullif(n % 5003, 0)"),
           new Column("inexact", "double precision", "n % 4001 / 7::float8"),
           new Column("day", "date", "date '2000-01-01' + (n % 3001)::integer"));
 
@@ -85,9 +89,14 @@ final class WarmUpQueries {
           "SELECT %1$s FROM %3$s GROUP BY 1 HAVING min(%2$s) > count(*) + sum(dense) + 2e18",
           "SELECT %2$s > 99, pooled, count(DISTINCT %1$s), sum(dense) FROM large GROUP BY 1, 2",
           "SELECT %1$s, sum(dense) FROM %3$s GROUP BY 1 ORDER BY 2 DESC LIMIT 5",
-          // Joins: replicated, co-located, broadcast, semi and outer.
-          "SELECT count(b.%1$s) FROM %3$s a JOIN tiny b USING (clustered) WHERE a.%2$s > b.%2$s",
+          // Joins: replicated, co-located, selective, broadcast, semi and outer.
+          """
+          SELECT count(a.%1$s) FROM %3$s a JOIN tiny b
+            ON b.clustered = a.constant AND a.%2$s < b.%2$s""",
           "SELECT count(a.%1$s), max(b.%2$s) FROM large a JOIN large b USING (sorted)",
+          """
+          SELECT count(a.%1$s), max(a.%2$s) FROM large a JOIN small b USING (sorted)
+          WHERE b.dense < 900 AND a.%2$s IS NOT NULL""",
           "SELECT count(b.pooled) FROM %3$s a JOIN small b USING (%1$s) WHERE b.dense < 9",
           "SELECT max(%2$s) FROM %3$s WHERE %1$s IN (SELECT %1$s FROM small)",
           """
@@ -111,6 +120,10 @@ final class WarmUpQueries {
           if (!pacer.awaitNextStatement()) {
             break;
           }
+          if (statement.startsWith(ROUND_PREFIX)) {
+            // One node then reads its disk directly, and the other through the page cache.
+            cluster.evictFiles(0);
+          }
           successCount += client.runQuery(statement) ? 1 : 0;
         }
       }
@@ -121,7 +134,7 @@ final class WarmUpQueries {
   static List<String> listStatements() {
     List<String> statements = new ArrayList<>(listSetupStatements());
     for (int round = 0; round < ROUND_COUNT; round++) {
-      statements.add("RESET ALL; " + STRATEGIES.get(round % STRATEGIES.size()));
+      statements.add(ROUND_PREFIX + STRATEGIES.get(round % STRATEGIES.size()));
       statements.addAll(listQueries(round));
     }
     return statements;

@@ -8,13 +8,14 @@ public enum WarmUpScope {
   /** Short transactions and failovers. */
   TRANSACTIONS,
 
-  /** Also scans, exchanges and operators. A node with one core serves first. */
+  /** Also scans, exchanges and operators. */
   ALL,
   /**
-   * Like {@link #ALL}, but a node with one core also finishes first. That doubles its start-up
-   * time, so it is for a large query in the node's first minute (journal/compilation.md).
+   * A few transactions, and then the queries while the node serves. It halves the start-up time,
+   * but transactions on a slow core can stall for a second in the next minutes. Use it where the
+   * start matters more than their latency (journal/compilation.md).
    */
-  BLOCKING;
+  BACKGROUND;
 
   /** A smaller heap has no room for the scratch cluster, and suggests many nodes on one machine. */
   private static final int MIN_TRANSACTIONS_HEAP_MEGABYTES = 500;
@@ -27,15 +28,5 @@ public enum WarmUpScope {
       return NONE;
     }
     return this != NONE && heapMegabytes < MIN_QUERIES_HEAP_MEGABYTES ? TRANSACTIONS : this;
-  }
-
-  /** Returns whether a node runs every operator before it joins its cluster. */
-  public boolean runsQueriesBeforeStart(int processorCount) {
-    return this == BLOCKING || (this == ALL && !isDeferred(processorCount));
-  }
-
-  /** Returns whether a node leaves most compilation until it serves. */
-  boolean isDeferred(int processorCount) {
-    return this == ALL && processorCount == 1;
   }
 }

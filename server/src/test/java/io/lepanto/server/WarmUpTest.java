@@ -27,7 +27,7 @@ class WarmUpTest {
   void runsEveryTemplateOnEveryColumn() throws IOException {
     assertThat(WarmUpQueries.runQueries(directory, () -> true))
         .isEqualTo(WarmUpQueries.listStatements().size())
-        .isGreaterThan(13 * 13);
+        .isGreaterThan(14 * 15);
     assertThat(directory).isEmptyDirectory();
   }
 
@@ -57,14 +57,6 @@ class WarmUpTest {
       assertThat(mayContinue.join()).isFalse();
     }
     assertThat(budget.getUsedBytes()).isZero();
-  }
-
-  @Test
-  void defersQueriesOnlyOnOneCore() {
-    assertThat(WarmUpScope.ALL.runsQueriesBeforeStart(1)).isFalse();
-    assertThat(WarmUpScope.ALL.runsQueriesBeforeStart(2)).isTrue();
-    assertThat(WarmUpScope.BLOCKING.runsQueriesBeforeStart(1)).isTrue();
-    assertThat(WarmUpScope.TRANSACTIONS.isDeferred(1)).isFalse();
   }
 
   @Test

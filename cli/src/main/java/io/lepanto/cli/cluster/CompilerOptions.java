@@ -80,6 +80,8 @@ final class CompilerOptions {
           // Shallower inlining halves the compiler's CPU time in the first minute of traffic.
           "-XX:MaxInlineLevel=6",
           "-XX:InlineSmallCode=800",
+          // A loop variable that is spilled to a vector register adds nine cycles to an iteration.
+          "-XX:-UseFPUForSpilling",
           // A method with a hot loop is compiled whole after a few calls. By default each of its
           // loops is compiled first, for on-stack replacement, although a batch ends in
           // microseconds.
@@ -98,8 +100,9 @@ final class CompilerOptions {
           "-XX:FreqInlineSize=70",
           "-XX:InlineSmallCode=500",
           "-XX:C1MaxInlineSize=8",
-          // Branches that have not been taken are compiled too, so a new one discards no code.
-          "-XX:PerMethodTrapLimit=0",
+          // After one new branch has discarded a method, all its branches are compiled. A limit of
+          // 0 would also disable the vectorization of most loops, and many intrinsics.
+          "-XX:PerMethodTrapLimit=1",
           "-XX:PerBytecodeTrapLimit=0",
           // Less of the start-up code is compiled, and the commit path within the warm-up.
           "-XX:Tier3InvocationThreshold=500",

@@ -39,7 +39,7 @@ public final class NodeCommandLine {
     command.addAll(buildHeapOptions(heapMegabytes, processorCount));
     command.addAll(
         CompilerOptions.buildOptions(
-            processorCount, warmUpScope.runsQueriesBeforeStart(processorCount)));
+            processorCount, warmUpScope == WarmUpScope.ALL));
     // A node lowers the priority of the compiler threads that exist when it starts to serve.
     command.add("-XX:-UseDynamicNumberOfCompilerThreads");
     command.add("-XX:+UseCompactObjectHeaders");

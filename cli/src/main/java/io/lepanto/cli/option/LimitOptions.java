@@ -36,7 +36,7 @@ public final class LimitOptions {
       names = "--node-warm-up",
       paramLabel = "SCOPE",
       description =
-          "What each node compiles in advance: none, transactions, all (default) or blocking.")
+          "What each node compiles in advance: none, transactions, all (default) or background.")
   @Nullable WarmUpScope warmUpScope;
 
   /** Returns {@code limits} with the values of the options that were given. */

@@ -12,7 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 /** The threads of the JVM's optimizing compiler. They are found only on Linux. */
 public final class CompilerThreads {
   private static final List<Integer> THREAD_IDS = ThreadPriority.listThreadIds("C2 Compiler");
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
 
   /** A busy compiler also sleeps, briefly, on a lock or at a safepoint. */
   private static final int IDLE_POLL_COUNT = 3;

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 enum SystemCall {
   CACHESTAT(451, 451),
   CLOSE(3, 57),
+  FADVISE64(221, 223),
   IO_GETEVENTS(208, 4),
   IO_SETUP(206, 0),
   IO_SUBMIT(209, 2),

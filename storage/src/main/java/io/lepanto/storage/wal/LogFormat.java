@@ -131,6 +131,7 @@ final class LogFormat {
       if (header.isChained() || ++start >= content.limit()) {
         return null;
       }
+      start = skipWordsWithoutSalt(content, header.salt(), start + SALT_OFFSET) - SALT_OFFSET;
     }
     int end = start + (int) readRecordBytes(content, header, start);
     long epoch = content.getLong(start + EPOCH_OFFSET);
@@ -180,6 +181,19 @@ final class LogFormat {
       }
     }
     return true;
+  }
+
+  /** Advances {@code offset} over the words that lack the first byte of {@code salt}. */
+  private static int skipWordsWithoutSalt(ByteBuffer content, long salt, int offset) {
+    long lowBits = 0x0101010101010101L;
+    long pattern = lowBits * (salt >>> -Byte.SIZE);
+    for (int last = content.limit() - Long.BYTES; offset <= last; offset += Long.BYTES) {
+      long difference = content.getLong(offset) ^ pattern;
+      if (((difference - lowBits) & ~difference & (lowBits << 7)) != 0) {
+        break;
+      }
+    }
+    return offset;
   }
 
   private static long readRecordBytes(ByteBuffer input, Header header, int start) {
