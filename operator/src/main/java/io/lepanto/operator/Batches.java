@@ -1,6 +1,7 @@
 package io.lepanto.operator;
 
 import io.lepanto.common.memory.AllocationMeter;
+import io.lepanto.common.simd.ArrayKernels;
 import io.lepanto.common.simd.Selections;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.ColumnVector;
@@ -120,15 +121,11 @@ public final class Batches {
 
   /** Sets {@code target[i] = source[selection[i]]}; in place if the selection is ascending. */
   public static void gatherLongs(long[] source, int[] selection, int count, long[] target) {
-    for (int index = 0; index < count; index++) {
-      target[index] = source[selection[index]];
-    }
+    ArrayKernels.gatherValues(source, selection, count, target);
   }
 
   /** Sets {@code target[i] = source[selection[i]]}; in place if the selection is ascending. */
   public static void gatherInts(int[] source, int[] selection, int count, int[] target) {
-    for (int index = 0; index < count; index++) {
-      target[index] = source[selection[index]];
-    }
+    ArrayKernels.gatherValues(source, selection, count, target);
   }
 }

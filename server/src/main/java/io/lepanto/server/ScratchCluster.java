@@ -1,16 +1,15 @@
 package io.lepanto.server;
 
-import io.lepanto.common.io.PageCache;
-import java.io.UncheckedIOException;
-import java.util.stream.Stream;
 import io.lepanto.common.io.Disk;
 import io.lepanto.common.io.EventLoop;
 import io.lepanto.common.io.FileModes;
 import io.lepanto.common.io.LocalDisk;
+import io.lepanto.common.io.PageCache;
 import io.lepanto.common.io.RateLimiter;
 import io.lepanto.common.io.ReservedPorts;
 import io.lepanto.server.pgwire.LoopbackClient;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * A cluster of the {@link WarmUp}: nodes inside this JVM, on loopback ports and with a secret of

@@ -18,7 +18,8 @@ final class WarmUp {
   private static final long HEAP_MEGABYTES = Runtime.getRuntime().maxMemory() >> 20;
 
   /** A small heap suggests a trial or a test, for which a quick start matters more. */
-  private static final Duration QUERIES_TIMEOUT = Duration.ofSeconds(HEAP_MEGABYTES < 1536 ? 10 : 30);
+  private static final Duration QUERIES_TIMEOUT =
+      Duration.ofSeconds(HEAP_MEGABYTES < 1536 ? 10 : 30);
 
   private static final Duration COMPILER_TIMEOUT = Duration.ofSeconds(1);
 
@@ -34,8 +35,7 @@ final class WarmUp {
 
   WarmUp(NodeConfiguration configuration) {
     dataDirectory = configuration.dataDirectory();
-    scope =
-        configuration.limits().warmUpScope().limitToHeap(HEAP_MEGABYTES);
+    scope = configuration.limits().warmUpScope().limitToHeap(HEAP_MEGABYTES);
     isDeferred = scope == WarmUpScope.BACKGROUND;
   }
 

@@ -37,9 +37,7 @@ public final class NodeCommandLine {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(buildIdentityOption(configurationFile));
     command.addAll(buildHeapOptions(heapMegabytes, processorCount));
-    command.addAll(
-        CompilerOptions.buildOptions(
-            processorCount, warmUpScope == WarmUpScope.ALL));
+    command.addAll(CompilerOptions.buildOptions(processorCount, warmUpScope == WarmUpScope.ALL));
     // A node lowers the priority of the compiler threads that exist when it starts to serve.
     command.add("-XX:-UseDynamicNumberOfCompilerThreads");
     command.add("-XX:+UseCompactObjectHeaders");

@@ -6,6 +6,27 @@ import java.util.Arrays;
 public final class ArrayKernels {
   private ArrayKernels() {}
 
+  /** Sets {@code target[i] = source[indexes[i]]}. Offsets would make it 1.5 times as slow. */
+  public static void gatherValues(long[] source, int[] indexes, int count, long[] target) {
+    for (int index = 0; index < count; index++) {
+      target[index] = source[indexes[index]];
+    }
+  }
+
+  /** Like the overload for longs. */
+  public static void gatherValues(int[] source, int[] indexes, int count, int[] target) {
+    for (int index = 0; index < count; index++) {
+      target[index] = source[indexes[index]];
+    }
+  }
+
+  /** Like the overload for longs. */
+  public static void gatherValues(boolean[] source, int[] indexes, int count, boolean[] target) {
+    for (int index = 0; index < count; index++) {
+      target[index] = source[indexes[index]];
+    }
+  }
+
   public static boolean hasNegative(int[] values, int count) {
     int start = SimdSupport.getPrefixLength(count);
     int combinedBits = start == 0 ? 0 : SimdKernels.combineBits(values, start);

@@ -139,7 +139,19 @@ public final class Decimal128 {
     boolean isNegative = high < 0;
     boolean isInexact = false;
     boolean reachesHalf = false;
+    RoundingMode awayFromZero = isNegative ? RoundingMode.FLOOR : RoundingMode.CEILING;
     negateIf(isNegative);
+    if (scale - newScale < Numerics.DOUBLE_POWER_COUNT) {
+      // An estimate decides, unless it is within its error of a multiple of one half.
+      double halves =
+          (0x1p65 * (double) high + 4.0 * (double) (low >>> 1) + 2.0 * (double) (low & 1))
+              / Numerics.getDoublePowerOfTen(scale - newScale);
+      if (Math.abs(halves - Math.rint(halves)) > halves * 0x1p-48) {
+        setWords(0, (long) halves >>> 1, newScale);
+        isInexact = true;
+        reachesHalf = ((long) halves & 1) != 0;
+      }
+    }
     while (scale > newScale) {
       int digitCount =
           Math.min(
@@ -150,7 +162,6 @@ public final class Decimal128 {
       reachesHalf = 2 * remainder >= divisor;
       scale -= digitCount;
     }
-    RoundingMode awayFromZero = isNegative ? RoundingMode.FLOOR : RoundingMode.CEILING;
     addBit(mode == RoundingMode.HALF_UP ? reachesHalf : mode == awayFromZero && isInexact);
     negateIf(isNegative);
     return true;

@@ -5,7 +5,9 @@ import io.lepanto.common.error.ErrorField;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.WorkMeter;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** PostgreSQL's rules for the range, rounding and result scale of numbers. */
@@ -30,7 +32,20 @@ public final class Numerics {
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> power * 10).limit(MAX_LONG_DIGITS + 1).toArray();
 
+  /** The exponents that {@link #getDoublePowerOfTen} takes are below this. */
+  public static final int DOUBLE_POWER_COUNT = 80;
+
+  private static final double[] DOUBLE_POWERS_OF_TEN =
+      IntStream.range(0, DOUBLE_POWER_COUNT)
+          .mapToDouble(exponent -> BigInteger.TEN.pow(exponent).doubleValue())
+          .toArray();
+
   private Numerics() {}
+
+  /** Returns the double that is nearest to 10^{@code exponent}. */
+  public static double getDoublePowerOfTen(int exponent) {
+    return DOUBLE_POWERS_OF_TEN[exponent];
+  }
 
   /** Returns 10^{@code exponent}, for an exponent from 0 to {@link #MAX_LONG_DIGITS}. */
   public static long getPowerOfTen(int exponent) {

@@ -7,6 +7,7 @@ import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.memory.AllocationMeter;
+import io.lepanto.common.simd.ArrayKernels;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Hashing;
 import io.lepanto.common.type.Representation;
@@ -268,6 +269,10 @@ public final class BytesVector extends ColumnVector {
 
   static void gatherInts(
       int[] source, int[] indexes, int start, int count, int[] target, int offset) {
+    if ((start | offset) == 0) {
+      ArrayKernels.gatherValues(source, indexes, count, target);
+      return;
+    }
     for (int index = 0; index < count; index++) {
       target[offset + index] = source[indexes[start + index]];
     }

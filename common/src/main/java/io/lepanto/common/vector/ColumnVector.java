@@ -3,6 +3,7 @@ package io.lepanto.common.vector;
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.memory.AllocationMeter;
+import io.lepanto.common.simd.ArrayKernels;
 import io.lepanto.common.simd.Packing;
 import io.lepanto.common.type.Hashing;
 import io.lepanto.common.type.Representation;
@@ -252,8 +253,12 @@ public abstract sealed class ColumnVector permits LongVector, DecimalVector, Byt
     if (source.mayHaveNulls) {
       boolean[] sourceNulls = source.nulls;
       boolean[] targetNulls = nulls;
-      for (int index = 0; index < count; index++) {
-        targetNulls[offset + index] = sourceNulls[indexes[start + index]];
+      if ((start | offset) == 0) {
+        ArrayKernels.gatherValues(sourceNulls, indexes, count, targetNulls);
+      } else {
+        for (int index = 0; index < count; index++) {
+          targetNulls[offset + index] = sourceNulls[indexes[start + index]];
+        }
       }
       detectNulls(offset, count);
     }

@@ -79,6 +79,56 @@ public final class DecimalVector extends ColumnVector {
     scale = newScale;
   }
 
+  /**
+   * Resets this to values of 127 bits. The caller sets their low words in {@link
+   * #getUnscaledValues}, their {@link #getHighWords} and their {@link #getScales}.
+   */
+  public void resetWide(int newSize) {
+    clear();
+    convertToWide();
+    extend(newSize);
+  }
+
+  public long[] getHighWords() {
+    return highWords;
+  }
+
+  public int[] getScales() {
+    return scales;
+  }
+
+  /**
+   * Stores the unscaled values of a wide vector without NULLs at {@code newScale}. Returns false if
+   * one has a larger scale or does not fit a long.
+   */
+  public boolean tryRaiseScales(int newScale, long[] results) {
+    for (int index = 0; index < size; index++) {
+      int digitCount = newScale - scales[index];
+      if (digitCount < 0 || digitCount > Numerics.MAX_LONG_DIGITS) {
+        return false;
+      }
+      long value = unscaledValues[index];
+      long factor = Numerics.getPowerOfTen(digitCount);
+      results[index] = value * factor;
+      if (highWords[index] != value >> 63
+          || Math.multiplyHigh(value, factor) != results[index] >> 63) {
+        return false;
+      }
+    }
+    return objects.length == 0;
+  }
+
+  /** Makes a vector from {@link #resetWide} compact, if it has values and they allow that. */
+  public void tryCompactValues() {
+    for (int index = 0; index < size; index++) {
+      if (scales[index] != scales[0] || highWords[index] != unscaledValues[index] >> 63) {
+        return;
+      }
+    }
+    scale = size == 0 ? NO_SCALE : scales[0];
+    isWide = false;
+  }
+
   /** Returns the value at {@code index}, which is not NULL. */
   public BigDecimal getDecimal(int index) {
     Decimal128 value = new Decimal128();
@@ -333,6 +383,10 @@ public final class DecimalVector extends ColumnVector {
     DecimalVector decimals = (DecimalVector) source;
     if (adoptScaleOf(decimals)) {
       System.arraycopy(decimals.unscaledValues, start, unscaledValues, offset, count);
+    } else if (decimals.isWide && tryPrepareWideCopy(decimals)) {
+      System.arraycopy(decimals.unscaledValues, start, unscaledValues, offset, count);
+      System.arraycopy(decimals.highWords, start, highWords, offset, count);
+      System.arraycopy(decimals.scales, start, scales, offset, count);
     } else {
       super.copyRange(offset, source, start, count);
     }

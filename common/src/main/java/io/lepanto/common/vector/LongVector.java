@@ -137,6 +137,10 @@ public final class LongVector extends ColumnVector {
 
   static void gatherLongs(
       long[] source, int[] indexes, int start, int count, long[] target, int offset) {
+    if ((start | offset) == 0) {
+      ArrayKernels.gatherValues(source, indexes, count, target);
+      return;
+    }
     for (int index = 0; index < count; index++) {
       target[offset + index] = source[indexes[start + index]];
     }

@@ -69,6 +69,9 @@ public final class WindowExecutor {
   }
 
   public DistributedRows evaluateWindow(DistributedRows allRows) {
+    if (ValueQuantizer.isQuantization(window)) {
+      return new ValueQuantizer(task, window, allRows).quantizeValues();
+    }
     DistributedRows input =
         window.maxRank() > 0
             ? allRows.withSource(

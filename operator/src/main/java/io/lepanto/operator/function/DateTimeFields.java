@@ -34,7 +34,7 @@ final class DateTimeFields {
           functions,
           "extract(text, %s) numeric%s".formatted(type, volatility),
           call -> extract(call, type.equals("date")),
-          (unit, _) -> resolveWholeField(unit, value -> value));
+          (unit, _) -> resolveWholeField(unit));
       defineWithUnit(
           functions,
           "date_part(text, %s) float8%s".formatted(type, volatility),
@@ -42,7 +42,7 @@ final class DateTimeFields {
             BigDecimal value = extract(call, false);
             return value == null ? null : value.doubleValue();
           },
-          (unit, _) -> resolveWholeField(unit, value -> Values.encodeDouble((double) value)));
+          (unit, _) -> convertToDoubles(resolveWholeField(unit)));
     }
     defineWithUnit(
         functions,
@@ -73,8 +73,7 @@ final class DateTimeFields {
   }
 
   /** Returns the function of a field of the local time that has no fraction, or null. */
-  private static TimeUnitKernel.@Nullable UnitFunction resolveWholeField(
-      TimeField field, LongUnaryOperator encoder) {
+  private static TimeUnitKernel.@Nullable UnitFunction resolveWholeField(TimeField field) {
     return switch (field) {
       case MICROSECOND,
           MILLISECOND,
@@ -86,17 +85,34 @@ final class DateTimeFields {
           TIME_ZONE_MINUTE ->
           null;
       case MINUTE ->
-          (_, local) ->
-              encoder.applyAsLong(
-                  Math.floorMod(local, DateTimes.MICROS_PER_HOUR) / DateTimes.MICROS_PER_MINUTE);
+          (_, locals, results, count) -> {
+            for (int row = 0; row < count; row++) {
+              results[row] =
+                  Math.floorMod(locals[row], DateTimes.MICROS_PER_HOUR)
+                      / DateTimes.MICROS_PER_MINUTE;
+            }
+          };
       case HOUR ->
-          (_, local) ->
-              encoder.applyAsLong(
-                  Math.floorMod(local, DateTimes.MICROS_PER_DAY) / DateTimes.MICROS_PER_HOUR);
-      default ->
-          cacheByDay(
-              date -> encoder.applyAsLong(extractFromDate(field, DateTimes.decodeDate(date))));
+          (_, locals, results, count) -> {
+            for (int row = 0; row < count; row++) {
+              results[row] =
+                  Math.floorMod(locals[row], DateTimes.MICROS_PER_DAY) / DateTimes.MICROS_PER_HOUR;
+            }
+          };
+      default -> cacheByDay(date -> extractFromDate(field, DateTimes.decodeDate(date)));
     };
+  }
+
+  private static TimeUnitKernel.@Nullable UnitFunction convertToDoubles(
+      TimeUnitKernel.@Nullable UnitFunction function) {
+    return function == null
+        ? null
+        : (timestamps, locals, results, count) -> {
+          function.computeValues(timestamps, locals, results, count);
+          for (int row = 0; row < count; row++) {
+            results[row] = Values.encodeDouble((double) results[row]);
+          }
+        };
   }
 
   private static TimeUnitKernel.@Nullable UnitFunction resolveTruncation(
@@ -106,13 +122,22 @@ final class DateTimeFields {
       return null;
     }
     return unit.microseconds() != 0
-        ? (timestamp, local) -> timestamp - Math.floorMod(local, unit.microseconds())
+        ? (timestamps, locals, results, count) -> {
+          long unitMicros = unit.microseconds();
+          for (int row = 0; row < count; row++) {
+            results[row] = timestamps[row] - Math.floorMod(locals[row], unitMicros);
+          }
+        }
         : cacheByDay(date -> truncateDate(date, field, unit, zone));
   }
 
   private static TimeUnitKernel.UnitFunction cacheByDay(LongUnaryOperator function) {
     DayCache cache = new DayCache(function);
-    return (_, local) -> cache.getResult(Math.floorDiv(local, DateTimes.MICROS_PER_DAY));
+    return (_, locals, results, count) -> {
+      for (int row = 0; row < count; row++) {
+        results[row] = cache.getResult(Math.floorDiv(locals[row], DateTimes.MICROS_PER_DAY));
+      }
+    };
   }
 
   private static TimeField getField(Arguments call) {

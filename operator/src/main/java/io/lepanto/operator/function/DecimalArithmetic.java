@@ -23,6 +23,12 @@ public final class DecimalArithmetic {
     void apply(DecimalVector left, DecimalVector right, DecimalVector result);
   }
 
+  /** Computes all rows and returns true, or leaves the result as it was. */
+  @FunctionalInterface
+  private interface BatchOperator {
+    boolean tryApply(DecimalVector left, DecimalVector right, DecimalVector result);
+  }
+
   /** Replaces {@code left} with the result, or returns false if that needs a BigDecimal. */
   @FunctionalInterface
   private interface RowOperator {
@@ -34,16 +40,20 @@ public final class DecimalArithmetic {
   static void define(Definitions functions) {
     functions.defineKernel(
         "+(numeric, numeric) numeric",
-        createKernel(
-            (left, right, result) -> addCompact(left, right, 1, result),
-            Decimal128::tryAdd,
-            BigDecimal::add));
+        addFastPath(
+            (left, right, result) -> tryAddAtCommonScale(left, right, 1, result),
+            createKernel(
+                (left, right, result) -> addCompact(left, right, 1, result),
+                Decimal128::tryAdd,
+                BigDecimal::add)));
     functions.defineKernel(
         "-(numeric, numeric) numeric",
-        createKernel(
-            (left, right, result) -> addCompact(left, right, -1, result),
-            Decimal128::trySubtract,
-            BigDecimal::subtract));
+        addFastPath(
+            (left, right, result) -> tryAddAtCommonScale(left, right, -1, result),
+            createKernel(
+                (left, right, result) -> addCompact(left, right, -1, result),
+                Decimal128::trySubtract,
+                BigDecimal::subtract)));
     functions.defineKernel(
         "*(numeric, numeric) numeric",
         createKernel(
@@ -51,16 +61,22 @@ public final class DecimalArithmetic {
             Decimal128::tryMultiply,
             DecimalArithmetic::multiply));
     functions.defineKernel(
-        "/(numeric, numeric) numeric", createRowKernel(Decimal128::tryDivide, Numerics::divide));
-    functions.define(
+        "/(numeric, numeric) numeric",
+        addFastPath(
+            CompactDivision::tryDivideValues,
+            createRowKernel(Decimal128::tryDivide, Numerics::divide)));
+    functions.defineKernel(
         "div(numeric, numeric) numeric",
-        call -> divideToInteger(call.getDecimal(0), call.getDecimal(1)));
-    functions.define(
+        addFastPath(
+            (left, right, result) -> tryDivideToIntegers(left, right, false, result),
+            createRowKernel((_, _) -> false, DecimalArithmetic::divideToInteger)));
+    functions.defineKernel(
         "% mod(numeric, numeric) numeric",
-        call -> {
-          BigDecimal quotient = divideToInteger(call.getDecimal(0), call.getDecimal(1));
-          return call.getDecimal(0).subtract(quotient.multiply(call.getDecimal(1)));
-        });
+        addFastPath(
+            (left, right, result) -> tryDivideToIntegers(left, right, true, result),
+            createRowKernel(
+                (_, _) -> false,
+                (left, right) -> left.subtract(divideToInteger(left, right).multiply(right)))));
     functions.define("+(numeric) numeric", call -> call.getDecimal(0));
     functions.defineKernel("-(numeric) numeric", createSignKernel(-1, BigDecimal::negate));
     functions.defineKernel("@ abs(numeric) numeric", createSignKernel(0, BigDecimal::abs));
@@ -137,6 +153,35 @@ public final class DecimalArithmetic {
     };
   }
 
+  private static Kernel addFastPath(BatchOperator operator, Kernel rowKernel) {
+    return (arguments, result, context) -> {
+      if (!operator.tryApply(
+          (DecimalVector) arguments[0], (DecimalVector) arguments[1], (DecimalVector) result)) {
+        rowKernel.apply(arguments, result, context);
+      }
+    };
+  }
+
+  private static boolean tryDivideToIntegers(
+      DecimalVector left, DecimalVector right, boolean yieldsRemainder, DecimalVector result) {
+    int scale = Math.max(left.getScale(), right.getScale());
+    int count = result.getSize();
+    long[] values = result.getUnscaledValues();
+    // The first call only tests that the divisors fit.
+    if (!tryRoundCompact(right, scale, RoundingMode.DOWN, values)
+        || !tryRoundCompact(left, scale, RoundingMode.DOWN, values)) {
+      return false;
+    }
+    long factor = Numerics.getPowerOfTen(scale - right.getScale());
+    long[] divisors = right.getUnscaledValues();
+    result.resetCompact(count, yieldsRemainder ? scale : 0);
+    for (int index = 0; index < count; index++) {
+      long divisor = IntegerArithmetic.checkDivisor(divisors[index] * factor);
+      values[index] = yieldsRemainder ? values[index] % divisor : values[index] / divisor;
+    }
+    return true;
+  }
+
   private static Kernel createRowKernel(RowOperator operator, BinaryOperator<BigDecimal> wide) {
     return (arguments, output, _) ->
         computeRows(
@@ -166,6 +211,28 @@ public final class DecimalArithmetic {
             Numerics.checkLimits(wide.apply(left.getDecimal(index), right.getDecimal(index))));
       }
     }
+  }
+
+  /** Handles a wide operand, such as {@code coalesce(x, 0)}, whose scales the other's covers. */
+  private static boolean tryAddAtCommonScale(
+      DecimalVector left, DecimalVector right, int rightSign, DecimalVector result) {
+    DecimalVector compact = left.isCompact() ? left : right;
+    DecimalVector wide = left.isCompact() ? right : left;
+    int count = result.getSize();
+    if (left.isCompact() == right.isCompact()
+        || !wide.tryRaiseScales(compact.getScale(), result.getUnscaledValues())
+        || !isSumOverflowFree(result.getUnscaledValues(), count, 1)
+        || !isSumOverflowFree(compact.getUnscaledValues(), count, 1)) {
+      return false;
+    }
+    result.resetCompact(count, compact.getScale());
+    long[] sums = result.getUnscaledValues();
+    long[] leftValues = left.isCompact() ? left.getUnscaledValues() : sums;
+    long[] rightValues = left.isCompact() ? sums : right.getUnscaledValues();
+    for (int index = 0; index < count; index++) {
+      sums[index] = leftValues[index] + rightSign * rightValues[index];
+    }
+    return true;
   }
 
   private static void addCompact(
@@ -218,7 +285,9 @@ public final class DecimalArithmetic {
 
   private static void rescaleCompact(DecimalVector source, DataType type, DecimalVector result) {
     int count = result.getSize();
-    if (!tryRoundCompact(source, type.scale(), RoundingMode.HALF_UP, result.getUnscaledValues())) {
+    if (type.scale() < 0
+        || !tryRoundCompact(
+            source, type.scale(), RoundingMode.HALF_UP, result.getUnscaledValues())) {
       throw new ArithmeticException("the values do not fit longs");
     }
     result.resetCompact(count, type.scale());
@@ -229,14 +298,14 @@ public final class DecimalArithmetic {
   }
 
   /**
-   * Stores the unscaled values of {@code source} at {@code scale}; returns false unless it is
-   * compact and all surely fit.
+   * Stores the unscaled values of {@code source} at {@code scale}, or at 0 for a negative one;
+   * returns false unless it is compact and all surely fit.
    */
   public static boolean tryRoundCompact(
       DecimalVector source, int scale, RoundingMode mode, long[] results) {
     int digitCount = scale - source.getScale();
     if (!source.isCompact()
-        || scale < 0
+        || scale < -Numerics.MAX_LONG_DIGITS
         || scale > Numerics.MAX_SCALE
         || Math.abs(digitCount) > Numerics.MAX_LONG_DIGITS) {
       return false;
@@ -249,6 +318,9 @@ public final class DecimalArithmetic {
     }
     if (digitCount < 0) {
       IntegerArithmetic.divideByConstant(values, factor, mode, results, count);
+      for (int index = 0; scale < 0 && index < count; index++) {
+        results[index] *= Numerics.getPowerOfTen(-scale);
+      }
     } else {
       for (int index = 0; index < count; index++) {
         results[index] = values[index] * factor;
@@ -272,7 +344,7 @@ public final class DecimalArithmetic {
       int firstScale = scales == null ? 0 : (int) scales[0];
       if ((scales == null || ArrayKernels.areAllEqual(scales, result.getSize()))
           && tryRoundCompact(source, firstScale, mode, result.getUnscaledValues())) {
-        result.resetCompact(result.getSize(), firstScale);
+        result.resetCompact(result.getSize(), Math.max(0, firstScale));
         return;
       }
       Decimal128 value = new Decimal128();

@@ -61,6 +61,10 @@ final class FloatArithmetic {
               case '*' -> left * right;
               default -> divide(left, right);
             };
+        if (!isReal && Math.abs(value) <= Double.MAX_VALUE && (value != 0 || !canUnderflow)) {
+          result[index] = Values.encodeDouble(value);
+          continue;
+        }
         boolean hasInfiniteOperand = Double.isInfinite(left) || Double.isInfinite(right);
         boolean allowsZero = !canUnderflow || hasInfiniteOperand || left == 0 || right == 0;
         result[index] =

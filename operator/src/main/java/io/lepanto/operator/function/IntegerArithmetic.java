@@ -125,7 +125,7 @@ final class IntegerArithmetic {
     }
   }
 
-  private static long checkDivisor(long divisor) {
+  static long checkDivisor(long divisor) {
     if (divisor == 0) {
       throw Numerics.createDivisionByZeroError();
     }

@@ -2,7 +2,6 @@ package io.lepanto.operator.function;
 
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
-import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.TypeKind;
@@ -21,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The functions whose first two arguments are a text and a regular expression. */
 final class RegexFunctions {
+  /** A shorter result is built in about the time that reporting it would take. */
+  private static final int MAX_UNMETERED_LENGTH = 1024;
+
   private RegexFunctions() {}
 
   static void define(Definitions functions) {
@@ -177,7 +179,11 @@ final class RegexFunctions {
   }
 
   private static boolean skipMatches(RegexSearch search, int matchCount) {
-    return IntStream.range(0, matchCount).allMatch(_ -> search.findNext());
+    int foundCount = 0;
+    while (foundCount < matchCount && search.findNext()) {
+      foundCount++;
+    }
+    return foundCount == matchCount;
   }
 
   private static @Nullable String findSubstring(Arguments call, RegularExpression pattern) {
@@ -246,12 +252,13 @@ final class RegexFunctions {
     int occurrence = call.getCount() > 4 ? getParameter(call, 4, "n", 0) : defaultOccurrence;
     RegexSearch search =
         startSearch(call, flags.replace("g", ""), getParameter(call, 3, "start", 1));
-    StringBuilder result = new StringBuilder();
+    StringBuilder result = new StringBuilder(text.length());
     int start = 0;
     for (boolean isFound = skipMatches(search, Math.max(1, occurrence));
         isFound;
         isFound = occurrence == 0 && search.findNext()) {
       result.append(text, start, search.getStart(0));
+      call.addWork(replacement.length());
       appendReplacement(replacement, search, result);
       start = search.getEnd(0);
     }
@@ -261,7 +268,6 @@ final class RegexFunctions {
   /** Expands a backslash that precedes a group number, an ampersand or another backslash. */
   private static void appendReplacement(
       String replacement, RegexSearch search, StringBuilder result) {
-    WorkMeter.addWork(replacement.length());
     for (int index = 0; index < replacement.length(); index++) {
       char next = replacement.charAt(index);
       int group =
@@ -276,7 +282,9 @@ final class RegexFunctions {
       if (group >= 0 || replacement.startsWith("\\\\", index)) {
         index++;
       }
-      RowKernel.checkLength(result.length());
+      if (result.length() > MAX_UNMETERED_LENGTH) {
+        RowKernel.checkLength(result.length());
+      }
     }
   }
 }

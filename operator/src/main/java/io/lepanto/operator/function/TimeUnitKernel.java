@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class TimeUnitKernel implements Kernel {
   private static final int MIN_ROW_COUNT = 256;
 
-  /** Computes a result as a long, which a numeric takes at scale 0. */
+  /** Computes results as longs, which a numeric takes at scale 0. */
   @FunctionalInterface
   interface UnitFunction {
-    long apply(long timestamp, long localTimestamp);
+    void computeValues(long[] timestamps, long[] localTimestamps, long[] results, int count);
   }
 
   /** Returns the function for a unit, or null if the row kernel must handle it. */
@@ -41,6 +41,7 @@ final class TimeUnitKernel implements Kernel {
   private @Nullable StatementContext resolvedContext;
   private @Nullable UnitFunction function;
   private ZoneId zone = ZoneOffset.UTC;
+  private boolean isUtc;
 
   private TimeUnitKernel(Kernel rowKernel, Resolver resolver, boolean usesTimeZone) {
     this.rowKernel = rowKernel;
@@ -76,10 +77,10 @@ final class TimeUnitKernel implements Kernel {
     } else {
       values = ((LongVector) result).getValues();
     }
-    for (int row = 0; row < count; row++) {
-      values[row] =
-          resolved.apply(timestamps[row], DateTimes.convertToLocal(timestamps[row], zone));
+    for (int row = 0; !isUtc && row < count; row++) {
+      values[row] = DateTimes.convertToLocal(timestamps[row], zone);
     }
+    resolved.computeValues(timestamps, isUtc ? timestamps : values, values, count);
   }
 
   @SuppressWarnings("ReferenceEquality") // Another instance means another execution.
@@ -89,6 +90,7 @@ final class TimeUnitKernel implements Kernel {
           TimeField.findByName(
               ((ByteString) Objects.requireNonNull(units.getValue(0))).decodeUtf8());
       zone = usesTimeZone ? TimeZones.parseZone(context.timeZone()) : ZoneOffset.UTC;
+      isUtc = zone.normalized().equals(ZoneOffset.UTC);
       function = unit == null ? null : resolver.resolveUnit(unit, zone);
       resolvedContext = context;
     }

@@ -1,6 +1,7 @@
 package io.lepanto.operator.hash;
 
 import io.lepanto.common.simd.ArrayKernels;
+import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.DecimalVector;
@@ -8,6 +9,8 @@ import io.lepanto.common.vector.RowBatch;
 import io.lepanto.common.vector.StringPool;
 import io.lepanto.operator.Batches;
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,16 +33,23 @@ final class DirectGroupCache {
   /** For each column, what its codes depend on: a pool, a scale or nothing. */
   private final @Nullable Object[] encodings;
 
+  /** For each column, 1 if it has had a NULL, which then is its digit 0. */
+  private final int[] nullDigitCounts;
+
   /** For each key, 1 plus its group, or 0 if that is not known. */
   private char[] groupsBySlot = new char[0];
 
   private int[] rowSlots = new int[0];
+  private int[] digits = new int[0];
+  private final Map<Representation, ColumnVector> scratchVectors =
+      new EnumMap<>(Representation.class);
   private boolean isLayoutStale = true;
   private boolean isDisabled;
 
   DirectGroupCache(int columnCount) {
     minimums = new long[columnCount];
     maximums = new long[columnCount];
+    nullDigitCounts = new int[columnCount];
     encodings = new Object[columnCount];
     Arrays.fill(minimums, Long.MAX_VALUE);
     Arrays.fill(maximums, Long.MIN_VALUE);
@@ -65,10 +75,11 @@ final class DirectGroupCache {
     for (int column = 0; column < minimums.length; column++) {
       appendDigits(
           keys.getColumn(column),
-          column == 0 ? 0 : (int) (maximums[column] - minimums[column]) + 1,
-          minimums[column],
-          rowCount,
-          rowSlots);
+          column == 0
+              ? 0
+              : (int) (maximums[column] - minimums[column]) + 1 + nullDigitCounts[column],
+          minimums[column] - nullDigitCounts[column],
+          rowCount);
     }
     loadGroups(groupsBySlot, rowSlots, rowCount, groups);
     return true;
@@ -86,7 +97,8 @@ final class DirectGroupCache {
         return false;
       }
       long span = maximums[column] - minimums[column];
-      slotCount *= span < 0 ? Double.POSITIVE_INFINITY : (double) span + 1;
+      slotCount *=
+          span < 0 ? Double.POSITIVE_INFINITY : (double) span + 1 + nullDigitCounts[column];
     }
     isDisabled = slotCount > MAX_SLOT_COUNT;
     if (isLayoutStale) {
@@ -99,13 +111,28 @@ final class DirectGroupCache {
   private boolean tryCoverColumn(int column, ColumnVector values) {
     long[] codes = values.getComparableLongs();
     StringPool pool = values instanceof BytesVector strings ? strings.getPool() : null;
-    if (values.mayHaveNulls() || (codes == null && pool == null)) {
+    if (codes == null && pool == null) {
       return false;
+    }
+    int count = values.getSize();
+    if (values.mayHaveNulls()) {
+      isLayoutStale |= nullDigitCounts[column] == 0;
+      nullDigitCounts[column] = 1;
+      digits = Batches.ensureLength(digits, count);
+      count = Batches.selectNonNull(values, digits);
+      if (count == 0) {
+        return minimums[column] <= maximums[column];
+      }
+      ColumnVector nonNullValues =
+          scratchVectors.computeIfAbsent(values.getRepresentation(), ColumnVector::create);
+      nonNullValues.gather(values, digits, count);
+      values = nonNullValues;
+      codes = values.getComparableLongs();
     }
     long[] extremes =
         codes == null
             ? findExtremeCodes((BytesVector) values)
-            : ArrayKernels.findExtremes(codes, values.getSize());
+            : ArrayKernels.findExtremes(codes, count);
     Object encoding =
         values instanceof DecimalVector decimals ? (Object) decimals.getScale() : pool;
     if (extremes[0] < minimums[column]
@@ -131,10 +158,23 @@ final class DirectGroupCache {
   }
 
   /** A slot is a number with one digit for each column. A {@code radix} of 0 starts it. */
-  private static void appendDigits(
-      ColumnVector values, int radix, long minimum, int rowCount, int[] slots) {
+  private void appendDigits(ColumnVector values, int radix, long base, int rowCount) {
+    if (!values.mayHaveNulls()) {
+      appendCodes(values, radix, (int) base, rowCount, rowSlots);
+      return;
+    }
+    int[] slots = rowSlots;
+    int[] newDigits = digits;
+    appendCodes(values, 0, (int) base, rowCount, newDigits);
+    ArrayKernels.replaceFlagged(newDigits, values.getNulls(), rowCount, 0);
+    for (int row = 0; row < rowCount; row++) {
+      slots[row] = slots[row] * radix + newDigits[row];
+    }
+  }
+
+  private static void appendCodes(
+      ColumnVector values, int radix, int base, int rowCount, int[] slots) {
     long[] codes = values.getComparableLongs();
-    int base = (int) minimum;
     if (codes == null) {
       int[] starts = ((BytesVector) values).getStarts();
       for (int row = 0; row < rowCount; row++) {

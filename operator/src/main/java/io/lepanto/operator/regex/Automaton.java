@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A deterministic automaton whose states are built from a {@link Program} as a scan needs them. */
@@ -22,22 +21,28 @@ final class Automaton {
   }
 
   /**
-   * The distances from the origin of a scan at which a match may begin, and the largest of them.
+   * The distances from the origin of a scan at which a match may begin, or null for all, and the
+   * largest of them.
    */
-  record Entries(IntPredicate distances, int maxDistance) {
+  record Entries(@Nullable BitSet distances, int maxDistance) {
     static Entries of(BitSet distances) {
-      return new Entries(distances::get, distances.length() - 1);
+      return new Entries(distances, distances.length() - 1);
+    }
+
+    boolean containsDistance(int distance) {
+      return distance <= maxDistance && (distances == null || distances.get(distance));
     }
   }
 
-  static final Entries AT_ORIGIN = new Entries(distance -> distance == 0, 0);
-  static final Entries ANYWHERE = new Entries(_ -> true, Integer.MAX_VALUE);
+  static final Entries AT_ORIGIN = new Entries(null, 0);
+  static final Entries ANYWHERE = new Entries(null, Integer.MAX_VALUE);
 
   private static final BitSet NO_TARGETS = new BitSet();
   private static final int ASCII_COUNT = 128;
   private static final int STATE_BYTES = 1056;
   private static final int TRANSITION_BYTES = 64;
   private static final int STEPS_PER_REPORT = 4096;
+  private static final int SCAN_START_STEP_COUNT = 10;
   private static final int MAX_TABLE_ROW = Byte.MAX_VALUE;
 
   /** The instructions that are reached by consuming a character. */
@@ -63,6 +68,7 @@ final class Automaton {
   private static final class Closure {
     final BitSet reached;
     final boolean isAccepting;
+    final boolean isDead;
 
     /** Its row in {@link #searchTable}, or 0. */
     int tableRow;
@@ -73,6 +79,7 @@ final class Automaton {
     Closure(BitSet reached) {
       this.reached = reached;
       isAccepting = reached.get(Program.ACCEPT);
+      isDead = reached.isEmpty();
     }
   }
 
@@ -94,6 +101,12 @@ final class Automaton {
    */
   private byte[] searchTable = new byte[0];
 
+  /**
+   * The same for {@link #scanText}, at {@link #getTextCell}. The row of a closure that accepts or
+   * is dead is negated.
+   */
+  private byte[] textTable = new byte[0];
+
   private @Nullable State initialState;
 
   Automaton(Term term, Direction direction, AutomatonCache cache) {
@@ -106,35 +119,77 @@ final class Automaton {
   }
 
   /**
-   * Scans from {@code origin} to {@code limit}, and gives {@code listener} each position at which a
-   * match is complete. Returns true as soon as the listener does.
+   * Scans from {@code origin} to {@code limit}, and returns the distances from the origin at which
+   * a match is complete, or only the first if {@code stopsAtMatch}.
    */
-  boolean scanText(Subject subject, int origin, int limit, Entries entries, IntPredicate listener) {
+  BitSet scanText(Subject subject, int origin, int limit, Entries entries, boolean stopsAtMatch) {
     String text = subject.text;
-    State state = getInitialState();
-    int position = origin;
-    int stepCount = 0;
-    boolean isStopped = false;
-    for (int distance = 0;
-        distance <= entries.maxDistance() || !state.targets.isEmpty();
-        distance = Math.abs(position - origin)) {
-      if (distance <= entries.maxDistance() && entries.distances().test(distance)) {
-        state = enterProgram(state);
+    BitSet matches = new BitSet();
+    int step = isBackward ? -1 : 1;
+    int length = Math.abs(limit - origin);
+    // Only at the ends of the text can an anchor change a closure.
+    int tableLength = hasOnlyTextAnchors() ? length - 1 : 0;
+    Closure closure =
+        enterPosition(getInitialState(), entries.containsDistance(0), subject, origin);
+    for (int distance = 0; ; ) {
+      if (closure.isAccepting) {
+        matches.set(distance);
       }
-      Closure closure = getClosure(state, subject.testConstraints(program.constraints, position));
-      isStopped = closure.isAccepting && listener.test(position);
-      if (isStopped || position == limit) {
-        break;
+      if (distance == length
+          || (closure.isAccepting && stopsAtMatch)
+          || (closure.isDead && distance >= entries.maxDistance())) {
+        reportSteps(SCAN_START_STEP_COUNT);
+        return matches;
       }
-      int character = isBackward ? text.codePointBefore(position) : text.codePointAt(position);
-      position += isBackward ? -Character.charCount(character) : Character.charCount(character);
-      state = getSuccessor(closure, character);
-      if (++stepCount % STEPS_PER_REPORT == 0) {
-        reportSteps(STEPS_PER_REPORT);
+      int startDistance = distance;
+      int row = closure.tableRow;
+      for (int endDistance = row == 0 ? 0 : Math.min(tableLength, distance + STEPS_PER_REPORT);
+          distance < endDistance && row > 0;
+          distance++) {
+        int character = text.charAt(origin + step * distance + (step >> 1));
+        int next =
+            character < ASCII_COUNT
+                ? textTable[getTextCell(row, entries.containsDistance(distance + 1), character)]
+                : 0;
+        if (next == 0) {
+          break;
+        }
+        row = next;
       }
+      if (distance > startDistance) {
+        closure = tableClosures.get(Math.abs(row) - 1);
+      } else {
+        int position = origin + step * distance;
+        int character = isBackward ? text.codePointBefore(position) : text.codePointAt(position);
+        distance += Character.charCount(character);
+        boolean isEntry = entries.containsDistance(distance);
+        Closure previous = closure;
+        closure =
+            enterPosition(
+                getSuccessor(previous, character), isEntry, subject, origin + step * distance);
+        if (distance <= tableLength
+            && character < ASCII_COUNT
+            && tryAssignRow(previous)
+            && tryAssignRow(closure)) {
+          textTable[getTextCell(previous.tableRow, isEntry, character)] =
+              (byte) (closure.isAccepting || closure.isDead ? -closure.tableRow : closure.tableRow);
+        }
+      }
+      reportSteps(distance - startDistance);
     }
-    reportSteps(stepCount % STEPS_PER_REPORT + 10);
-    return isStopped;
+  }
+
+  private Closure enterPosition(State state, boolean isEntry, Subject subject, int position) {
+    long constraints =
+        hasOnlyTextAnchors()
+            ? (position == 0 ? textStartMask : 0)
+                | (position == subject.text.length() ? textEndMask : 0)
+            : subject.testConstraints(program.constraints, position);
+    return getClosure(isEntry ? enterProgram(state) : state, constraints);
+  }
+
+  private static int getTextCell(int row, boolean isEntry, int character) {
+    return (row << Byte.SIZE) | (isEntry ? ASCII_COUNT : 0) | character;
   }
 
   boolean hasOnlyTextAnchors() {
@@ -197,6 +252,7 @@ final class Automaton {
       tableClosures.add(closure);
       closure.tableRow = tableClosures.size();
       searchTable = Arrays.copyOf(searchTable, (closure.tableRow + 1) << Byte.SIZE);
+      textTable = Arrays.copyOf(textTable, searchTable.length);
     }
     return closure.tableRow != 0;
   }
@@ -231,7 +287,7 @@ final class Automaton {
   }
 
   private void reportSteps(long stepCount) {
-    WorkMeter.addWork(stepCount * (1 + program.constraints.size()));
+    cache.addWork(stepCount * (1 + program.constraints.size()));
   }
 
   private Closure getClosure(State state, long trueConstraints) {
@@ -299,6 +355,7 @@ final class Automaton {
       tableClosures.forEach(closure -> closure.tableRow = 0);
       tableClosures.clear();
       searchTable = new byte[0];
+      textTable = new byte[0];
     }
   }
 }

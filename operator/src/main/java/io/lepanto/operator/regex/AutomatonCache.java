@@ -1,39 +1,41 @@
 package io.lepanto.operator.regex;
 
+import io.lepanto.common.io.WorkMeter;
 import io.lepanto.common.memory.AllocationMeter;
-import java.util.EnumMap;
 import java.util.IdentityHashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The automata of the terms of one regular expression, within a bound on their total size. */
 final class AutomatonCache {
   private static final long MAX_BYTES = 2 << 20;
 
-  private final IdentityHashMap<Term, Map<Automaton.Direction, Automaton>> automata =
-      new IdentityHashMap<>();
+  /** Less work is collected, because each report looks up the thread's meter. */
+  private static final int MIN_REPORTED_WORK_UNITS = 4096;
+
+  private final IdentityHashMap<Term, Automaton> forwardAutomata = new IdentityHashMap<>();
+  private final IdentityHashMap<Term, Automaton> backwardAutomata = new IdentityHashMap<>();
   private long reservedBytes;
   private long peakBytes;
-  private @Nullable Term lastTerm;
-  private Automaton.@Nullable Direction lastDirection;
-  private @Nullable Automaton lastAutomaton;
+  private long unreportedWorkUnits;
 
-  @SuppressWarnings("ReferenceEquality") // Terms are identified as in the map.
   Automaton getAutomaton(Term term, Automaton.Direction direction) {
-    if (term == lastTerm && direction == lastDirection && lastAutomaton != null) {
-      return lastAutomaton;
-    }
-    Automaton automaton = automata.getOrDefault(term, Map.of()).get(direction);
+    IdentityHashMap<Term, Automaton> automata =
+        direction == Automaton.Direction.FORWARD ? forwardAutomata : backwardAutomata;
+    Automaton automaton = automata.get(term);
     if (automaton == null) {
       automaton = new Automaton(term, direction, this);
-      automata
-          .computeIfAbsent(term, _ -> new EnumMap<>(Automaton.Direction.class))
-          .put(direction, automaton);
+      automata.put(term, automaton);
     }
-    lastTerm = term;
-    lastDirection = direction;
-    lastAutomaton = automaton;
     return automaton;
+  }
+
+  /** Like {@link WorkMeter#addWork}, for the many short scans of a search. */
+  void addWork(long units) {
+    unreportedWorkUnits += units;
+    if (unreportedWorkUnits >= MIN_REPORTED_WORK_UNITS) {
+      long totalUnits = unreportedWorkUnits;
+      unreportedWorkUnits = 0;
+      WorkMeter.addWork(totalUnits);
+    }
   }
 
   /** Accounts for new states. If they exceed the bound, evicts all automata and returns false. */
@@ -46,8 +48,8 @@ final class AutomatonCache {
     if (reservedBytes <= MAX_BYTES) {
       return true;
     }
-    automata.clear();
-    lastAutomaton = null;
+    forwardAutomata.clear();
+    backwardAutomata.clear();
     reservedBytes = 0;
     return false;
   }

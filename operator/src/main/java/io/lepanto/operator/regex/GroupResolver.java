@@ -121,7 +121,7 @@ final class GroupResolver {
         continue;
       }
       int partEnd = choice.takeEnd();
-      if (remainders[index].distances().test(end - partEnd)
+      if (remainders[index].containsDistance(end - partEnd)
           && resolveTerm(parts.get(index), choice.start, partEnd)) {
         if (choices.size() == parts.size()) {
           return true;
@@ -155,7 +155,7 @@ final class GroupResolver {
           bodyEnd < end
               && choices.size() < repetition.maxCount()
               && (bodyEnd > choice.start || missingCount >= end - bodyEnd)
-              && remainders.apply(choices.size()).distances().test(end - bodyEnd);
+              && remainders.apply(choices.size()).containsDistance(end - bodyEnd);
       if (isComplete && resolveTerm(body, choice.start, end)) {
         return true;
       } else if (canContinue

@@ -10,6 +10,7 @@ public final class RegularExpression {
 
   private final Term root;
   private final int groupCount;
+  private final boolean isAnchored;
   private final boolean ignoresCase;
   private final byte @Nullable [] literal;
   private final AutomatonCache automata = new AutomatonCache();
@@ -23,6 +24,7 @@ public final class RegularExpression {
     PatternScanner scanner = new PatternScanner(pattern, flags);
     PatternParser parser = new PatternParser(scanner);
     root = parser.parsePattern();
+    isAnchored = Subject.isAnchored(root);
     groupCount = parser.getGroupCount();
     ignoresCase = scanner.ignoresCase;
     boolean isLiteral =
@@ -43,7 +45,7 @@ public final class RegularExpression {
 
   /** Searches the UTF-8 in {@code text[start, end)}. It requires {@link #canScanBytes}. */
   public boolean occursIn(byte[] text, int start, int end) {
-    return getForwardAutomaton().scanBytes(text, start, end, Subject.isAnchored(root));
+    return getForwardAutomaton().scanBytes(text, start, end, isAnchored);
   }
 
   public boolean occursIn(String text) {

@@ -24,14 +24,15 @@ final class Subject {
   }
 
   boolean containsMatch(Term term) {
-    return automata
+    return !automata
         .getAutomaton(term, Direction.FORWARD)
         .scanText(
             this,
             0,
             text.length(),
             isAnchored(term) ? Automaton.AT_ORIGIN : Automaton.ANYWHERE,
-            _ -> true);
+            true)
+        .isEmpty();
   }
 
   static boolean isAnchored(Term term) {
@@ -56,18 +57,8 @@ final class Subject {
 
   private BitSet findDistances(
       Term term, Direction direction, int origin, int limit, Entries entries) {
-    BitSet distances = new BitSet();
-    automata
-        .getAutomaton(term, direction)
-        .scanText(
-            this,
-            origin,
-            limit,
-            entries,
-            position -> {
-              distances.set(Math.abs(position - origin));
-              return false;
-            });
+    BitSet distances =
+        automata.getAutomaton(term, direction).scanText(this, origin, limit, entries, false);
     if (distances.size() > MAX_UNMETERED_BITS) {
       AllocationMeter.reserveBytes(distances, distances.size() / Byte.SIZE);
     }

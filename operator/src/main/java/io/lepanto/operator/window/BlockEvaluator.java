@@ -64,6 +64,10 @@ record BlockEvaluator(OperatorContext context, PlanNode.Window node) {
   private void emitTargets(
       WindowBlock block, List<ColumnVector> resultColumns, BatchConsumer consumer) {
     int targetCount = block.getTargetEnd() - block.getTargetStart();
+    if (targetCount == block.getRows().getRowCount() && targetCount <= RowBatch.TARGET_ROW_COUNT) {
+      consumer.accept(Batches.appendColumns(block.getRows(), resultColumns));
+      return;
+    }
     RowBatch results = new RowBatch(resultColumns.toArray(ColumnVector[]::new), targetCount);
     RowBatch rowSlice = RowBatch.create(block.getRows().getRepresentations());
     RowBatch resultSlice = RowBatch.create(results.getRepresentations());

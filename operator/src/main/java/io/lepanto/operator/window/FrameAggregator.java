@@ -1,8 +1,10 @@
 package io.lepanto.operator.window;
 
 import io.lepanto.common.type.Representation;
+import io.lepanto.common.type.TypeKind;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.common.vector.DecimalVector;
 import io.lepanto.common.vector.RowBatch;
 import io.lepanto.operator.Batches;
 import io.lepanto.operator.Columns;
@@ -17,6 +19,8 @@ import io.lepanto.sql.plan.WindowCall;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates an aggregate over any frames with a segment tree of its states. A frame merges a
@@ -24,6 +28,7 @@ import java.util.Objects;
  */
 final class FrameAggregator {
   private static final int FAN_OUT = 4;
+  private static final Set<String> ADDITIVE_FUNCTIONS = Set.of("count", "sum", "$sum0");
   private static final int BATCH_SIZE = RowBatch.TARGET_ROW_COUNT;
 
   private final OperatorContext context;
@@ -99,6 +104,11 @@ final class FrameAggregator {
             context, reservation, createAccumulator(node, call), block.getRows().getRowCount());
     WindowBlock.Frames frames = block.computeFrames(call.frame());
     aggregator.appendLeaves(block, call);
+    ColumnVector sums =
+        isExactSum(call) ? sumByPrefixes(aggregator.nodes.getColumn(0), frames) : null;
+    if (sums != null) {
+      return sums;
+    }
     int maxFrameSize = 0;
     for (int target = 0; target < frames.starts().length; target++) {
       maxFrameSize = Math.max(maxFrameSize, frames.ends()[target] - frames.starts()[target]);
@@ -108,6 +118,58 @@ final class FrameAggregator {
       aggregator.appendPrefixes(block.getRows().getRowCount());
     }
     return aggregator.computeResults(frames, call.output().type().getRepresentation());
+  }
+
+  /**
+   * Returns whether the state of {@code call} is its result, and states merge by exact addition.
+   */
+  private static boolean isExactSum(WindowCall call) {
+    TypeKind kind = call.output().type().kind();
+    return ADDITIVE_FUNCTIONS.contains(call.function().name())
+        && (kind == TypeKind.BIGINT || kind == TypeKind.NUMERIC);
+  }
+
+  /** Returns each sum as a difference of prefix sums, or null if those might not fit a long. */
+  private static @Nullable ColumnVector sumByPrefixes(
+      ColumnVector leaves, WindowBlock.Frames frames) {
+    long[] addends = leaves.getComparableLongs();
+    if (addends == null) {
+      return null;
+    }
+    int leafCount = leaves.getSize();
+    long[] prefixSums = new long[leafCount + 1];
+    int[] prefixCounts = new int[leafCount + 1];
+    long overflowBits = 0;
+    for (int leaf = 0; leaf < leafCount; leaf++) {
+      int count = leaves.isNull(leaf) ? 0 : 1;
+      long addend = addends[leaf] * count;
+      long sum = prefixSums[leaf] + addend;
+      overflowBits |= (sum ^ (sum >> 63)) | (addend ^ (addend >> 63));
+      prefixSums[leaf + 1] = sum;
+      prefixCounts[leaf + 1] = prefixCounts[leaf] + count;
+    }
+    if (overflowBits >>> (Long.SIZE - 2) != 0) {
+      return null;
+    }
+    int[] starts = frames.starts();
+    int[] ends = frames.ends();
+    ColumnVector results = ColumnVector.create(leaves.getRepresentation());
+    results.reset(starts.length);
+    if (leaves instanceof DecimalVector decimals) {
+      ((DecimalVector) results).resetCompact(starts.length, decimals.getScale());
+    }
+    long[] sums = Objects.requireNonNull(results.getComparableLongs());
+    // An empty frame has the result of no rows, which differs between the functions.
+    for (int target = 0; target < starts.length; target++) {
+      if (starts[target] == ends[target]) {
+        return null;
+      }
+      sums[target] = prefixSums[ends[target]] - prefixSums[starts[target]];
+      if (prefixCounts[ends[target]] == prefixCounts[starts[target]]) {
+        results.setNull(target);
+      }
+    }
+    return results;
   }
 
   /** The leaf of a summary row is the state of its whole piece. */

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * block goes to a {@link PieceStore}, which spills too.
  */
 public final class Window extends ForwardingConsumer {
+  private static final long MAX_REUSED_BYTES = 1 << 20;
+
   private final BlockEvaluator evaluator;
   private final RowComparator partitionComparator;
 
@@ -143,7 +145,10 @@ public final class Window extends ForwardingConsumer {
         evaluator.evaluateBlock(new WindowBlock(evaluator.node(), rows), downstream);
       }
     }
-    rows = RowBatch.create(rows.getRepresentations());
+    if (rows.getRetainedBytes() > MAX_REUSED_BYTES) {
+      rows = RowBatch.create(rows.getRepresentations());
+    }
+    rows.clear();
   }
 
   /** Returns a view of {@code consumer} that ignores {@link BatchConsumer#finish}. */

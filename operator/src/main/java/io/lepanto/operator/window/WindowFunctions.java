@@ -14,6 +14,7 @@ import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
 import io.lepanto.sql.function.FunctionSignature;
 import io.lepanto.sql.plan.WindowCall;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,19 @@ public final class WindowFunctions {
                 encodeRatio(
                     block.countRows(block.getPartitionStart(row), block.getPeerEnd(row)),
                     block.getPartitionSize(row)));
+    List<DataType> quantizeTypes = new ArrayList<>(List.of(UNKNOWN));
+    for (int count = 0; count < WindowCall.MAX_FRACTION_COUNT; count++) {
+      quantizeTypes.add(DOUBLE);
+      register(
+          WindowCall.QUANTIZE_FUNCTION,
+          List.copyOf(quantizeTypes),
+          UNKNOWN,
+          (block, call, results) ->
+              results.appendRange(
+                  block.getColumn(call.arguments().getFirst()),
+                  block.getTargetStart(),
+                  block.getTargetEnd() - block.getTargetStart()));
+    }
     register("ntile", List.of(INTEGER), INTEGER, WindowFunctions::appendTiles);
     for (List<DataType> types :
         List.of(List.of(UNKNOWN), List.of(UNKNOWN, INTEGER), List.of(UNKNOWN, INTEGER, UNKNOWN))) {

@@ -15,6 +15,14 @@ public record WindowCall(
     List<Column> arguments,
     @Nullable Column filter,
     Frame frame) {
+  /**
+   * A function of a value and of constant fractions, which SQL cannot name. It may replace values
+   * with any others that give their partition the same percentiles at those fractions.
+   */
+  public static final String QUANTIZE_FUNCTION = "$quantize";
+
+  /** The most fractions that {@link #QUANTIZE_FUNCTION} takes. */
+  public static final int MAX_FRACTION_COUNT = 12;
 
   public static final Frame WHOLE_PARTITION =
       new Frame(

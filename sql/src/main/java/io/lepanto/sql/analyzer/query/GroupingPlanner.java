@@ -242,12 +242,12 @@ final class GroupingPlanner {
     List<Column> keys = context.copyColumns(outputKeys);
     PlanNode.Aggregate first =
         buildGroupingSets(
-            concatenate(keys, percentiles.listValueColumns()), callRows, valueRows, firstCalls);
+            concatenate(keys, percentiles.listExactColumns()), callRows, valueRows, firstCalls);
     PlanNode second =
         percentiles.buildSecondLevel(
             new PlanNode.Aggregate(
-                first.input(),
-                first.groupColumns(),
+                percentiles.quantizeValues(first.input(), keys),
+                concatenate(keys, percentiles.listValueColumns()),
                 concatenate(first.aggregates(), percentiles.listFrequencyCalls())),
             keys,
             results);

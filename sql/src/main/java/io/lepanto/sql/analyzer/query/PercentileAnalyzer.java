@@ -8,6 +8,7 @@ import io.lepanto.sql.analyzer.scope.AnalysisContext;
 import io.lepanto.sql.analyzer.scope.Ordering;
 import io.lepanto.sql.analyzer.scope.QueryLevel;
 import io.lepanto.sql.analyzer.scope.QueryLevel.DistinctValueUse;
+import io.lepanto.sql.analyzer.scope.QueryLevel.FractionUse;
 import io.lepanto.sql.analyzer.scope.QueryLevel.Origin;
 import io.lepanto.sql.analyzer.scope.QueryLevel.PercentileUse;
 import io.lepanto.sql.analyzer.scope.QueryLevel.ValueStatistic;
@@ -79,6 +80,8 @@ final class PercentileAnalyzer {
     if (fraction == null) {
       return group.selectMode();
     }
+    group.addFraction(
+        item.isDescending() ? group.createCall("-", createDouble(1), fraction) : fraction);
     return isContinuous ? interpolateValues(group, fraction) : selectFirstCovering(group, fraction);
   }
 
@@ -115,11 +118,9 @@ final class PercentileAnalyzer {
   }
 
   private Expression selectFirstCovering(Group group, Expression fraction) {
-    Expression rank =
-        group.createCall(
-            "ceil", group.createCall("*", fraction, group.createCount(ValueStatistic.TOTAL)));
-    Expression isZero = new Comparison(ComparisonOperator.EQUAL, rank, createDouble(0));
-    return group.selectValue(Expressions.createChoice(isZero, createDouble(1), rank));
+    Expression rank = group.createCall("*", fraction, group.createCount(ValueStatistic.TOTAL));
+    // The addend changes only a rank of 0, which means the first value.
+    return group.selectValue(group.createCall("+", rank, createDouble(Double.MIN_NORMAL)));
   }
 
   private Expression interpolateValues(Group group, Expression fraction) {
@@ -164,6 +165,12 @@ final class PercentileAnalyzer {
 
     Expression createCount(ValueStatistic statistic) {
       return new Cast(addStatistic(statistic, DataType.BIGINT), DataType.DOUBLE, false);
+    }
+
+    void addFraction(Expression fraction) {
+      Column column = context.createColumn("fraction", DataType.DOUBLE);
+      level.addUse(
+          new FractionUse(value.column(), fraction), Origin.INPUT, column, false, position);
     }
 
     Expression selectMode() {

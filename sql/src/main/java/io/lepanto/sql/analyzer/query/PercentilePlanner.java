@@ -1,12 +1,14 @@
 package io.lepanto.sql.analyzer.query;
 
 import io.lepanto.common.type.DataType;
+import io.lepanto.common.type.Representation;
 import io.lepanto.sql.analyzer.result.AnalysisErrors;
 import io.lepanto.sql.analyzer.scope.AnalysisContext;
 import io.lepanto.sql.analyzer.scope.Ordering;
 import io.lepanto.sql.analyzer.scope.ProjectionBuilder;
 import io.lepanto.sql.analyzer.scope.QueryLevel;
 import io.lepanto.sql.analyzer.scope.QueryLevel.DistinctValueUse;
+import io.lepanto.sql.analyzer.scope.QueryLevel.FractionUse;
 import io.lepanto.sql.analyzer.scope.QueryLevel.PercentileUse;
 import io.lepanto.sql.analyzer.scope.QueryLevel.ValueStatistic;
 import io.lepanto.sql.analyzer.scope.QueryLevel.ValueStatisticUse;
@@ -34,6 +36,9 @@ final class PercentilePlanner {
   private final Map<Column, DistinctValueUse> values;
   private final Map<Column, Column> frequenciesByValue = new LinkedHashMap<>();
 
+  /** For each value that is quantized, the column that has it before. */
+  private final Map<Column, Column> exactValues = new LinkedHashMap<>();
+
   PercentilePlanner(AnalysisContext context, QueryLevel level) {
     this.context = context;
     this.level = level;
@@ -51,6 +56,49 @@ final class PercentilePlanner {
                 frequenciesByValue.put(use.value(), output);
               }
             });
+    values.keySet().stream()
+        .filter(this::allowsQuantization)
+        .forEach(
+            value -> exactValues.put(value, context.createColumn("exact_value", value.type())));
+  }
+
+  private boolean allowsQuantization(Column value) {
+    List<Expression> fractions = listFractions(value);
+    return value.type().getRepresentation() != Representation.BYTES
+        && fractions.size() <= WindowCall.MAX_FRACTION_COUNT
+        && fractions.stream().noneMatch(Expressions::hasSubquery)
+        && !level
+            .getUses(ValueStatisticUse.class)
+            .containsValue(new ValueStatisticUse(value, ValueStatistic.MODE));
+  }
+
+  private List<Expression> listFractions(Column value) {
+    return level.getUses(FractionUse.class).values().stream()
+        .filter(use -> use.value().equals(value))
+        .map(FractionUse::fraction)
+        .toList();
+  }
+
+  /** Returns the columns from which {@link #quantizeValues} derives {@link #listValueColumns}. */
+  List<Column> listExactColumns() {
+    return values.keySet().stream().map(value -> exactValues.getOrDefault(value, value)).toList();
+  }
+
+  /** Lets the executor merge the values that are far from every percentile of their group. */
+  PlanNode quantizeValues(PlanNode input, List<Column> keys) {
+    PlanNode plan = input;
+    for (Map.Entry<Column, Column> entry : exactValues.entrySet()) {
+      List<Expression> arguments = new ArrayList<>(listFractions(entry.getKey()));
+      arguments.addFirst(new Expression.ColumnReference(entry.getValue()));
+      WindowUse call =
+          WindowPlanner.createPartitionCall(
+              context,
+              WindowCall.QUANTIZE_FUNCTION,
+              arguments,
+              new WindowUse.Definition(Expressions.createReferences(keys), List.of()));
+      plan = WindowPlanner.addWindows(context, plan, Map.of(entry.getKey(), call));
+    }
+    return plan;
   }
 
   /** Returns the further group columns of the first level. */

@@ -38,6 +38,9 @@ public final class QueryLevel {
    */
   public record DistinctValueUse(Ordering key) {}
 
+  /** A percentile of the column {@code value}, with its {@code fraction} in ascending order. */
+  public record FractionUse(Column value, Expression fraction) {}
+
   /** A property of each of the distinct values in the column {@code value}. */
   public record ValueStatisticUse(Column value, ValueStatistic statistic) {}
 
