@@ -156,7 +156,7 @@ record CursorStatements(SessionState state, PortalRunner runner) {
       Optional<RowChunk> rows =
           Futures.awaitResult(
               Session.DONE.thenComposeAsync(
-                  _ -> source.takeRows(remainingCount), state.getEventLoop()::execute));
+                  _ -> source.takeRows(remainingCount), state.getEventLoop()));
       if (rows.isEmpty()) {
         break;
       }

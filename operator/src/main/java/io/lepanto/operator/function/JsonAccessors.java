@@ -95,7 +95,7 @@ final class JsonAccessors {
               .formatted(returnsText ? textName : name, type, keyType, returnsText ? "text" : type),
           call -> {
             JsonValue part = selector.apply(call);
-            return part == null ? null : returnsText ? part.convertToText() : part.copyText();
+            return part == null ? null : (returnsText ? part.convertToText() : part.copyText());
           });
     }
   }
