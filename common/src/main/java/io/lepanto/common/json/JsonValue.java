@@ -182,21 +182,61 @@ public record JsonValue(byte[] bytes, int start, int end, boolean isNormalized) 
   }
 
   private void writeSortKey(BinaryWriter output) {
-    Object content =
-        switch (getKind()) {
-          case STRING -> decodeString();
-          case NUMBER -> decodeNumber();
-          case NULL, BOOLEAN -> ByteString.copyOf(bytes, start, 1);
-          case ARRAY, OBJECT -> (long) countMembers();
-        };
-    byte[] key = RowKeys.encodeKey(getKind().ordinal(), List.of(content)).getBytes();
-    output.writeRawBytes(key, 0, key.length);
-    for (Member member : getMembers()) {
-      if (isObject()) {
-        member.key.writeSortKey(output);
+    output.writeByte(getKind().ordinal());
+    switch (getKind()) {
+      case NULL, BOOLEAN -> output.writeByte(bytes[start]);
+      case STRING -> {
+        byte[] text = decodeString().getBytes();
+        output.writeRawBytes(text, 0, text.length);
+        output.writeByte(0);
       }
-      member.value.writeSortKey(output);
+      case NUMBER -> writeNumberKey(output);
+      case ARRAY, OBJECT -> {
+        int countOffset = output.reserveBytes(Integer.BYTES);
+        int count = 0;
+        for (Member member : getMembers()) {
+          if (isObject()) {
+            member.key.writeSortKey(output);
+          }
+          member.value.writeSortKey(output);
+          count++;
+        }
+        output.overwriteInt(countOffset, Integer.reverseBytes(count));
+      }
     }
+  }
+
+  /** A normalized number has no exponent, so the position of its point and its digits order it. */
+  private void writeNumberKey(BinaryWriter output) {
+    int signMask = bytes[start] == '-' ? -1 : 0;
+    output.writeBoolean(signMask == 0);
+    output.writeInt(Integer.reverseBytes(findPoint() - start) ^ signMask);
+    for (int index = start, digitsEnd = findSignificantEnd(); index < digitsEnd; index++) {
+      output.writeByte(bytes[index] ^ signMask);
+    }
+    output.writeByte(signMask);
+  }
+
+  /** Compares scalars of jsonb, which may differ in the zeros that end a fraction. */
+  public boolean equalsScalar(JsonValue other) {
+    return Arrays.equals(bytes, start, findSignificantEnd(), other.bytes, other.start, other.findSignificantEnd());
+  }
+
+  private int findSignificantEnd() {
+    int point = getKind() == Kind.NUMBER ? findPoint() : end;
+    int index = end;
+    while (index > point && (bytes[index - 1] == '0' || bytes[index - 1] == '.')) {
+      index--;
+    }
+    return index;
+  }
+
+  private int findPoint() {
+    int index = start;
+    while (index < end && bytes[index] != '.') {
+      index++;
+    }
+    return index;
   }
 
   private static int skipSeparators(byte[] bytes, int index) {

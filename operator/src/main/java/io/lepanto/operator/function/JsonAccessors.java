@@ -134,7 +134,7 @@ final class JsonAccessors {
 
   /** Only at the top level does an array contain a scalar that is one of its elements. */
   private static boolean containsDocument(JsonValue whole, JsonValue part) {
-    return whole.getKind() == Kind.ARRAY && !part.isContainer()
+    return (whole.getKind() == Kind.ARRAY && !part.isContainer())
         ? hasMember(whole, element -> containsValue(element.value(), part))
         : containsValue(whole, part);
   }
@@ -153,29 +153,8 @@ final class JsonAccessors {
               part,
               expected ->
                   !hasMember(whole, element -> containsValue(element.value(), expected.value())));
-      default ->
-          Arrays.equals(
-              whole.bytes(),
-              whole.start(),
-              findSignificantEnd(whole),
-              part.bytes(),
-              part.start(),
-              findSignificantEnd(part));
+      default -> whole.equalsScalar(part);
     };
-  }
-
-  /** Equal jsonb scalars differ at most in the zeros that end the fraction of a number. */
-  private static int findSignificantEnd(JsonValue scalar) {
-    byte[] bytes = scalar.bytes();
-    int end = scalar.end();
-    if (scalar.getKind() != Kind.NUMBER
-        || Utf8.countByte(bytes, scalar.start(), end, (byte) '.') == 0) {
-      return end;
-    }
-    while (bytes[end - 1] == '0') {
-      end--;
-    }
-    return bytes[end - 1] == '.' ? end - 1 : end;
   }
 
   private static boolean hasMember(JsonValue container, Predicate<Member> condition) {
