@@ -4,6 +4,7 @@ import io.lepanto.catalog.monitor.CursorStatus;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.SessionZone;
+import io.lepanto.operator.function.DeferredError;
 import io.lepanto.session.response.Response;
 import io.lepanto.session.response.RowChunk;
 import io.lepanto.sql.ast.CursorStatement;
@@ -80,8 +81,9 @@ record CursorStatements(SessionState state, PortalRunner runner) {
         .thenRun(
             () -> {
               DatabaseException failure = output.getFailure();
-              if (failure != null && Session.isSerializationFailure(failure)) {
-                throw failure; // The session may retry. As in PostgreSQL, FETCH reports the others.
+              // As in PostgreSQL, FETCH reports the errors of rows.
+              if (failure != null && !DeferredError.isDeferrable(failure)) {
+                throw failure;
               }
               output.endFetch();
               portal.output().finishOutput("DECLARE CURSOR");

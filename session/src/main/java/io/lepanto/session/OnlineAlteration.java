@@ -55,6 +55,8 @@ final class OnlineAlteration {
     /** Returns the only row of {@code plan}, or an empty list if it has none. */
     List<@Nullable Object> queryRow(Transaction reader, Plan plan);
 
+    int getLockTimeoutMillis();
+
     void runValidation(Transaction reader, Validation validation);
 
     /** Applies DDL in the statement's transaction, and returns its command tag. */
@@ -95,7 +97,7 @@ final class OnlineAlteration {
       List<CatalogChange> staging = listStagingChanges();
       if (!staging.isEmpty()) {
         validateConstraints();
-        commitChanges(staging, analyzed);
+        commitChanges(staging, analyzed, runner.getLockTimeoutMillis());
       }
       staging.forEach(this::fillIndexes);
       validateConstraints();
@@ -235,7 +237,7 @@ final class OnlineAlteration {
         }
       }
       if (!changes.isEmpty()) {
-        commitChanges(changes, catalog);
+        commitChanges(changes, catalog, 0);
       }
     } catch (DatabaseException error) {
       LOGGER.warn(
@@ -249,12 +251,14 @@ final class OnlineAlteration {
     }
   }
 
-  private void commitChanges(List<CatalogChange> changes, CatalogSnapshot analyzed) {
+  private void commitChanges(
+      List<CatalogChange> changes, CatalogSnapshot analyzed, int lockTimeoutMillis) {
     AnalyzedDefinition change =
         new AnalyzedDefinition(definition.commandTag(), changes, List.of(), List.of(), List.of());
     IndexBackfill.runTransaction(
         services.transactions(),
         transaction -> {
+          transaction.setLockTimeout(lockTimeoutMillis);
           services.catalogWriter().beginDefinition(transaction, change);
           CatalogWriter.checkDefinition(change, analyzed, readCatalog());
           services.catalogWriter().finishDefinition(transaction, change);

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Runs SAVEPOINT, RELEASE and ROLLBACK TO. Each returns its tag. */
 record SavepointStatements(SessionState state) {
+  private static final int MAX_SAVEPOINT_COUNT = 100_000;
   private static final int UNCHARGED_SAVEPOINT_COUNT = 16;
 
   /** A savepoint with settings of its own. */
@@ -15,6 +16,11 @@ record SavepointStatements(SessionState state) {
 
   CompletableFuture<String> createSavepoint(String name) {
     SessionTransaction transaction = requireBlock("SAVEPOINT");
+    if (transaction.getSavepointCount() == MAX_SAVEPOINT_COUNT) {
+      throw new DatabaseException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction can have at most %d unreleased savepoints".formatted(MAX_SAVEPOINT_COUNT));
+    }
     return transaction
         .openTransaction()
         .createSavepoint()

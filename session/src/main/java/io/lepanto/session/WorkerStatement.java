@@ -350,6 +350,11 @@ final class WorkerStatement implements OnlineAlteration.Runner {
   }
 
   @Override
+  public int getLockTimeoutMillis() {
+    return inputs.settings().getLockTimeoutMillis();
+  }
+
+  @Override
   public void runValidation(Transaction reader, AnalyzedDefinition.Validation validation) {
     List<@Nullable Object> row =
         queryRow(reader, compiler.optimizeStatement(validation.violations(), List.of()).plan());

@@ -4,14 +4,12 @@ import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.WorkMeter;
-import io.lepanto.common.table.RowKeys;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Utf8;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Locale;
 import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
@@ -219,7 +217,8 @@ public record JsonValue(byte[] bytes, int start, int end, boolean isNormalized) 
 
   /** Compares scalars of jsonb, which may differ in the zeros that end a fraction. */
   public boolean equalsScalar(JsonValue other) {
-    return Arrays.equals(bytes, start, findSignificantEnd(), other.bytes, other.start, other.findSignificantEnd());
+    return Arrays.equals(
+        bytes, start, findSignificantEnd(), other.bytes, other.start, other.findSignificantEnd());
   }
 
   private int findSignificantEnd() {

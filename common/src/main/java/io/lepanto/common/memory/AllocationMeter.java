@@ -53,6 +53,12 @@ public final class AllocationMeter {
     return meter == null ? task : () -> runMetered(meter.account, task);
   }
 
+  /** Returns the account of the current thread's statement, or null if it has none. */
+  public static @Nullable HeapAccount findAccount() {
+    AllocationMeter meter = CURRENT.get();
+    return meter == null ? null : meter.account;
+  }
+
   /** Returns what the current thread's statement has reserved, or 0 if it has none. */
   public static long getStatementBytes() {
     AllocationMeter meter = CURRENT.get();

@@ -3,6 +3,7 @@ package io.lepanto.dataflow.task;
 import io.lepanto.catalog.SequenceScope;
 import io.lepanto.catalog.StatementSequences;
 import io.lepanto.common.io.Activity;
+import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.memory.PeakReservation;
 import io.lepanto.dataflow.QueryOptions;
 import io.lepanto.dataflow.QueryRequest;
@@ -70,7 +71,11 @@ public final class TaskState {
     fragments = node.fragments();
     placementMap = node.placementMap();
     this.gateway = gateway;
-    resultMemory = new PeakReservation(context.getMemoryAccount().getHeapAccount());
+    // The session's thread creates the gateway's task, and may hold results long after its end.
+    resultMemory =
+        new PeakReservation(
+            Objects.requireNonNullElse(
+                AllocationMeter.findAccount(), context.getMemoryAccount().getHeapAccount()));
     WorkAssignment assignment = descriptor.assignment();
     exchange = new Exchange(channels, context, assignment.sliceOwners());
     exchange.setSpeedSource(this::getSpeed);

@@ -113,6 +113,8 @@ final class SavepointTest {
         "lock_timeout | 55P03 | UPDATE items SET v = 5 WHERE id = 1",
         "lock_timeout | 55P03 | UPDATE items SET v = 5",
         "lock_timeout | 55P03 | DROP TABLE items",
+        "lock_timeout | 55P03 | CREATE INDEX ON items (v)",
+        "lock_timeout | 55P03 | ALTER TABLE items ADD CHECK (v >= 0)",
         "lock_timeout | 55P03 | ALTER TABLE items ADD COLUMN w integer",
         "statement_timeout | 57014 | UPDATE items SET v = 5 WHERE id = 1",
         "statement_timeout | 57014 | UPDATE items SET v = 5"

@@ -5,7 +5,6 @@ import io.lepanto.common.json.JsonValue.Kind;
 import io.lepanto.common.json.JsonValue.Member;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.Utf8;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
