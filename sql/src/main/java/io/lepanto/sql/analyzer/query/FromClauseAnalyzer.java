@@ -65,7 +65,9 @@ public final class FromClauseAnalyzer {
               case FromItem.Subquery subquery ->
                   applyAlias(analyzeSubquery(subquery), subquery.alias());
               case FromItem.TableFunction function ->
-                  applyAlias(analyzeFunction(function), function.alias());
+                  context
+                      .getWholeRows()
+                      .addFunction(applyAlias(analyzeFunction(function), function.alias()));
               case FromItem.AliasedJoin aliased ->
                   applyAlias(analyzeItem(aliased.join()), aliased.alias());
               case FromItem.Join join -> analyzeJoin(join);
@@ -176,10 +178,6 @@ public final class FromClauseAnalyzer {
 
   private RowSource analyzeFunction(FromItem.TableFunction function) {
     QueryResult result = new TableFunctionAnalyzer(scope).analyzeFunction(function);
-    PlanNode plan = result.createPlan(context);
-    if (plan.getOutputs().size() == 1) {
-      context.getScalarSourceColumns().addAll(plan.getOutputs());
-    }
-    return createSource(function.call().name(), plan, result.getNames());
+    return createSource(function.call().name(), result.createPlan(context), result.getNames());
   }
 }

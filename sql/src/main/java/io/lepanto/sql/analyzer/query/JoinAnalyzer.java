@@ -55,10 +55,10 @@ final class JoinAnalyzer {
   RowSource analyzeJoin(FromItem.Join join) {
     JoinType type = JoinType.valueOf(join.kind().name());
     if (type == JoinType.LEFT || type == JoinType.FULL) {
-      context.getOuterJoins().addNullableInput(right);
+      context.getWholeRows().addNullableInput(right);
     }
     if (type == JoinType.RIGHT || type == JoinType.FULL) {
-      context.getOuterJoins().addNullableInput(left);
+      context.getWholeRows().addNullableInput(left);
     }
     List<String> mergedNames =
         join.isNatural() ? listCommonNames() : join.using().stream().map(Identifier::name).toList();

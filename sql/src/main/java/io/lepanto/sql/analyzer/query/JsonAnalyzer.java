@@ -4,11 +4,11 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.analyzer.result.AnalysisErrors;
-import io.lepanto.sql.analyzer.scope.OuterJoinTracker;
 import io.lepanto.sql.analyzer.scope.Output;
 import io.lepanto.sql.analyzer.scope.QueryResult;
 import io.lepanto.sql.analyzer.scope.RowSource;
 import io.lepanto.sql.analyzer.scope.Scope;
+import io.lepanto.sql.analyzer.scope.WholeRowTracker;
 import io.lepanto.sql.analyzer.typing.Coercer;
 import io.lepanto.sql.analyzer.typing.Operand;
 import io.lepanto.sql.analyzer.typing.OverloadResolver;
@@ -194,12 +194,12 @@ record JsonAnalyzer(Scope scope, ExpressionAnalyzer expressions, FunctionAnalyze
   private Expression analyzeWholeRow(Wildcard row) {
     List<Output> fields = scope.expandWildcard(row);
     Expression object = createObject(fields);
-    OuterJoinTracker.NullRowMeaning meaning = scope.getNullRowMeaning(row);
-    if (meaning == OuterJoinTracker.NullRowMeaning.PRESENT) {
+    WholeRowTracker.NullRowMeaning meaning = scope.getNullRowMeaning(row);
+    if (meaning == WholeRowTracker.NullRowMeaning.PRESENT) {
       return object;
     }
     Expression absentRow = new Constant(DataType.JSON, null);
-    if (meaning == OuterJoinTracker.NullRowMeaning.UNKNOWN) {
+    if (meaning == WholeRowTracker.NullRowMeaning.UNKNOWN) {
       Expression failure =
           functions.createFailure(
               SqlState.FEATURE_NOT_SUPPORTED,

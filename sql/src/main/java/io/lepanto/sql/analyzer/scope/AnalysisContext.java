@@ -26,7 +26,6 @@ import io.lepanto.sql.parser.SyntaxLimits;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.PlanNode;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,8 +46,7 @@ public final class AnalysisContext {
 
   private final Catalog catalog;
   private final OverloadResolver overloads;
-  private final Set<Column> scalarSourceColumns = new HashSet<>();
-  private final OuterJoinTracker outerJoins = new OuterJoinTracker();
+  private final WholeRowTracker wholeRows = new WholeRowTracker();
   private final Coercer coercer;
   private final Set<Relation> relations = new LinkedHashSet<>();
   private final DependencyTracker dependencies = new DependencyTracker();
@@ -124,7 +122,7 @@ public final class AnalysisContext {
   public PlanNode.Scan createScan(TableDescriptor table) {
     List<Column> columns = createColumns(table);
     origins.addRelation(table, columns);
-    outerJoins.addScan(table, columns);
+    wholeRows.addScan(table, columns);
     return new PlanNode.Scan(table, columns, columns, null);
   }
 
@@ -248,12 +246,7 @@ public final class AnalysisContext {
         nextId);
   }
 
-  /** Returns the columns of the one-column functions in FROM, whose aliases are also values. */
-  public Set<Column> getScalarSourceColumns() {
-    return scalarSourceColumns;
-  }
-
-  public OuterJoinTracker getOuterJoins() {
-    return outerJoins;
+  public WholeRowTracker getWholeRows() {
+    return wholeRows;
   }
 }

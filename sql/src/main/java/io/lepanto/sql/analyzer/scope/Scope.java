@@ -114,14 +114,12 @@ public record Scope(
       }
     }
     Scope owner = name.qualifier().isEmpty() ? findVariableOwner(name.name()) : null;
-    return owner != null
-        && owner.listFields(name.name()).stream()
-            .noneMatch(field -> getContext().getScalarSourceColumns().contains(field.column()));
+    return owner != null && !getContext().getWholeRows().isScalar(owner.listFields(name.name()));
   }
 
-  public OuterJoinTracker.NullRowMeaning getNullRowMeaning(Wildcard row) {
+  public WholeRowTracker.NullRowMeaning getNullRowMeaning(Wildcard row) {
     Scope owner = resolveQualifier(row.qualifier(), row.position());
-    return getContext().getOuterJoins().getMeaning(owner.listFields(row.qualifier().getLast()));
+    return getContext().getWholeRows().getMeaning(owner.listFields(row.qualifier().getLast()));
   }
 
   private static void rejectSystemColumn(ColumnName name) {

@@ -3,13 +3,16 @@ package io.lepanto.sql.analyzer.scope;
 import io.lepanto.sql.analyzer.scope.RangeVariable.Field;
 import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.plan.Column;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 
-/** Tracks which FROM items an outer join can replace with NULLs, for references to whole rows. */
-public final class OuterJoinTracker {
+/**
+ * Tracks what the name of a FROM item means as a value, and whether an outer join can make it NULL.
+ */
+public final class WholeRowTracker {
   /** What it means if all fields of a FROM item are NULL. */
   public enum NullRowMeaning {
     PRESENT,
@@ -21,6 +24,21 @@ public final class OuterJoinTracker {
 
   /** By identity, because a subquery's field can equal that of a FROM item inside it. */
   private final IdentityHashMap<Field, NullRowMeaning> meaningsByField = new IdentityHashMap<>();
+
+  private final Set<Field> scalarFields = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** Registers and returns a function in FROM. If it has one column, its name means that column. */
+  public RowSource addFunction(RowSource function) {
+    List<Field> fields = RangeVariable.listExposedFields(function.variables());
+    if (fields.size() == 1) {
+      scalarFields.addAll(fields);
+    }
+    return function;
+  }
+
+  boolean isScalar(List<Field> fields) {
+    return fields.stream().anyMatch(scalarFields::contains);
+  }
 
   void addScan(TableDescriptor table, List<Column> columns) {
     for (int index = 0; index < columns.size(); index++) {
