@@ -1,0 +1,2 @@
+\set id random(1, 1000000)
+DELETE FROM orders WHERE id = :id;
