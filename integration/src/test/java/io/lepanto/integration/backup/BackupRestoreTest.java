@@ -186,7 +186,8 @@ class BackupRestoreTest {
       assertThat(readResults(connection)).isEqualTo(expectedResults);
       assertThat(readSortedRows(connection, "CALL lepanto_list_definitions()"))
           .isEqualTo(expectedDefinitions);
-      executeSql(connection, "ALTER TABLE a_orders DROP CONSTRAINT a_orders_code_fkey"); assertThat(
+      executeSql(connection, "ALTER TABLE a_orders DROP CONSTRAINT a_orders_code_fkey");
+      assertThat(
               queryValue(
                   connection,
                   "INSERT INTO a_orders DEFAULT VALUES RETURNING id > 500 AND code > 504"))

@@ -30,6 +30,7 @@ import io.lepanto.sql.catalog.TableDescriptor;
 import io.lepanto.sql.catalog.TableDescriptor.CheckConstraint;
 import io.lepanto.sql.catalog.TableDescriptor.ColumnDescriptor;
 import io.lepanto.sql.catalog.TableProperties;
+import io.lepanto.sql.catalog.TemporaryNames;
 import io.lepanto.sql.parser.Parser;
 import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
@@ -343,7 +344,10 @@ final class WritePlanner {
   Expression analyzeCheck(ValueExpression condition, List<Column> row) {
     Scope scope =
         Scope.createRoot(context, null)
-            .withVariables(List.of(RangeVariable.createForRelation(table.name(), table, row)))
+            .withVariables(
+                List.of(
+                    RangeVariable.createForRelation(
+                        TemporaryNames.removeSchema(table.name()), table, row)))
             .withClause(Clause.CHECK);
     return new ExpressionAnalyzer(scope).analyzeCondition(condition, "CHECK");
   }

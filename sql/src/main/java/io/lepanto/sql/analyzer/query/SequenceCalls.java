@@ -7,6 +7,7 @@ import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.analyzer.result.AnalysisErrors;
 import io.lepanto.sql.analyzer.scope.AnalysisContext;
+import io.lepanto.sql.analyzer.scope.Clause;
 import io.lepanto.sql.analyzer.scope.RowSource;
 import io.lepanto.sql.analyzer.scope.Scope;
 import io.lepanto.sql.analyzer.typing.Operand;
@@ -49,7 +50,10 @@ public record SequenceCalls(Scope scope) {
   }
 
   Expression analyzeCall(ValueExpression.FunctionCall call) {
-    if (call.name().equals("nextval") && call.arguments().size() != 1) {
+    if (scope.clause() == Clause.CHECK) {
+      throw AnalysisErrors.createUnsupported(
+          "a sequence function in a check constraint", call.position());
+    } else if (call.name().equals("nextval") && call.arguments().size() != 1) {
       throw createError(
           SqlState.UNDEFINED_FUNCTION,
           "function nextval with %d arguments does not exist".formatted(call.arguments().size()),
