@@ -78,6 +78,7 @@ public final class PartitionedBuffer implements AutoCloseable {
     private final RowBatch blockRows = RowBatch.create(representations);
     private final BinaryWriter encoder = new BinaryWriter();
     private final int[] listSizes = new int[PARTITION_COUNT];
+    private final int[] blockList = new int[LIST_CAPACITY];
     private int[] lists = new int[0];
     private long[] hashes = new long[0];
     private final MemoryReservation reservation =
@@ -145,8 +146,9 @@ public final class PartitionedBuffer implements AutoCloseable {
     private void writeList(int partition) {
       if (listSizes[partition] > 0) {
         blockRows.clear();
-        blockRows.appendSelected(
-            stagedRows, lists, partition * LIST_CAPACITY, listSizes[partition]);
+        // A gather without offsets is faster by more than this copy costs.
+        System.arraycopy(lists, partition * LIST_CAPACITY, blockList, 0, listSizes[partition]);
+        blockRows.appendSelected(stagedRows, blockList, 0, listSizes[partition]);
         partitions[partition].appendBlock(blockRows, encoder, stagedByteLimit / 2);
         listSizes[partition] = 0;
       }

@@ -75,6 +75,29 @@ final class CompilerOptions {
           "jdk.incubator.vector.*::*",
           "jdk.internal.classfile.*::*");
 
+  /**
+   * Code that plans and sets up a query. It passes the low threshold of {@link #ONE_CORE_OPTIONS}
+   * in a node's first queries, long before it has run for as long as its compilation takes.
+   */
+  private static final List<String> QUERY_SET_UP_METHODS =
+      List.of(
+          "io.lepanto.dataflow.*::<init>",
+          "io.lepanto.dataflow.distribution.Distribution*::*",
+          "io.lepanto.dataflow.scan.ScanExecutor*::*",
+          "io.lepanto.dataflow.scan.ScanFilter*::*",
+          "io.lepanto.dataflow.scheduler.*::*",
+          "io.lepanto.operator.aggregate.*::<init>",
+          "io.lepanto.operator.expression.ExpressionCompiler*::*",
+          "io.lepanto.sql.analyzer.*::*",
+          "io.lepanto.sql.optimizer.*::*",
+          "io.lepanto.sql.plan.ExpressionTrees*::*",
+          "io.lepanto.sql.plan.Expressions*::*",
+          "io.lepanto.sql.plan.PlanTrees*::*",
+          "java.lang.invoke.BootstrapMethodInvoker::*",
+          "java.lang.invoke.MethodHandleImpl::*",
+          "java.lang.invoke.MethodHandles*::*",
+          "java.util.jar.*::*");
+
   private static final List<String> COMMON_OPTIONS =
       List.of(
           // Shallower inlining halves the compiler's CPU time in the first minute of traffic.
@@ -133,6 +156,7 @@ final class CompilerOptions {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
     if (processorCount == 1) {
       options.addAll(ONE_CORE_OPTIONS);
+      QUERY_SET_UP_METHODS.forEach(methods -> commands.add("MaxNodeLimit," + methods + ",1"));
     }
     commands.forEach(command -> options.add("-XX:CompileCommand=" + command));
     return options;

@@ -52,6 +52,21 @@ public final class ArrayValues {
     return ByteString.wrap(output.toByteArray());
   }
 
+  /** Appends a NULL element to an array. */
+  public static void writeNull(BinaryWriter output) {
+    output.writeByte(NULL_TAG);
+  }
+
+  /** Appends an element to an array. As a text, it has no zero byte to escape. */
+  public static void writeText(BinaryWriter output, byte[] text, int offset, int length) {
+    int target = output.reserveBytes(length + 3);
+    byte[] buffer = output.getBuffer();
+    buffer[target] = BYTES_TAG;
+    System.arraycopy(text, offset, buffer, target + 1, length);
+    buffer[target + length + 1] = 0;
+    buffer[target + length + 2] = 1;
+  }
+
   /** Returns the scalars of {@code array} in a list that the caller may modify. */
   public static List<@Nullable Object> decode(ByteString array) {
     List<@Nullable Object> elements = new ArrayList<>();
@@ -70,6 +85,15 @@ public final class ArrayValues {
   }
 
   private static ByteString readBytes(BinaryReader input) {
+    byte[] buffer = input.getBuffer();
+    int start = input.getPosition();
+    int end = start;
+    while (buffer[end] != 0) {
+      end++;
+    }
+    if (buffer[end + 1] == 1) {
+      return ByteString.copyOf(buffer, input.skipBytes(end - start + 2), end - start);
+    }
     BinaryWriter bytes = new BinaryWriter(16);
     for (int next = input.readByte(); next != 0 || input.readByte() != 1; next = input.readByte()) {
       bytes.writeByte(next);

@@ -18,6 +18,8 @@ public final class Hashing {
   /** The word that stands for NULL. */
   public static final long NULL_WORD = 0x5bd1e9955bd1e995L;
 
+  private static final int BRANCH_FREE_DIGIT_COUNT = 4;
+
   private static final VarHandle LITTLE_ENDIAN_LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -65,7 +67,16 @@ public final class Hashing {
 
   /** Returns a word that ignores trailing zeros and, for an integer, is that of the bigint. */
   public static long hashDecimal(long unscaledValue, int scale) {
-    while (scale > 0 && unscaledValue % 10 == 0) {
+    // The first digits need no branch, which a tenth of the values would mispredict.
+    int stepCount = Math.min(scale, BRANCH_FREE_DIGIT_COUNT);
+    int untestedCount = scale - stepCount;
+    for (int step = 0; step < stepCount; step++) {
+      long quotient = unscaledValue / 10;
+      long mask = (Math.abs(unscaledValue - quotient * 10) - 1) >> 63;
+      unscaledValue += (quotient - unscaledValue) & mask;
+      scale += (int) mask;
+    }
+    while (untestedCount > 0 && scale > 0 && unscaledValue % 10 == 0) {
       unscaledValue /= 10;
       scale--;
     }

@@ -4,9 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * values  = 00 string*          one for each value that is not NULL
  *         | 01 item*            one for each row of a pooled vector
- *         | 02 code:u16*        the same, if the reader has the writer's pool
+ *         | 02 low:u8* high:u8* the same, if the reader has the writer's pool
  * item    = index:u8 | ff string    a string takes the next index; after 255 they start again
  * string  = length:varint bytes
  * </pre>
@@ -27,8 +24,6 @@ final class BytesVectorCodec {
   private static final int POOL_CODES = 2;
   private static final int NEW_ENTRY = 255;
   private static final int SLOT_BITS = 9;
-  private static final VarHandle CHAR =
-      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
   private BytesVectorCodec() {}
 
@@ -44,12 +39,7 @@ final class BytesVectorCodec {
     } else if (pool.equals(localPool)) {
       writer.writeByte(POOL_CODES);
       int offset = writer.reserveBytes(vector.size * Character.BYTES);
-      byte[] buffer = writer.getBuffer();
-      int[] starts = vector.getStarts();
-      for (int index = 0; index < vector.size; index++) {
-        CHAR.set(
-            buffer, offset + index * Character.BYTES, (char) StringPool.getCode(starts[index]));
-      }
+      packCodes(vector.getStarts(), vector.size, writer.getBuffer(), offset);
     } else {
       writer.writeByte(DICTIONARY);
       writeItems(vector, writer);
@@ -70,11 +60,7 @@ final class BytesVectorCodec {
       }
       case POOL_CODES -> {
         int offset = reader.skipBytes(vector.size * Character.BYTES);
-        byte[] buffer = reader.getBuffer();
-        for (int index = 0; index < vector.size; index++) {
-          starts[index] =
-              StringPool.getStart((char) CHAR.get(buffer, offset + index * Character.BYTES));
-        }
+        unpackCodes(reader.getBuffer(), offset, vector.size, starts);
         vector.adoptPool(requireNonNull(localPool));
       }
       default -> {
@@ -89,6 +75,25 @@ final class BytesVectorCodec {
           vector.shareData(reader.getBuffer());
         }
       }
+    }
+  }
+
+  private static void packCodes(int[] starts, int count, byte[] buffer, int offset) {
+    for (int index = 0; index < count; index++) {
+      int code = StringPool.getCode(starts[index]);
+      buffer[offset + index] = (byte) code;
+    }
+    for (int index = 0, highOffset = offset + count; index < count; index++) {
+      buffer[highOffset + index] = (byte) (StringPool.getCode(starts[index]) >>> Byte.SIZE);
+    }
+  }
+
+  /** The low bytes of all codes precede the high ones, so that the loops vectorize. */
+  private static void unpackCodes(byte[] buffer, int offset, int count, int[] starts) {
+    for (int index = 0, highOffset = offset + count; index < count; index++) {
+      starts[index] =
+          StringPool.getStart(
+              (buffer[highOffset + index] << Byte.SIZE) | (buffer[offset + index] & 0xff));
     }
   }
 

@@ -233,6 +233,13 @@ public final class DecimalVector extends ColumnVector {
       mixHashes(hashes);
       return;
     }
+    if (!isWide && !mayHaveNulls) {
+      for (int index = 0, valueScale = scale; index < size; index++) {
+        hashes[index] += Hashing.hashDecimal(unscaledValues[index], valueScale);
+      }
+      mixHashes(hashes);
+      return;
+    }
     Decimal128 value = new Decimal128();
     for (int index = 0; index < size; index++) {
       long word = Hashing.NULL_WORD;

@@ -3,6 +3,7 @@ package io.lepanto.operator.function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.lepanto.common.codec.BinaryWriter;
 import io.lepanto.common.format.ArrayValues;
 import io.lepanto.common.format.TypeCodec;
 import io.lepanto.common.io.WorkMeter;
@@ -43,6 +44,9 @@ final class Arguments {
   /** Less work is collected, because each report looks up the thread's meter. */
   private static final int MIN_REPORTED_WORK_UNITS = 8192;
 
+  /** A shorter result is built in about the time that checking the budgets would take. */
+  private static final int MAX_UNCHECKED_LENGTH = 1024;
+
   private final List<DataType> types;
   private final @Nullable TypeCodec[] codecs;
   private final @Nullable ByteString[] parsedTexts;
@@ -54,6 +58,7 @@ final class Arguments {
   private ColumnVector[] vectors = new ColumnVector[0];
   private StatementContext context = StatementContext.DEFAULT;
   private SessionZone timeZone = SessionZone.UTC;
+  private BinaryWriter resultBuffer = new BinaryWriter(0);
   private int row;
   private long unreportedWorkUnits;
 
@@ -62,7 +67,7 @@ final class Arguments {
 
   Arguments(List<DataType> types) {
     this.types = types;
-    codecs = new TypeCodec[types.size()];
+    codecs = new TypeCodec[types.size() + 1];
     parsedTexts = new ByteString[types.size()];
     parsedValues = new Object[types.size()];
     parsedRanges = new long[types.size()];
@@ -215,12 +220,64 @@ final class Arguments {
 
   /** Returns the text output of an argument of any type. */
   String formatText(int index) {
+    return getCodec(index).formatText(requireNonNull(getScalar(index)));
+  }
+
+  /**
+   * Returns the emptied buffer in which a function builds a result of bytes. It drops a large one.
+   */
+  BinaryWriter startResult() {
+    if (resultBuffer.getSize() > MAX_UNCHECKED_LENGTH) {
+      resultBuffer = new BinaryWriter(0);
+    }
+    resultBuffer.truncate(0);
+    return resultBuffer;
+  }
+
+  /** Appends {@link #formatText} to the result. */
+  void appendText(int index) {
+    checkResult(vectors[index] instanceof BytesVector ? getLength(index) : 0);
+    getCodec(index).formatText(vectors[index], row, resultBuffer);
+  }
+
+  /** Applies {@link RowKernel#checkLength} before the result grows by {@code addedLength}. */
+  void checkResult(long addedLength) {
+    if (resultBuffer.getSize() + addedLength > MAX_UNCHECKED_LENGTH) {
+      RowKernel.checkLength(resultBuffer.getSize() + addedLength);
+    }
+  }
+
+  /** Copies the result to {@code target[targetRow]}. */
+  void finishResult(ColumnVector target, int targetRow) {
+    ((BytesVector) target)
+        .setBytes(targetRow, resultBuffer.getBuffer(), 0, chargeResult(resultBuffer.getSize()));
+  }
+
+  /** Like {@link RowKernel#chargeResult}, but collects the work of short results. */
+  int chargeResult(long length) {
+    if (length > MAX_UNCHECKED_LENGTH) {
+      return RowKernel.chargeResult(length);
+    }
+    addWork(length);
+    return (int) length;
+  }
+
+  /** Returns the codec of {@code type}, which is that of every result. */
+  TypeCodec getResultCodec(DataType type) {
+    return getCodec(types.size(), type);
+  }
+
+  private TypeCodec getCodec(int index) {
+    return getCodec(index, types.get(index));
+  }
+
+  private TypeCodec getCodec(int index, DataType type) {
     TypeCodec codec = codecs[index];
     if (codec == null) {
-      codec = TypeCodec.of(types.get(index), timeZone);
+      codec = TypeCodec.of(type, timeZone);
       codecs[index] = codec;
     }
-    return codec.formatText(requireNonNull(getScalar(index)));
+    return codec;
   }
 
   /** Parses a text argument, or returns the previous row's result if its text was the same. */

@@ -3,7 +3,6 @@ package io.lepanto.operator.function;
 import static java.util.Objects.requireNonNull;
 
 import io.lepanto.common.format.TypeCodec;
-import io.lepanto.common.memory.AllocationMeter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -32,8 +31,10 @@ final class ArrayFunctions {
         call ->
             call.getInt(1) < 0
                 ? null
-                : splitCharacters(call.getText(0)).stream()
+                : call.getText(0)
+                    .codePoints()
                     .skip(call.getInt(1))
+                    .mapToObj(Character::toString)
                     .findFirst()
                     .orElse(""));
     functions.define(
@@ -72,9 +73,9 @@ final class ArrayFunctions {
       functions.defineNullable(
           "array_to_string(any[], text%s) text".formatted(optionalArgument),
           call -> call.isNull(0) || call.isNull(1) ? null : convertToString(call));
-      functions.defineNullable(
+      functions.defineNullableKernel(
           "string_to_array(text, text%s) text[]".formatted(optionalArgument),
-          call -> call.isNull(0) ? null : convertToArray(call));
+          expression -> RowKernel.create(expression, TextBuilders::splitText));
     }
   }
 
@@ -177,20 +178,5 @@ final class ArrayFunctions {
       }
     }
     return StringFunctions.joinWithLimit(parts, call.getText(1));
-  }
-
-  private static List<String> splitCharacters(String text) {
-    AllocationMeter.reserveTemporaryObjects(2L * text.length());
-    return text.codePoints().mapToObj(Character::toString).toList();
-  }
-
-  private static List<?> convertToArray(Arguments call) {
-    String text = call.getText(0);
-    String nullText = getNullText(call);
-    List<String> parts =
-        call.isNull(1) || text.isEmpty()
-            ? splitCharacters(text)
-            : StringFunctions.split(text, call.getText(1));
-    return parts.stream().map(part -> part.equals(nullText) ? null : part).toList();
   }
 }

@@ -8,6 +8,7 @@ import io.lepanto.common.format.TypeCodec;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.Utf8;
+import io.lepanto.common.vector.BytesVector;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.ZoneOffset;
@@ -20,6 +21,7 @@ import java.util.Locale;
 /** The functions of bytea, and the digests and encodings that convert to and from it. */
 final class BinaryFunctions {
   private static final TypeCodec BYTEA_CODEC = TypeCodec.of(DataType.BYTEA, ZoneOffset.UTC);
+  private static final String HEX_DIGITS = "0123456789abcdef";
   private static final int BASE64_LINE_LENGTH = 76;
 
   private BinaryFunctions() {}
@@ -55,12 +57,10 @@ final class BinaryFunctions {
           return bytes;
         });
     for (String type : List.of("text", "bytea")) {
-      functions.define(
-          "md5(" + type + ") text", call -> HexFormat.of().formatHex(computeDigest("MD5", call)));
+      defineDigest(functions, "md5(" + type + ") text", "MD5", true);
     }
     for (String bitCount : List.of("224", "256", "384", "512")) {
-      functions.define(
-          "sha" + bitCount + "(bytea) bytea", call -> computeDigest("SHA-" + bitCount, call));
+      defineDigest(functions, "sha" + bitCount + "(bytea) bytea", "SHA-" + bitCount, false);
     }
     functions.define("encode(bytea, text) text", call -> encode(call.getBytes(0), call.getText(1)));
     functions.define("decode(text, text) bytea", call -> decode(call.getText(0), call.getText(1)));
@@ -86,9 +86,34 @@ final class BinaryFunctions {
     return (int) (index / unitsPerByte);
   }
 
-  private static byte[] computeDigest(String algorithm, Arguments call) {
+  private static void defineDigest(
+      Definitions functions, String declaration, String algorithm, boolean isHexadecimal) {
+    functions.defineCostlyKernel(
+        declaration,
+        expression -> {
+          MessageDigest digest = createDigest(algorithm);
+          return RowKernel.create(
+              expression,
+              (call, result, row) -> {
+                digest.update(call.readData(0), call.getStart(0), call.getLength(0));
+                byte[] bytes = isHexadecimal ? formatHex(digest.digest()) : digest.digest();
+                ((BytesVector) result).setBytes(row, bytes, 0, call.chargeResult(bytes.length));
+              });
+        });
+  }
+
+  private static byte[] formatHex(byte[] bytes) {
+    byte[] digits = new byte[2 * bytes.length];
+    for (int index = 0; index < bytes.length; index++) {
+      digits[2 * index] = (byte) HEX_DIGITS.charAt(bytes[index] >> 4 & 15);
+      digits[2 * index + 1] = (byte) HEX_DIGITS.charAt(bytes[index] & 15);
+    }
+    return digits;
+  }
+
+  private static MessageDigest createDigest(String algorithm) {
     try {
-      return MessageDigest.getInstance(algorithm).digest(call.getBytes(0));
+      return MessageDigest.getInstance(algorithm);
     } catch (NoSuchAlgorithmException _) {
       throw DatabaseException.createUnsupported("the digest " + algorithm + " on this JDK");
     }

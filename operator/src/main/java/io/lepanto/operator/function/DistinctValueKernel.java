@@ -1,6 +1,7 @@
 package io.lepanto.operator.function;
 
 import io.lepanto.common.memory.AllocationMeter;
+import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
@@ -24,6 +25,11 @@ final class DistinctValueKernel implements Kernel {
   private static final int MIN_ROW_COUNT = 64;
   private static final int MAX_VALUE_COUNT = 8192;
   private static final long MAX_RESULT_BYTES = 1 << 20;
+
+  /** Few results of few arguments are pooled, so that a grouping treats them as integers. */
+  private static final int MAX_POOLED_RESULT_COUNT = 128;
+
+  private static final int MAX_POOLED_VALUE_COUNT = 4096;
 
   private final Kernel kernel;
   private final int varyingIndex;
@@ -56,6 +62,11 @@ final class DistinctValueKernel implements Kernel {
             && call.function().volatility() != FunctionSignature.Volatility.VOLATILE
         ? new DistinctValueKernel(kernel, varyingIndexes[0], call.type().getRepresentation())
         : kernel;
+  }
+
+  /** Wraps {@code kernel}, which has one argument and sees no NULLs. */
+  static Kernel wrapUnaryKernel(Kernel kernel, DataType resultType) {
+    return new DistinctValueKernel(kernel, 0, resultType.getRepresentation());
   }
 
   @Override
@@ -111,6 +122,11 @@ final class DistinctValueKernel implements Kernel {
 
     newResults.reset(newCount);
     kernel.apply(newArguments, newResults, context);
+    if (newResults instanceof BytesVector strings
+        && (results.getSize() == 0 || ((BytesVector) results).getPool() != null)
+        && results.getSize() + newCount <= MAX_POOLED_VALUE_COUNT) {
+      strings.tryPoolValues(MAX_POOLED_RESULT_COUNT);
+    }
     results.appendRange(newResults, 0, newCount);
     isDisabled = results.getRetainedBytes() > MAX_RESULT_BYTES;
   }

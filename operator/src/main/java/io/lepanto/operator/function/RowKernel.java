@@ -101,10 +101,14 @@ final class RowKernel implements Kernel {
   @Override
   public void apply(ColumnVector[] vectors, ColumnVector result, StatementContext context) {
     arguments.bindVectors(vectors, context);
-    for (int row = 0; row < result.getSize(); row++) {
-      arguments.addWork(ROW_WORK_UNITS);
-      arguments.setRow(row);
-      writer.writeResult(arguments, result, row);
+    try {
+      for (int row = 0; row < result.getSize(); row++) {
+        arguments.addWork(ROW_WORK_UNITS);
+        arguments.setRow(row);
+        writer.writeResult(arguments, result, row);
+      }
+    } finally {
+      arguments.startResult(); // A cached plan must not retain a large buffer.
     }
     arguments.reportWork();
     AllocationMeter.releaseTemporaryBytes();

@@ -9,7 +9,6 @@ import io.lepanto.common.type.Utf8;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
 import io.lepanto.common.vector.LongVector;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -21,14 +20,12 @@ final class StringFunctions {
   /** A shorter text is copied in about the time that reporting its work would take. */
   private static final int MAX_UNMETERED_LENGTH = 128;
 
-  /** Texts are tested together if they fill at least this fraction of the bytes that they span. */
-  private static final int MAX_SPAN_RATIO = 4;
-
   private StringFunctions() {}
 
   static void define(Definitions functions) {
     defineConcatenation(functions);
     SubstringFunctions.define(functions);
+    TextBuilders.define(functions);
     functions.defineKernel(
         "length char_length character_length(text) int4", StringFunctions::computeLengths);
     functions.defineLong("octet_length(text) int4", call -> call.getLength(0));
@@ -38,10 +35,7 @@ final class StringFunctions {
     functions.define(
         "overlay(text, text, int4) text", call -> overlay(call, countCharacters(call, 1)));
     functions.define("overlay(text, text, int4, int4) text", call -> overlay(call, call.getInt(3)));
-    functions.define("translate(text, text, text) text", StringFunctions::translate);
     functions.define("initcap(text) text", call -> capitalizeWords(call.getText(0)));
-    functions.define(
-        "reverse(text) text", call -> new StringBuilder(call.getText(0)).reverse().toString());
     functions.defineWriter("repeat(text, int4) text", StringFunctions::writeRepetitions);
     functions.define(
         "ascii(text) int4", call -> call.getText(0).codePoints().findFirst().orElse(0));
@@ -49,10 +43,6 @@ final class StringFunctions {
     functions.define("btrim(text, text) text", call -> trim(call, true, true));
     functions.define("ltrim(text, text) text", call -> trim(call, true, false));
     functions.define("rtrim(text, text) text", call -> trim(call, false, true));
-    for (String arguments : List.of("(text, int4) text", "(text, int4, text) text")) {
-      functions.define("lpad" + arguments, call -> createPadding(call) + truncateForPadding(call));
-      functions.define("rpad" + arguments, call -> truncateForPadding(call) + createPadding(call));
-    }
   }
 
   private static void defineConcatenation(Definitions functions) {
@@ -70,10 +60,6 @@ final class StringFunctions {
           "||(" + type + ", text)" + result,
           call -> Casts.convertToText(call, 0) + call.getText(1));
     }
-    functions.defineNullable("concat(any...) text", call -> joinArguments(call, 0, ""));
-    functions.defineNullable(
-        "concat_ws(text, any...) text",
-        call -> call.isNull(0) ? null : joinArguments(call, 1, call.getText(0)));
   }
 
   /**
@@ -116,19 +102,6 @@ final class StringFunctions {
     return join(text.codePoints().map(Character::toLowerCase));
   }
 
-  /** Splits at every occurrence of {@code delimiter}. An empty one does not split. */
-  static List<String> split(String text, String delimiter) {
-    List<String> parts = new ArrayList<>();
-    int start = 0;
-    int end = delimiter.isEmpty() ? -1 : findText(text, delimiter, 0);
-    for (; end >= 0; end = findText(text, delimiter, start)) {
-      addPart(parts, text.substring(start, end));
-      start = end + delimiter.length();
-    }
-    parts.add(text.substring(start));
-    return parts;
-  }
-
   /** Adds a part of a split text, and reserves memory for it as a string and as a scalar. */
   static void addPart(List<String> parts, String part) {
     AllocationMeter.reserveTemporaryObjects(2L * parts.size());
@@ -165,7 +138,7 @@ final class StringFunctions {
     return call.getLong(1) + call.getLong(2);
   }
 
-  private static DatabaseException createNegativeLengthError() {
+  static DatabaseException createNegativeLengthError() {
     return new DatabaseException(SqlState.SUBSTRING_ERROR, "negative substring length not allowed");
   }
 
@@ -175,19 +148,10 @@ final class StringFunctions {
     int[] starts = texts.getStarts();
     int[] lengths = texts.getLengths();
     long[] results = ((LongVector) output).getValues();
-    int spanStart = texts.getData().length;
-    int spanEnd = 0;
-    long totalBytes = 0;
     for (int row = 0; row < output.getSize(); row++) {
-      spanStart = Math.min(spanStart, starts[row]);
-      spanEnd = Math.max(spanEnd, starts[row] + lengths[row]);
-      totalBytes += lengths[row];
       results[row] = lengths[row];
     }
-    WorkMeter.addWork(totalBytes / Long.BYTES);
-    // One test of all bytes avoids a mispredicted loop for each text.
-    if (spanEnd - spanStart > MAX_SPAN_RATIO * totalBytes
-        || !Utf8.isAscii(texts.getData(), spanStart, spanEnd)) {
+    if (!TextRangeKernel.isAscii(texts)) {
       for (int row = 0; row < output.getSize(); row++) {
         if (lengths[row] > MAX_UNMETERED_LENGTH) {
           WorkMeter.addWork(lengths[row]);
@@ -217,15 +181,6 @@ final class StringFunctions {
           start + leftLength,
           rightLength);
     }
-  }
-
-  private static String joinArguments(Arguments call, int firstIndex, String separator) {
-    return joinWithLimit(
-        IntStream.range(firstIndex, call.getCount())
-            .filter(index -> !call.isNull(index))
-            .mapToObj(call::formatText)
-            .toList(),
-        separator);
   }
 
   private static String join(IntStream codePoints) {
@@ -282,17 +237,6 @@ final class StringFunctions {
     return text.substring(start, end);
   }
 
-  private static String truncateForPadding(Arguments call) {
-    return slice(call, 1, call.getLong(1) + 1).decodeUtf8();
-  }
-
-  private static String createPadding(Arguments call) {
-    int[] fill = listCodePoints(call.getText(2, " "));
-    int length = RowKernel.checkLength(Math.max(0, call.getLong(1) - countCharacters(call, 0)));
-    return join(
-        IntStream.range(0, fill.length == 0 ? 0 : length).map(index -> fill[index % fill.length]));
-  }
-
   private static String capitalizeWords(String text) {
     StringBuilder result = new StringBuilder(text.length());
     boolean isInWord = false;
@@ -313,20 +257,5 @@ final class StringFunctions {
           "requested character not valid for encoding: " + codePoint);
     }
     return Character.toString(codePoint);
-  }
-
-  private static String translate(Arguments call) {
-    String sources = call.getText(1);
-    int[] targets = listCodePoints(call.getText(2));
-    StringBuilder result = new StringBuilder();
-    for (int character : listCodePoints(call.getText(0))) {
-      WorkMeter.addWork(sources.length() / Long.BYTES);
-      int offset = sources.indexOf(character);
-      int index = offset < 0 ? -1 : sources.codePointCount(0, offset);
-      if (index < targets.length) {
-        result.appendCodePoint(index < 0 ? character : targets[index]);
-      }
-    }
-    return result.toString();
   }
 }

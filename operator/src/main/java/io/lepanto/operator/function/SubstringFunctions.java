@@ -5,6 +5,7 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.Utf8;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
+import io.lepanto.operator.function.TextRangeKernel.Selector;
 
 /**
  * The functions that find or copy parts of a text. They work on its bytes, without decoding them.
@@ -13,32 +14,13 @@ final class SubstringFunctions {
   private SubstringFunctions() {}
 
   static void define(Definitions functions) {
-    functions.defineWriter(
-        "substr substring(text, int4) text",
-        (call, result, row) -> writeCharacters(call, call.getLong(1), Long.MAX_VALUE, result, row));
-    functions.defineWriter(
-        "substr substring(text, int4, int4) text",
-        (call, result, row) ->
-            writeCharacters(
-                call, call.getLong(1), StringFunctions.getSubstringEnd(call), result, row));
-    functions.defineWriter(
-        "left(text, int4) text",
-        (call, result, row) -> writeCharacters(call, 1, getKeptLength(call) + 1, result, row));
-    functions.defineWriter(
-        "right(text, int4) text",
-        (call, result, row) ->
-            writeCharacters(
-                call,
-                StringFunctions.countCharacters(call, 0) - getKeptLength(call) + 1,
-                Long.MAX_VALUE,
-                result,
-                row));
-    functions.defineWriter(
-        "btrim(text) text", (call, result, row) -> trimSpaces(call, true, true, result, row));
-    functions.defineWriter(
-        "ltrim(text) text", (call, result, row) -> trimSpaces(call, true, false, result, row));
-    functions.defineWriter(
-        "rtrim(text) text", (call, result, row) -> trimSpaces(call, false, true, result, row));
+    defineRange(functions, "substr substring(text, int4) text", Selector.SUBSTRING);
+    defineRange(functions, "substr substring(text, int4, int4) text", Selector.SUBSTRING);
+    defineRange(functions, "left(text, int4) text", Selector.LEFT);
+    defineRange(functions, "right(text, int4) text", Selector.RIGHT);
+    defineRange(functions, "btrim(text) text", Selector.TRIM_BOTH);
+    defineRange(functions, "ltrim(text) text", Selector.TRIM_START);
+    defineRange(functions, "rtrim(text) text", Selector.TRIM_END);
     functions.defineLong("strpos position(text, text) int4", SubstringFunctions::findPosition);
     functions.defineLong("^@ starts_with(text, text) bool", call -> startsWith(call) ? 1 : 0);
     functions.defineWriter(
@@ -46,32 +28,8 @@ final class SubstringFunctions {
     functions.defineWriter("split_part(text, text, int4) text", SubstringFunctions::writeField);
   }
 
-  /** Writes the characters of argument 0 from one-based {@code start} to before {@code end}. */
-  private static void writeCharacters(
-      Arguments call, long start, long end, ColumnVector result, int row) {
-    byte[] text = call.readData(0);
-    long first = Math.max(start, 1);
-    int from = Utf8.skipCharacters(text, call.getStart(0), call.getEnd(0), first - 1);
-    int to = Utf8.skipCharacters(text, from, call.getEnd(0), end - first);
-    ((BytesVector) result).setBytes(row, text, from, to - from);
-  }
-
-  /** Returns the length of {@code left} or {@code right}; a negative count drops characters. */
-  private static long getKeptLength(Arguments call) {
-    return call.getLong(1) < 0
-        ? StringFunctions.countCharacters(call, 0) + call.getLong(1)
-        : call.getLong(1);
-  }
-
-  private static void trimSpaces(
-      Arguments call, boolean trimsStart, boolean trimsEnd, ColumnVector result, int row) {
-    byte[] text = call.readData(0);
-    int start = call.getStart(0);
-    int end = trimsEnd ? Utf8.trimSpaces(text, start, call.getEnd(0)) : call.getEnd(0);
-    while (trimsStart && start < end && text[start] == ' ') {
-      start++;
-    }
-    ((BytesVector) result).setBytes(row, text, start, end - start);
+  private static void defineRange(Definitions functions, String declaration, Selector selector) {
+    functions.defineCostlyKernel(declaration, _ -> new TextRangeKernel(selector));
   }
 
   private static boolean startsWith(Arguments call) {
@@ -92,7 +50,7 @@ final class SubstringFunctions {
   }
 
   /** Returns the next index of argument 1 in argument 0, or -1. An empty string never occurs. */
-  private static int findOccurrence(Arguments call, byte[] text, int fromIndex) {
+  static int findOccurrence(Arguments call, byte[] text, int fromIndex) {
     int length = call.getLength(1);
     return length == 0
         ? -1
@@ -119,7 +77,7 @@ final class SubstringFunctions {
     byte[] text = call.readData(0);
     int count = countOccurrences(call, text);
     long length = call.getLength(0) + (long) count * (call.getLength(2) - call.getLength(1));
-    int target = result.allocateValue(row, RowKernel.chargeResult(length));
+    int target = result.allocateValue(row, call.chargeResult(length));
     int start = call.getStart(0);
     for (; count > 0; count--) {
       int index = findOccurrence(call, text, start);

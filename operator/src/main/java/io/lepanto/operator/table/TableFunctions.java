@@ -24,12 +24,12 @@ import io.lepanto.sql.plan.PlanNode;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -139,11 +139,16 @@ public final class TableFunctions {
   private static Function<List<@Nullable Object>, ValueGenerator> resolveFunction(
       PlanNode.TableFunction node, ZoneId zone) {
     Factory factory = requireNonNull(FACTORIES.get(node.function()), node.function().name());
-    return arguments ->
-        arguments.stream().anyMatch(Objects::isNull)
-            ? ValueGenerator.fromIterator(Collections.emptyIterator())
-            : factory.createGenerator(
-                arguments.stream().map(Objects::requireNonNull).toList(), zone);
+    return arguments -> {
+      List<Object> values = new ArrayList<>(arguments.size());
+      for (Object argument : arguments) {
+        if (argument == null) {
+          return ValueGenerator.fromIterator(Collections.emptyIterator());
+        }
+        values.add(argument);
+      }
+      return factory.createGenerator(values, zone);
+    };
   }
 
   private static ValueGenerator createElementGenerator(ByteString array) {
