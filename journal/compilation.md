@@ -82,7 +82,6 @@ during sales, and had 11% left. That machine decides the result time, so the war
 
 Not built:
 
-- **Warming up after joining.** A scratch cluster would take memory that the budget has given to real statements, and fill the core while commits depend on it.
 - **Pausing C2.** The JVM has no such control, a quota needs a delegated cgroup, and a signal could stop the thread while it holds the JVM's locks.
 - **C2 below the queries' priority during a query.** A thread cannot raise its priority again without a privilege.
 
@@ -152,3 +151,59 @@ other three together. The later rounds waited 21 and 20 s in all.
   It adds 6 s to a start, and so to the time that fragments have one copy after a crash. Only nodes of at least the measured size use it: four processors and 3 GiB.
 - Work stealing and compression were wrong guesses. Without stealing the quiet rounds were slower, and without compression one was slower and one faster.
 - Most of the difference from a870af9 remains unexplained. That commit, whose warm-up resembled the report, did not run in these rounds.
+
+## Covering every operator and column
+
+The local figures from here on are from two one-core nodes with 78 million tickets each, without sales, on a host whose load made its cores two to three times slower than
+when it is idle. They are one node's CPU seconds, and each is of one or two runs.
+
+What C2 still compiled in a first report had never run in the warm-up: most pairs of an operator and an encoding, direct disk reads, and the strategies that only large inputs choose.
+The warm-up is now the whole cross product of 14 templates and 15 columns under rotating strategies. It scans its rows several times through a view, which costs a hundredth of
+loading more, and waits for the compiler between statements. That replaced the separate, longer warm-up of [large nodes](#four-cores).
+
+| Warm-up | C2 in the first report | Query threads in the first report | All threads |
+| --- | --- | --- | --- |
+| None | 3.8, and 1.1 in C1 | | 9.5 |
+| 143 queries | 1.3 to 1.8 | 2.3 to 2.8 | |
+| The cross product, `PerMethodTrapLimit=0` as before | 0.3 | 2.2 | 3.1 |
+| The cross product, `PerMethodTrapLimit=1` (**kept**) | 0.6 | 1.9 | 3.1 |
+
+On 16 one-core machines, a night with the last line still had 1.4 s of C2 and 0.2 s of C1, beside 2.9 s of queries. Before, C2 had 2.1 s there.
+
+### Code that never deoptimizes is not vectorized
+
+The plan was kernels that compile once, with all their branches. But C2 needs a trap to predicate a loop's range checks, and many intrinsics need one too. Nanoseconds for each row:
+
+| Loop | With traps | `PerMethodTrapLimit=0` |
+| --- | --- | --- |
+| Bitwise and | 0.17 | 0.41 |
+| Bit count | 0.11 | 0.39 |
+| Mixing a hash | 0.10 | 1.08 |
+| Clamping | 0.05 | 1.36 |
+
+So one-core nodes had run scalar loops. With a limit of 1, a method is discarded at most once for each reason. The median warm report took 2.39 s against 2.74 s.
+A loop whose profile comes from batches of one to three rows is not vectorized either.
+
+| Also tried | Result |
+| --- | --- |
+| `PerMethodSpecTrapLimit=0` | The Vector API loses its intrinsics, and a warm report takes 3.1 s. |
+| `-XX:-UseFPUForSpilling` (**kept**) | A gather whose index was spilled to a vector register took 2.7 ns for each row. One noisy pair of warm reports took 2.16 and 2.51 s, the latter under a profiler. |
+| Gathers without offsets (**kept**) | 0.85 to 0.57 ns for each row in the cache, and 11 to between 4 and 7 outside it. The Vector API's gather was no faster. |
+| C2 after 12,000 calls outside the commit path | C2 has 11.2 s of the warm-up instead of 16.4, and the first report is the same. Not kept: library code of purchases would stay in profiling code. |
+| A dynamic class archive | 12.2 s for the transactions instead of 13.8. Not worth a training run in each build. |
+
+## Serving first
+
+`warm_up = background` runs 500 transactions and one failover, joins, and runs the queries afterwards at a low priority, charged to the node's memory budget.
+
+| | Serves after, s | Warm after a further, s | Purchases over 200 ms |
+| --- | --- | --- | --- |
+| Local, `all` | 40 and more | | |
+| Local, `background` | 15 to 19 | 30 to 39 | |
+| 16 machines on busy hosts, `all` | 42 to 100 | | |
+| The same, `background` | 24 to 36 | | **117, of up to 1.5 s** |
+
+The slow purchases came from one slow machine, whose commit path was still being compiled while it served. The limit on purchases matters more than the start, so this is not the default.
+
+**The start in 20 s is given up,** after the ahead-of-time cache and this design. The floor without any warm-up is 9 to 10 s locally and 10 to 20 s on those machines, and
+the two compilers need about 20 s more for code that keeps purchases within 200 ms. Only a cache of compiled code would remove that.

@@ -75,7 +75,7 @@ class BatchEvaluationTest {
           v * 15000000000000                             | k                | true
           CASE WHEN id % 2 = 0 THEN 0 ELSE v * v END     | k                | true
           CASE WHEN id = 77 THEN 1e300::float8  ELSE v END | ()              | true
-          CASE WHEN id = 77 THEN 0.001 ELSE n END        | ()               | false
+          CASE WHEN id = 77 THEN 0.001 ELSE n END        | ()               | true
           v % 10                                         | k % 3            | false
           v                                              | v                | false
           """)
