@@ -82,7 +82,13 @@ public final class BuiltInObjects {
             .addName("collname", Map.Entry::getKey)
             .addOid("collnamespace", _ -> Namespace.SYSTEM.oid())
             .addOid("collowner", _ -> DatabaseState.OWNER_OID)
-            .addInteger("collencoding", _ -> -1),
+            .addInteger("collencoding", _ -> -1)
+            .addCode("collprovider", entry -> entry.getValue() == DEFAULT_COLLATION_OID ? "d" : "c")
+            .addText(
+                "collcollate collctype",
+                entry -> entry.getValue() == DEFAULT_COLLATION_OID ? null : entry.getKey())
+            .addText("colliculocale", _ -> null)
+            .addBoolean("collisdeterministic", _ -> true),
         defineTable("pg_language", _ -> Stream.of("internal"))
             .addRowOid(_ -> INTERNAL_LANGUAGE_OID)
             .addName("lanname", name -> name)

@@ -24,7 +24,8 @@ final class EmptyTables {
       pg_amproc: oid(oid amprocfamily);
       pg_available_extensions(): text(name default_version comment);
       pg_cast: oid(oid castsource casttarget castfunc) text(castcontext castmethod);
-      pg_conversion: oid(oid connamespace conowner) name(conname);
+      pg_conversion: oid(oid connamespace conowner) name(conname) bool(condefault)
+          integer(conforencoding contoencoding);
       pg_default_acl: oid(oid defaclrole defaclnamespace) "char"(defaclobjtype) text[](defaclacl);
       pg_enum: oid(oid enumtypid) real(enumsortorder) name(enumlabel);
       pg_event_trigger: oid(oid evtowner evtfoid) text(evtname evtevent evtenabled) text[](evttags);
@@ -39,8 +40,10 @@ final class EmptyTables {
       pg_init_privs: oid(objoid classoid) integer(objsubid) text(privtype) text[](initprivs);
       pg_largeobject_metadata: oid(oid lomowner) text[](lomacl);
       pg_matviews: name(schemaname matviewname matviewowner) text(definition);
-      pg_opclass: oid(oid opcmethod opcnamespace opcowner) name(opcname) bool(opcdefault);
-      pg_operator: oid(oid oprnamespace oprowner oprleft oprright oprcode) text(oprname oprkind);
+      pg_opclass: oid(oid opcmethod opcnamespace opcowner opcintype opckeytype) name(opcname)
+          bool(opcdefault);
+      pg_operator: oid(oid oprnamespace oprowner oprleft oprright oprresult oprcode)
+          text(oprname oprkind);
       pg_opfamily: oid(oid opfmethod opfnamespace opfowner) name(opfname);
       pg_parameter_acl: text(parname) text[](paracl);
       pg_partitioned_table: oid(partrelid) text(partstrat) oidvector(partclass);
@@ -56,16 +59,18 @@ final class EmptyTables {
       pg_shseclabel: oid(objoid classoid) text(provider label);
       pg_statistic_ext: oid(oid stxrelid stxnamespace stxowner) name(stxname)
           integer(stxstattarget) text[](stxkind);
-      pg_subscription: oid(oid subdbid subowner) bool(subbinary substream subdisableonerr)
-          text(subname subconninfo subslotname subsynccommit subtwophasestate)
-          text[](subpublications);
+      pg_subscription: oid(oid subdbid subowner) text[](subpublications)
+          bool(subenabled subbinary substream subdisableonerr)
+          text(subname subconninfo subslotname subsynccommit subtwophasestate subskiplsn);
       pg_transform: oid(oid trftype trflang trffromsql trftosql);
-      pg_trigger: oid(oid tgrelid tgparentid tgconstraint) text(tgname tgenabled) bool(tgisinternal);
+      pg_trigger: oid(oid tgrelid tgparentid tgconstraint tgfoid) text(tgname tgenabled)
+          bool(tgisinternal);
       pg_ts_config: oid(oid cfgnamespace cfgowner cfgparser) name(cfgname);
       pg_ts_dict: oid(oid dictnamespace dictowner dicttemplate) text(dictname dictinitoption);
       pg_ts_parser: oid(oid prsnamespace prsstart prstoken prsend prsheadline prslextype)
           name(prsname);
       pg_ts_template: oid(oid tmplnamespace tmplinit tmpllexize) name(tmplname);
+      pg_user_mappings: name(srvname usename) text[](umoptions);
       """;
 
   private static final Pattern TABLE = Pattern.compile("(\\S+):([^;]+);");

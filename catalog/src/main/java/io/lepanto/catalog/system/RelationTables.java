@@ -37,6 +37,11 @@ final class RelationTables {
 
   static Stream<Comment> listComments(CatalogObjects objects) {
     return Stream.of(
+            // pg_dump emits COMMENT ON SCHEMA for any other text.
+            Stream.of(
+                new Comment(
+                    new Dependencies.Address("pg_namespace", Namespace.USER.oid(), 0),
+                    "standard public schema")),
             objects
                 .listClasses()
                 .map(entry -> new Comment(new Dependencies.Address(entry), entry.findComment())),

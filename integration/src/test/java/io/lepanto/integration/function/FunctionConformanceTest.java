@@ -65,7 +65,7 @@ class FunctionConformanceTest {
   /** Functions that PostgreSQL lacks under that name, or whose result depends on the session. */
   private static final Pattern INCOMPARABLE_SIGNATURE =
       Pattern.compile(
-          "(array_constructor|array_subscript|to_reg\\w+|lepanto_\\w+|\\w+_description|raise_error|current_\\w+|pg_\\w+|format_type|has_\\w+)\\(.*|bit_count\\(int8\\)|age\\(\\w+\\)");
+          "(array_constructor|array_subscript|to_reg\\w+|lepanto_\\w+|\\w+_description|raise_error|current_\\w+|pg_\\w+|format_type|acldefault|oidvectortypes|has_\\w+)\\(.*|bit_count\\(int8\\)|age\\(\\w+\\)|.*[(,]reg.*");
 
   /** Calls in which PostgreSQL 15 overflows silently or leaves an argument unchecked. */
   private static final Pattern UNCHECKED_CALL =

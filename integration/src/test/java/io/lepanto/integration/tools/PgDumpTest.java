@@ -51,6 +51,9 @@ final class PgDumpTest {
 
       runPsql(Endpoint.createForPostgresql(server), "-f" + roles);
       server.executeSql("CREATE DATABASE lepanto");
+      // pg_dump 18 always sets this parameter, which PostgreSQL has only since version 17.
+      Files.writeString(
+          script, Files.readString(script).replace("SET transaction_timeout = 0;", ""));
       runPsql(postgresql, "-f" + script);
       assertThat(runPsql(postgresql, CONTENT_SCRIPT)).isEqualTo(expectedContent);
       Path postgresqlScript = dumpDatabase(postgresql, "postgresql.sql", "--clean");

@@ -55,7 +55,13 @@ final class PsqlDescribeTest {
         "df",
         "df+",
         "df gen_random_uuid",
-        "dT"
+        "dT",
+        "dc",
+        "do",
+        "dO",
+        "dRs",
+        "dX",
+        "deu"
       })
   void printsWhatItPrintsForPostgresql(String command) throws Exception {
     assertThat(runPsql(lepanto, "-c\\" + command))

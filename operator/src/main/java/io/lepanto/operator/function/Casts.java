@@ -114,7 +114,10 @@ public final class Casts {
         && (source.kind() == TypeKind.OID || source.kind().isObjectReference())) {
       return new RowKernel(
           List.of(source),
-          call -> roundToInteger(BigDecimal.valueOf(ObjectNames.getOid(call, 0)), target.kind()));
+          call -> {
+            long oid = ObjectNames.getOid(call, 0);
+            return target.kind() == TypeKind.INTEGER ? (int) oid : oid;
+          });
     } else if (isNumber(source) && isNumber(target)) {
       return createNumberKernel(source, target);
     } else if (source.kind() == TypeKind.TIME || target.kind() == TypeKind.TIME) {

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The functions with which PostgreSQL's clients interpret the tables of pg_catalog. */
 final class CatalogFunctions {
+  private static final int UTF8_ENCODING = 6;
+
   private static final List<String> SIZE_UNITS = List.of("bytes", "kB", "MB", "GB", "TB", "PB");
 
   /** The privileges of the owner and of PUBLIC on a new object, by the code of its kind. */
@@ -59,6 +61,12 @@ final class CatalogFunctions {
         call -> Stream.of(call.getText(0).split("=", 2)).skip(1).findFirst().orElse(null));
     functions.define("pg_encoding_to_char(int4) text", _ -> "UTF8");
 
+    functions.define("getdatabaseencoding() name", _ -> "UTF8");
+    functions.define(
+        "pg_char_to_encoding(text) int4",
+        call -> call.getText(0).matches("(?i)UTF-?8") ? UTF8_ENCODING : -1);
+    functions.define("pg_tablespace_location(oid) text", _ -> "");
+
     // These describe features that Lepanto lacks.
     functions.define("pg_is_in_recovery() bool", _ -> false);
     functions.define("pg_relation_is_publishable(oid) bool", _ -> false);
@@ -94,10 +102,23 @@ final class CatalogFunctions {
           });
     }
     functions.define("pg_table_is_visible(oid) bool stable", CatalogFunctions::isClassVisible);
-    functions.define(
-        "pg_type_is_visible pg_function_is_visible pg_collation_is_visible(oid) bool", _ -> true);
-    functions.define(
-        "pg_operator_is_visible pg_opclass_is_visible pg_opfamily_is_visible(oid) bool", _ -> true);
+    // Objects of these kinds exist only in pg_catalog.
+    for (String kind :
+        List.of(
+            "type",
+            "function",
+            "collation",
+            "conversion",
+            "operator",
+            "opclass",
+            "opfamily",
+            "statistics_obj",
+            "ts_config",
+            "ts_dict",
+            "ts_parser",
+            "ts_template")) {
+      functions.define("pg_%s_is_visible(oid) bool".formatted(kind), _ -> true);
+    }
     functions.define(
         "pg_my_temp_schema() oid stable",
         call ->

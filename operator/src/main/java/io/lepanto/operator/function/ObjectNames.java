@@ -33,6 +33,9 @@ final class ObjectNames {
 
   /** Returns an argument that is an integer, an oid or an {@link ObjectReference}. */
   static long getOid(Arguments call, int index) {
+    if (call.getType(index).kind() == TypeKind.BIGINT && call.getLong(index) < 0) {
+      throw new DatabaseException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "OID out of range");
+    }
     return call.getType(index).kind().isObjectReference()
         ? ObjectReference.decode(call.getByteString(index)).oid()
         : TypeOids.convertToOid(call.getLong(index));

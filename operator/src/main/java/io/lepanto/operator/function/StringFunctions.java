@@ -50,7 +50,8 @@ final class StringFunctions {
     functions.defineKernel("||(bytea, bytea) bytea", StringFunctions::concatenate);
     // A polymorphic operand would also match an array, which has its own operator.
     for (String type :
-        "bool int2 int4 int8 numeric float4 float8 bytea uuid date timestamp timestamptz interval time json jsonb"
+        ("bool int2 int4 int8 numeric float4 float8 bytea uuid date timestamp timestamptz interval time json jsonb"
+                + " oid regclass regnamespace regproc regprocedure regrole regtype")
             .split(" ", -1)) {
       String result = type.equals("timestamptz") ? " text stable" : " text";
       functions.define(

@@ -633,7 +633,10 @@ final class DefinitionAnalyzer {
     return index;
   }
 
-  private void dropConstraint(TableBuilder builder, Relation table, DropConstraint drop) {
+  private void dropConstraint(TableBuilder builder, TableDescriptor table, DropConstraint drop) {
+    if (table.primaryKeyName().equals(drop.name())) {
+      dependents.dropViewsGroupedByKey(table, drop.isCascade());
+    }
     if (!builder.dropConstraint(drop.name())) {
       skipOrFail(
           drop.ifExists(),

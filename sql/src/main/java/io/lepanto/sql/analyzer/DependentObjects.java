@@ -115,10 +115,25 @@ record DependentObjects(
     definitions.addNotice("drop cascades to " + dependent);
   }
 
+  /** Drops the views whose GROUP BY is valid only because of the primary key of {@code table}. */
+  void dropViewsGroupedByKey(TableDescriptor table, boolean isCascade) {
+    StoredSqlPrinter printer = new StoredSqlPrinter(context, Relation::name);
+    dropViews(
+        view ->
+            view.dependencies().stream().anyMatch(read -> read.relationName().equals(table.name()))
+                && printer.listTablesGroupedByKey(view).contains(table.name()),
+        "constraint %s on table %s".formatted(table.primaryKeyName(), table.name()),
+        isCascade);
+  }
+
   void dropDependentViews(Predicate<Dependency> isAffected, String subject, boolean isCascade) {
+    dropViews(view -> view.dependencies().stream().anyMatch(isAffected), subject, isCascade);
+  }
+
+  private void dropViews(Predicate<ViewDescriptor> isAffected, String subject, boolean isCascade) {
     for (Relation relation : context.getCatalog().listUserRelations()) {
       if (relation instanceof ViewDescriptor view
-          && view.dependencies().stream().anyMatch(isAffected)
+          && isAffected.test(view)
           && definitions.findResult(view.name()) != null) {
         cascadeOrFail(subject, "view " + view.name(), isCascade);
         definitions.addChange(view.name(), view, null);

@@ -266,7 +266,8 @@ final class TableBuilder {
   /** Returns whether the constraint existed. */
   boolean dropConstraint(String constraintName) {
     if (primaryKeyName.equals(constraintName)) {
-      throw DatabaseException.createUnsupported("dropping a primary key");
+      dropPrimaryKey();
+      return true;
     }
     return (hasUniqueConstraint(constraintName) && indexesByName.remove(constraintName) != null)
         || checks.removeIf(check -> check.name().equals(constraintName))
@@ -281,6 +282,16 @@ final class TableBuilder {
                     check ->
                         check.validity() == Validity.PENDING
                             && check.name().equals(constraintName)));
+  }
+
+  /** A distribution key stays, unless it is the default for this primary key. */
+  private void dropPrimaryKey() {
+    if (distributionKey.equals(primaryKey.subList(0, 1))) {
+      distributionKey = List.of();
+    }
+    primaryKey = List.of();
+    primaryKeyName = "";
+    needsNewStorage = true;
   }
 
   void validateConstraint(String constraintName) {

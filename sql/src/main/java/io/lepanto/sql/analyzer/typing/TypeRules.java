@@ -114,7 +114,8 @@ public final class TypeRules {
             || (target.kind() == TypeKind.REGCLASS && getCategory(source) == Category.STRING))) {
       return CastContext.IMPLICIT;
     }
-    if ((isObjectId(source) && isInteger(target)) || isCatalogString(target)) {
+    if ((isObjectId(source) && isInteger(target) && target.kind() != TypeKind.SMALLINT)
+        || isCatalogString(target)) {
       return CastContext.ASSIGNMENT;
     }
     Category sourceCategory = getCategory(source);

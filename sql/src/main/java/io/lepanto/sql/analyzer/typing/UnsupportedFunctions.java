@@ -20,7 +20,7 @@ final class UnsupportedFunctions {
           | current_time | @[?@] | timeofday | date_(add|subtract)
           | uuidv[47] | (int4|int8|num|ts|tstz|date)(multi)?range
           | point | line | lseg | box | path | polygon | circle | (xml|xpath)\\w* | tsquery_phrase | loread | lowrite
-          | current_query | getdatabaseencoding | row_security_active
+          | current_query | hashtext(extended)? | row_security_active
           """,
           Pattern.COMMENTS);
 
