@@ -101,6 +101,6 @@ record StatementControl(
               }
               return action.get();
             },
-            inputs.services().environment().eventLoop()::execute));
+            inputs.services().environment().eventLoop()));
   }
 }

@@ -65,12 +65,13 @@ final class CatalogObjects {
   record SequenceEntry(
       ClassEntry entry, SequenceDescriptor.Parameters parameters, @Nullable Attribute owner) {
     boolean isIdentity() {
-      return owner != null
-          && ((TableDescriptor) owner.owner().relation())
+      TableProperties.OwnedSequence identity =
+          owner == null
+              ? null
+              : ((TableDescriptor) owner.owner().relation())
                   .properties()
-                  .findIdentity(owner.columnIndex())
-              instanceof TableProperties.OwnedSequence sequence
-          && sequence.name().equals(entry.relation().name());
+                  .findIdentity(owner.columnIndex());
+      return identity != null && identity.name().equals(entry.relation().name());
     }
   }
 

@@ -11,6 +11,7 @@ import io.lepanto.sql.parser.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -79,8 +80,11 @@ public final class Parser {
   /** Parses text that consists of exactly one DISTRIBUTED clause, or is empty. */
   public static DefinitionStatement.@Nullable Distribution parseDistribution(String sql) {
     Parser parser = new Parser(sql);
-    return parser.requireEnd(
-        new DefinitionParser(parser.tokens, parser.queries).parseDistribution());
+    return parser
+        .requireEnd(
+            Optional.ofNullable(
+                new DefinitionParser(parser.tokens, parser.queries).parseDistribution()))
+        .orElse(null);
   }
 
   /** Returns whether an expression needs no parentheses as the DEFAULT of a column definition. */
