@@ -16,8 +16,10 @@ import io.lepanto.transaction.ProcedureCall;
 import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionManager;
+import io.lepanto.transaction.protocol.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -44,6 +47,15 @@ public final class CatalogCache {
   private static final RequestType<Invalidation, Invalidation> INVALIDATE =
       new RequestType<>(
           "catalog.invalidate", Invalidation.class, Invalidation.class, TrafficClass.COMMIT);
+
+  /** The time that a node's sessions may still need to plan and repeat their transactions. */
+  record RecoveryTime(long nanos) {}
+
+  private static final RequestType<Invalidation, RecoveryTime> GET_RECOVERY_TIME =
+      new RequestType<>(
+          "catalog.recovery", Invalidation.class, RecoveryTime.class, TrafficClass.COMMIT);
+
+  private static final Duration RECOVERY_PERIOD = Duration.ofMillis(250);
   private static final Duration INVALIDATION_TIMEOUT = Duration.ofSeconds(1);
 
   /** Bounds the time for which one call occupies the event loop of the fragment that it reads. */
@@ -70,6 +82,11 @@ public final class CatalogCache {
   private final TransactionManager transactions;
   private final CopySelector copies;
   private final AtomicLong generation = new AtomicLong();
+
+  // Each is one recovery period after the last such event.
+  private volatile long invalidationDeadlineNanos;
+  private volatile long stalePlanDeadlineNanos;
+
   private volatile @Nullable Load lastLoad;
   private volatile List<Row> lastRows = List.of();
   private volatile CatalogSnapshot lastCatalog = CatalogSnapshot.EMPTY;
@@ -80,9 +97,17 @@ public final class CatalogCache {
     this.environment = environment;
     this.rpc = rpc;
     this.transactions = transactions;
+    invalidationDeadlineNanos = environment.clock().getNanos();
+    stalePlanDeadlineNanos = invalidationDeadlineNanos;
+    rpc.registerRequestHandler(
+        GET_RECOVERY_TIME,
+        (_, _) ->
+            CompletableFuture.completedFuture(
+                new RecoveryTime(stalePlanDeadlineNanos - environment.clock().getNanos())));
     rpc.registerRequestHandler(
         INVALIDATE,
         (_, request) -> {
+          invalidationDeadlineNanos = environment.clock().getNanos() + RECOVERY_PERIOD.toNanos();
           invalidateCatalog();
           return CompletableFuture.completedFuture(request);
         });
@@ -137,6 +162,31 @@ public final class CatalogCache {
 
   public void invalidateCatalog() {
     generation.incrementAndGet();
+  }
+
+  /** Invalidates the cache, because a plan has failed its version check. */
+  public void reportStalePlan() {
+    stalePlanDeadlineNanos = environment.clock().getNanos() + RECOVERY_PERIOD.toNanos();
+    invalidateCatalog();
+  }
+
+  /**
+   * Blocks while transactions that the last DDL has made stale may still be repeating, so that the
+   * statements of a migration do not add up in the latency of one purchase.
+   */
+  public void awaitRecovery() {
+    if (environment.clock().getNanos() - invalidationDeadlineNanos >= 0) {
+      return;
+    }
+    List<CompletableFuture<Long>> delays = new ArrayList<>();
+    for (int nodeId = 0; nodeId < environment.nodeCount(); nodeId++) {
+      delays.add(
+          rpc.sendRequest(nodeId, GET_RECOVERY_TIME, new Invalidation(), RECOVERY_PERIOD)
+              .handle((time, failure) -> failure == null ? time.nanos() : 0));
+    }
+    long delayNanos = Collections.max(Futures.awaitResult(Futures.collectAll(delays)));
+    Futures.awaitResult(
+        new CompletableFuture<>().completeOnTimeout(true, delayNanos, TimeUnit.NANOSECONDS));
   }
 
   /** Invalidates all nodes' caches. The future never fails; unreachable nodes are skipped. */

@@ -6,6 +6,7 @@ import io.lepanto.catalog.CatalogRequest.RowChange;
 import io.lepanto.common.codec.RecordCodec;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.StatementThreads;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition.CatalogChange;
@@ -90,6 +91,7 @@ public final class CatalogWriter {
 
   /** Writes the catalog rows of {@code definition}, and creates and alters its physical tables. */
   public void beginDefinition(Transaction transaction, AnalyzedDefinition definition) {
+    StatementThreads.extendShortWork();
     Map<Long, TableSchema> before = collectSchemas(definition, CatalogChange::before);
     Map<Boolean, List<TableSchema>> changedSchemasByExistence =
         collectSchemas(definition, CatalogChange::after).values().stream()

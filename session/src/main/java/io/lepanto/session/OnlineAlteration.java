@@ -101,6 +101,7 @@ final class OnlineAlteration {
       }
       staging.forEach(this::fillIndexes);
       validateConstraints();
+      services.catalogCache().awaitRecovery();
       onRollback.accept(this::dropPendingParts);
       CatalogSnapshot current = readCatalog();
       return runner.applyDefinition(

@@ -381,7 +381,7 @@ public final class Session {
   private boolean tryRetry(DatabaseException error) {
     boolean isStale = error.getSqlState() == SqlState.STALE_PLAN;
     if (isStale) {
-      state.services.catalogCache().invalidateCatalog();
+      state.services.catalogCache().reportStalePlan();
     }
     NodeEnvironment environment = state.services.environment();
     if (!isSerializationFailure(error)

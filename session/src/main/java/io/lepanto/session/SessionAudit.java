@@ -35,9 +35,6 @@ import org.jspecify.annotations.Nullable;
  * only captures values; the audit thread formats them. Confined to the event loop.
  */
 final class SessionAudit {
-  /** A session with more audited keyed statements is a terminal, whose latency comes first. */
-  private static final int MAX_KEYED_WAIT_COUNT = 16;
-
   private static final long KEYED_WAIT_MILLIS = 50;
   private static final long WAIT_MILLIS = 10_000;
   private static final int MAX_PARAMETER_COUNT = 64;
@@ -51,7 +48,6 @@ final class SessionAudit {
 
   private long transactionId;
   private @Nullable SqlState failure;
-  private int keyedWaitCount;
   private @Nullable AccessPolicy lastPolicy;
   private boolean canBeSuperuser;
   private boolean isRoleAudited;
@@ -90,8 +86,7 @@ final class SessionAudit {
       addStatement(AuditCategory.SUPERUSER, portal, permits);
       if (portal.query() == null || portal.getQuery().keyed() == null) {
         return awaitSync(WAIT_MILLIS);
-      } else if (keyedWaitCount < MAX_KEYED_WAIT_COUNT) {
-        keyedWaitCount++;
+      } else if (services.audit().tryAcquireOptionalSync()) {
         return awaitSync(KEYED_WAIT_MILLIS);
       }
     } else if (isRoleAudited || permits.isAudited(policy)) {

@@ -14,6 +14,7 @@ import io.lepanto.catalog.system.BuiltInObjects;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.NodeEnvironment;
+import io.lepanto.common.io.StatementThreads;
 import io.lepanto.common.memory.AllocationMeter;
 import io.lepanto.common.memory.HeapBudget;
 import io.lepanto.common.type.DataType;
@@ -252,6 +253,8 @@ final class StatementCompiler {
       CompiledQuery query = statement.getLastQuery();
       if (query != null && isCurrent(query, catalog)) {
         return query;
+      } else if (query != null && query.keyed() != null) {
+        StatementThreads.extendShortWork();
       }
       AnalyzedStatement analyzed =
           analyzer.analyzeStatement(

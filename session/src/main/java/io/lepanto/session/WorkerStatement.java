@@ -323,6 +323,9 @@ final class WorkerStatement implements OnlineAlteration.Runner {
           SqlState.ACTIVE_SQL_TRANSACTION,
           "an index cannot be built CONCURRENTLY inside a transaction block");
     }
+    if (isFirstWrite) {
+      services.catalogCache().awaitRecovery();
+    }
     CatalogWriter writer = services.catalogWriter();
     CatalogSnapshot catalog = readCatalog();
     AnalyzedDefinition definition =

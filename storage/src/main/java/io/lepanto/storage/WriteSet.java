@@ -2,8 +2,7 @@ package io.lepanto.storage;
 
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
-import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.error.SqlState;
+import io.lepanto.common.codec.DiskFormat;
 import io.lepanto.common.table.RowKeys;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.common.type.ByteString;
@@ -28,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class WriteSet {
-  private static final int FORMAT_VERSION = 2;
   private static final int ROW_OVERHEAD_BYTES = 96;
   private static final int VALUE_OVERHEAD_BYTES = 24;
 
@@ -147,7 +145,7 @@ public final class WriteSet {
   }
 
   public void write(BinaryWriter writer) {
-    writer.writeByte(FORMAT_VERSION);
+    writer.writeByte(DiskFormat.WRITE_SET.getActiveVersion());
     writer.writeVarInt(tables.size());
     for (TableWrites table : tables.values()) {
       table.write(writer);
@@ -160,13 +158,7 @@ public final class WriteSet {
    * @param location where that buffer lies in the log, if it is the payload of an entry
    */
   public static WriteSet read(BinaryReader reader, @Nullable EntryLocation location) {
-    int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
-      throw new DatabaseException(
-          SqlState.DATA_CORRUPTED,
-          "unknown write set format: version=%d, expectedVersion=%d"
-              .formatted(version, FORMAT_VERSION));
-    }
+    DiskFormat.WRITE_SET.checkVersion(reader.readByte());
     WriteSet writes = new WriteSet();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       TableWrites table = TableWrites.read(reader, location);

@@ -64,13 +64,12 @@ public record AuditRecord(
 
   /** Appends a line of JSON, in which no character of a user's text is a control character. */
   void appendLine(StringBuilder output) {
-    String json = GSON.toJson(this);
-    for (int index = 0; index < json.length(); index++) {
-      char character = json.charAt(index);
+    int start = output.length();
+    GSON.toJson(this, output);
+    for (int index = start; index < output.length(); index++) {
+      char character = output.charAt(index);
       if (Character.isISOControl(character)) {
-        output.append("\\u%04x".formatted((int) character));
-      } else {
-        output.append(character);
+        output.replace(index, index + 1, "\\u%04x".formatted((int) character));
       }
     }
     output.append('\n');

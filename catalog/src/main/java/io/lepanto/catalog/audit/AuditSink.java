@@ -21,6 +21,14 @@ public interface AuditSink {
     return CompletableFuture.completedFuture(null);
   }
 
+  /**
+   * Returns whether a keyed statement should wait for {@link #syncRecords}. That suits an
+   * operator's few statements, but not an application's. Only the event loop calls it.
+   */
+  default boolean tryAcquireOptionalSync() {
+    return false;
+  }
+
   /** Returns the number of records that were not written, since the node started. */
   default long getLostCount() {
     return 0;

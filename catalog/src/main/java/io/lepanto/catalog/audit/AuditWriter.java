@@ -36,6 +36,8 @@ public final class AuditWriter implements AuditSink, AutoCloseable {
 
   private static final Duration WRITE_DELAY = Duration.ofMillis(50);
   private static final Duration SYNC_DELAY = Duration.ofSeconds(1);
+  private static final Duration OPTIONAL_SYNC_PERIOD = Duration.ofSeconds(10);
+  private static final int OPTIONAL_SYNCS_PER_PERIOD = 16;
   private static final long CLOSE_TIMEOUT_SECONDS = 2;
   private static final int MAX_QUEUE_BYTES = 4 << 20;
   private static final int RECORD_OVERHEAD_BYTES = 128;
@@ -61,6 +63,8 @@ public final class AuditWriter implements AuditSink, AutoCloseable {
           new ThreadPoolExecutor.DiscardPolicy());
 
   private boolean isFailing;
+  private long optionalSyncPeriod;
+  private int optionalSyncCount;
 
   public AuditWriter(NodeEnvironment environment, Rpc rpc) {
     this.environment = environment;
@@ -82,6 +86,14 @@ public final class AuditWriter implements AuditSink, AutoCloseable {
   @Override
   public CompletableFuture<Void> syncRecords() {
     return CompletableFuture.runAsync(this::syncLogs, executor);
+  }
+
+  @Override
+  public boolean tryAcquireOptionalSync() {
+    long period = environment.clock().getNanos() / OPTIONAL_SYNC_PERIOD.toNanos();
+    optionalSyncCount = period == optionalSyncPeriod ? optionalSyncCount + 1 : 1;
+    optionalSyncPeriod = period;
+    return optionalSyncCount <= OPTIONAL_SYNCS_PER_PERIOD;
   }
 
   @Override

@@ -38,7 +38,7 @@ record Component(String name, int tag, int[] recordTags, @Nullable Since since) 
     }
     ClusterVersion.checkActive(since, name);
     if (value == null) {
-      writer.writeTag(WireType.NULL.createTag(name));
+      writer.writeTag(WireType.NULL.replaceType(tag));
     } else {
       writer.writeTag(tag);
       field.getCodec().write(writer, value);
@@ -50,15 +50,16 @@ record Component(String name, int tag, int[] recordTags, @Nullable Since since) 
       return field.getCodec().read(reader);
     }
     Object omitted = field.createOmittedValue();
-    return omitted == null || reader.acceptTag(WireType.NULL.createTag(name)) ? null : omitted;
+    return omitted == null || reader.acceptTag(WireType.NULL.replaceType(tag)) ? null : omitted;
   }
 
   private boolean findComponent(BinaryReader reader) {
-    if (reader.acceptTag(tag)
-        || (skipUnknown(recordTags, reader) == tag && reader.acceptTag(tag))) {
-      ClusterVersion.observeValue(since);
-      return true;
+    int next = reader.peekTag();
+    if (next != tag && (next == 0 || skipUnknown(recordTags, reader) != tag)) {
+      return false;
     }
-    return false;
+    reader.skipBytes(BinaryWriter.TAG_BYTES);
+    ClusterVersion.observeValue(since);
+    return true;
   }
 }

@@ -80,6 +80,10 @@ enum WireType {
     return (nameHash << TYPE_BITS) | ordinal();
   }
 
+  int replaceType(int tag) {
+    return (tag & ~TYPE_MASK) | ordinal();
+  }
+
   void skipValue(BinaryReader reader) {
     switch (this) {
       case END, NULL -> {}

@@ -25,6 +25,9 @@ public final class StatementThreads implements Executor {
 
   static final Duration SHORT_WORK_BUDGET = Duration.ofMillis(2);
 
+  /** Enough for code that has not been compiled yet. */
+  private static final Duration EXTENDED_BUDGET = Duration.ofMillis(50);
+
   private static final long TIME_SLICE_NANOS = Duration.ofMillis(1).toNanos();
   private static final long CHECKPOINT_INTERVAL_UNITS = 1 << 16;
   private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
@@ -63,6 +66,7 @@ public final class StatementThreads implements Executor {
   private final Runnable checkpoint;
   private final ThreadFactory factory;
   private final AtomicLongArray nanosByActivity = new AtomicLongArray(Activity.values().length);
+  private volatile long shortWorkLimitNanos = SHORT_WORK_BUDGET.toNanos();
 
   /**
    * Starts no thread yet.
@@ -96,6 +100,23 @@ public final class StatementThreads implements Executor {
   /** Returns the share of a core that runnable long work now gets, or 0 if none has run lately. */
   public double getAvailableCpuShare() {
     return CPU_AVAILABILITY.getShare(System.nanoTime()) * admission.getCpuShare();
+  }
+
+  /**
+   * Makes the caller's statement short work for another {@link #EXTENDED_BUDGET} of CPU time,
+   * because short transactions wait for what it does next.
+   */
+  public static void extendShortWork() {
+    if (CURRENT.isBound()) {
+      ThreadState thread = CURRENT.get();
+      boolean wasLongWork = thread.owner.isLongWork();
+      thread.owner.shortWorkLimitNanos =
+          thread.owner.getNanos(Activity.RUNNING) + EXTENDED_BUDGET.toNanos();
+      thread.hasMigrated = false;
+      if (wasLongWork) {
+        flushTimes();
+      }
+    }
   }
 
   /** Makes {@link #getNanos} include the time of the calling thread so far. */
@@ -151,7 +172,7 @@ public final class StatementThreads implements Executor {
   }
 
   boolean isLongWork() {
-    return getNanos(Activity.RUNNING) > SHORT_WORK_BUDGET.toNanos();
+    return getNanos(Activity.RUNNING) > shortWorkLimitNanos;
   }
 
   private void addNanos(Activity activity, long nanos) {

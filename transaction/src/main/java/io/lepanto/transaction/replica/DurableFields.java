@@ -2,8 +2,7 @@ package io.lepanto.transaction.replica;
 
 import io.lepanto.common.codec.BinaryReader;
 import io.lepanto.common.codec.BinaryWriter;
-import io.lepanto.common.error.DatabaseException;
-import io.lepanto.common.error.SqlState;
+import io.lepanto.common.codec.DiskFormat;
 import io.lepanto.common.table.ColumnConstraint;
 import io.lepanto.common.table.ScanConstraint;
 import io.lepanto.common.table.ValueRange;
@@ -44,26 +43,17 @@ final class DurableFields {
   /** The version that added decision registers. Version 1 lacks their fields. */
   static final int REGISTER_VERSION = 2;
 
-  private static final int OLDEST_VERSION = 1;
   private static final int BACKDATING_VERSION = 3;
   private static final int VOTE_DELETION_VERSION = 4;
-  private static final int FORMAT_VERSION = VOTE_DELETION_VERSION;
 
   private DurableFields() {}
 
   static void writeVersion(BinaryWriter writer) {
-    writer.writeByte(FORMAT_VERSION);
+    writer.writeByte(DiskFormat.LOG_ENTRY.getActiveVersion());
   }
 
   static int readVersion(BinaryReader reader) {
-    int version = reader.readByte();
-    if (version < OLDEST_VERSION || version > FORMAT_VERSION) {
-      throw new DatabaseException(
-          SqlState.DATA_CORRUPTED,
-          "unknown transaction record format: version=%d, oldestVersion=%d, newestVersion=%d"
-              .formatted(version, OLDEST_VERSION, FORMAT_VERSION));
-    }
-    return version;
+    return DiskFormat.LOG_ENTRY.checkVersion(reader.readByte());
   }
 
   static <T> void writeList(

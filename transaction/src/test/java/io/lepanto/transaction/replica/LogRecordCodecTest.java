@@ -41,6 +41,6 @@ class LogRecordCodecTest {
   @Test
   void refusesLaterVersion() {
     assertThatThrownBy(() -> LogRecordCodec.decodeRecord(new byte[] {99, 5, 1}, null))
-        .hasMessageContaining("unknown transaction record format: version=99");
+        .hasMessageContaining("unsupported format of LOG_ENTRY: version=99");
   }
 }
