@@ -91,7 +91,37 @@ Milliseconds at TPC-H scale factor 2, on four nodes that share 4 cores; one run 
 Counting first costs where values do not repeat, and gains far more where they do, as a lottery's stakes and prizes do. Selecting within one array for each group, as DuckDB's
 times suggest, would be faster in both cases, but a group would have to fit one node's memory.
 
-## Headroom
+## Unseen queries
 
-[The benchmark](../docs/benchmarks.md#analyst-queries) has the result at scale factor 10. At scale factor 2 on 4 cores, an earlier build took 1.3 times DuckDB's time:
-fixed costs of 10 to 20 ms and the compilation in four processes weigh more there. An exact quotient needs several hardware divisions, where DuckDB divides two doubles.
+After the changes above, the 52 queries that guided them took 0.69 to 0.77 of DuckDB's time at scale factor 10 on 8 cores. **48 new ones took 1.67,** at scale factor 3 on 4 cores, where
+the 52 took 0.92. Those nodes had no warm-up, which explains a part. After the changes below the 48 take 0.70, and 30 more, written afterwards, took 0.73 at their first run.
+
+These are milliseconds, the best of three, on a machine whose speed varied by tens of percent. Each line's queries spent most of their time in the code that it changed, but both builds differ by several changes.
+
+| Change | Query | Before | After |
+| --- | --- | --- | --- |
+| A quotient is estimated in doubles, and made exact by its remainder | `untaxed_revenue` | 369 | 188 |
+| Rounding of 127 bits in the same way | `converted_prices` | 501 | 70 |
+| `mod`, `div` and rounding to tens stay in longs | `cent_endings` | 550 | 46 |
+| Hours and minutes of a whole batch | `quarter_hour_profile` | 158 | 84 |
+| NULL is one more digit of a direct key | `shipping_cube` | 902 | 272 |
+| Regular expressions find the bounds of a match by table | `regex_shop_numbers` | 4,540 | 2,700 |
+
+String functions that write bytes, substrings as views, and casts through the text codecs took `padded_keys` from 11 times DuckDB's time to 1.6, `part_name_words` from 6.2 to 1.8, and `clerk_numbers` from 3.5 to 1.1.
+Resolving a group of a regular expression still scans the text several times. Short queries such as `month_crossings` mostly wait for the compiler in their first runs.
+
+## Percentiles
+
+Counting distinct values first moves and sorts every row twice if values do not repeat. Now the nodes sample the rows, add up a histogram of each large group, and replace every value
+outside the buckets of the percentiles with the lower bound of its run of buckets. Ranks do not change, so the rest of the plan is the same and the result exact.
+
+| Query | Groups | Before, ms | After | DuckDB |
+| --- | --- | --- | --- | --- |
+| `orders_above_p95` | 1 | 606 | 76 | 133 |
+| `median_payment_by_month` | 80 | 933 | 157 | 395 |
+| `median_order_by_clerk`, by a second sample of 65,536 rows | 3,000 | 781 | **342** | 66 |
+| `revenue_p99_by_supplier`, too many groups; by prefix sums and cheaper copies | 30,000 | 3,503 | 2,140 | 1,576 |
+
+The third query misses the limit of 3 times. Its profile has about 40% in hashing, comparing and copying its string key, which is looked up three times where DuckDB looks it up once.
+Pooling the strings of blocks with up to 4,096 distinct values was tried as a remedy and not kept: the query took 320 to 390 ms, because the
+table of sampled keys is not pooled, and exchanges looked up most rows in the pool again.

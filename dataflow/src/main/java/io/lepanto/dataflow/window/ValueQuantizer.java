@@ -17,6 +17,7 @@ import io.lepanto.operator.RowBuffer;
 import io.lepanto.operator.RowSource;
 import io.lepanto.operator.hash.GroupTable;
 import io.lepanto.operator.hash.Keys;
+import io.lepanto.operator.memory.MemoryReservation;
 import io.lepanto.operator.sort.BatchSorter;
 import io.lepanto.operator.sort.SortColumn;
 import io.lepanto.operator.window.ValueHistograms;
@@ -42,10 +43,16 @@ final class ValueQuantizer {
   /** With fewer distinct values among those rows, the aggregation alone removes most rows. */
   private static final int MIN_DISTINCT_COUNT = 6000;
 
-  private static final int SAMPLE_ROW_COUNT = ValueHistograms.MAX_CELL_COUNT / 2;
+  private static final int FIRST_SAMPLE_ROW_COUNT = 1 << 13;
 
-  /** A large partition has this share of the sample, and so gets at least 16 buckets. */
-  private static final int MAX_PARTITION_COUNT = ValueHistograms.MAX_CELL_COUNT / 16;
+  /** Also bounds the message in which a node sends its counts. */
+  private static final int MAX_SAMPLE_ROW_COUNT = 1 << 16;
+
+  /** Each node reads the whole sample, which must be this much smaller than its own input. */
+  private static final int MIN_SAMPLING_INTERVAL = 8;
+
+  /** A large partition has this many rows in the sample, and so gets at least 16 buckets. */
+  private static final int MIN_PARTITION_SAMPLE_COUNT = 8;
 
   private static final int MAX_SAMPLED_CHUNK_COUNT = 256;
 
@@ -57,6 +64,9 @@ final class ValueQuantizer {
 
   /** The value, and then the fractions. */
   private final int[] argumentColumns;
+
+  /** {@code rowShare} is the fraction of a sample's rows that have one of {@code keys}. */
+  private record FrequentKeys(RowBatch keys, double rowShare) {}
 
   ValueQuantizer(TaskState task, PlanNode.Window window, DistributedRows input) {
     this.task = task;
@@ -90,15 +100,15 @@ final class ValueQuantizer {
     }
     RowBuffer buffer = task.getRedistributor().materialize(input, rows);
     RowSource bufferedRows = Redistributor.produceOnce(buffer);
-    RowBatch sample = shareSample(buffer);
-    int[] sampleKeyColumns = IntStream.range(0, keyColumns.length).toArray();
-    RowBatch largeKeys = selectLargeKeys(sample.selectColumns(sampleKeyColumns));
+    RowBatch sample = chooseSample(buffer);
+    FrequentKeys frequentKeys = findFrequentKeys(sample, MIN_PARTITION_SAMPLE_COUNT);
+    RowBatch largeKeys = frequentKeys.keys();
     ValueHistograms histograms =
-        largeKeys.getRowCount() == 0
+        frequentKeys.rowShare() < 0.25
             ? null
             : ValueHistograms.create(
                 sample.getColumn(keyColumns.length),
-                new PartitionNumbers(largeKeys).findNumbers(sample.selectColumns(sampleKeyColumns)),
+                new PartitionNumbers(largeKeys).findNumbers(selectKeys(sample)),
                 largeKeys.getRowCount());
     if (histograms == null) {
       return keepValues(bufferedRows);
@@ -143,9 +153,30 @@ final class ValueQuantizer {
     return false;
   }
 
+  /** Returns a small sample, or a larger one if that would show many more large partitions. */
+  private RowBatch chooseSample(RowBuffer rows) {
+    long totalRowCount = exchange.sumValues(rows.getRowCount())[0];
+    RowBatch sample = shareSample(rows, FIRST_SAMPLE_ROW_COUNT / (double) totalRowCount);
+    long maxRowCount =
+        Math.min(
+            MAX_SAMPLE_ROW_COUNT,
+            totalRowCount / exchange.getNodeIds().size() / MIN_SAMPLING_INTERVAL);
+    if (maxRowCount < 2 * FIRST_SAMPLE_ROW_COUNT
+        || findFrequentKeys(sample, MIN_PARTITION_SAMPLE_COUNT).rowShare() > 0.9
+        || findFrequentKeys(sample, 2).rowShare() < 0.5) {
+      return sample;
+    }
+    // There are three copies of the sample while it is shared and sorted.
+    long sampleBytes = 3 * sample.getSizeInBytes() * maxRowCount / FIRST_SAMPLE_ROW_COUNT;
+    try (MemoryReservation reservation = task.getContext().getMemoryAccount().createReservation()) {
+      return exchange.sumValues(reservation.tryReserve(sampleBytes) ? 0 : 1)[0] > 0
+          ? sample
+          : shareSample(rows, (double) maxRowCount / (double) totalRowCount);
+    }
+  }
+
   /** Returns keys and arguments of rows of all nodes. They are sorted, and so alike on each. */
-  private RowBatch shareSample(RowBuffer rows) {
-    double rate = (double) SAMPLE_ROW_COUNT / (double) exchange.sumValues(rows.getRowCount())[0];
+  private RowBatch shareSample(RowBuffer rows, double rate) {
     int sampleCount = (int) Math.ceil(rate * (double) rows.getRowCount());
     int stepCount = Math.min(rows.getChunkCount(), Math.min(sampleCount, MAX_SAMPLED_CHUNK_COUNT));
     int[] columns = listSampledColumns();
@@ -159,7 +190,7 @@ final class ValueQuantizer {
       int chunkIndex = (int) ((step * chunkCount + random.nextLong(chunkCount)) / stepCount);
       RowBatch chunk = rows.readChunk(chunkIndex, reader).selectColumns(columns);
       int[] indexes =
-          random.ints(Math.ceilDiv(sampleCount, stepCount), 0, chunk.getRowCount()).toArray();
+          random.ints((sampleCount + step) / stepCount, 0, chunk.getRowCount()).toArray();
       sample.appendSelected(chunk, indexes, 0, indexes.length);
     }
     RowBatch allSamples = RowBatch.create(sample.getRepresentations());
@@ -181,24 +212,26 @@ final class ValueQuantizer {
     return sorted;
   }
 
-  /** Returns the keys of the large partitions, or none if those have few of the rows. */
-  private static RowBatch selectLargeKeys(RowBatch sortedKeys) {
-    RowBatch largeKeys = RowBatch.create(sortedKeys.getRepresentations());
+  private RowBatch selectKeys(RowBatch sample) {
+    return sample.selectColumns(IntStream.range(0, keyColumns.length).toArray());
+  }
+
+  /** Returns the keys that have at least {@code minRowCount} rows in {@code sample}. */
+  private FrequentKeys findFrequentKeys(RowBatch sample, int minRowCount) {
+    RowBatch sortedKeys = selectKeys(sample);
+    RowBatch keys = RowBatch.create(sortedKeys.getRepresentations());
     int rowCount = sortedKeys.getRowCount();
     int coveredCount = 0;
     for (int start = 0, end = 0; start < rowCount; start = end) {
       while (end < rowCount && Keys.areEqual(sortedKeys, start, sortedKeys, end)) {
         end++;
       }
-      if (end - start >= Math.ceilDiv(Math.max(rowCount, SAMPLE_ROW_COUNT), MAX_PARTITION_COUNT)) {
-        largeKeys.appendRange(sortedKeys, start, 1);
+      if (end - start >= minRowCount) {
+        keys.appendRange(sortedKeys, start, 1);
         coveredCount += end - start;
       }
     }
-    if (4 * coveredCount < rowCount) {
-      largeKeys.clear();
-    }
-    return largeKeys;
+    return new FrequentKeys(keys, (double) coveredCount / Math.max(1, rowCount));
   }
 
   private double[] readFractions(RowBatch sample) {
@@ -213,7 +246,7 @@ final class ValueQuantizer {
   private static final class PartitionNumbers {
     private final RowBatch largeKeys;
     private final GroupTable table;
-    private int[] numbers = new int[MAX_PARTITION_COUNT];
+    private int[] numbers = new int[0];
 
     PartitionNumbers(RowBatch largeKeys) {
       this.largeKeys = largeKeys;
@@ -221,9 +254,11 @@ final class ValueQuantizer {
     }
 
     int[] findNumbers(RowBatch keys) {
-      numbers = Batches.ensureLength(numbers, keys.getRowCount());
+      numbers =
+          Batches.ensureLength(numbers, Math.max(keys.getRowCount(), largeKeys.getRowCount()));
       if (keys.getColumnCount() > 0) {
-        if (table.getGroupCount() == 0 || table.getGroupCount() > 2 * MAX_PARTITION_COUNT) {
+        if (table.getGroupCount() == 0
+            || table.getGroupCount() > 2 * largeKeys.getRowCount() + RowBatch.TARGET_ROW_COUNT) {
           table.clear();
           table.findOrAddGroups(largeKeys, numbers);
         }

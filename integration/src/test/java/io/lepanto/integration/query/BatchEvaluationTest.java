@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -136,6 +137,18 @@ class BatchEvaluationTest {
       })
   void evaluatesBatchesLikePostgresql(String expressions) throws SQLException {
     assertSameRows("SELECT id, %s FROM measured WHERE id <= 30000".formatted(expressions));
+  }
+
+  @Test
+  void quantizesManyPartitionsWithLargerSample() throws SQLException {
+    String query =
+        """
+        SELECT 'key ' || id % 1801, percentile_disc(0.3) WITHIN GROUP (ORDER BY v * factor)
+        FROM measured, generate_series(1, 8) AS factor GROUP BY 1
+        """;
+    assertSameRows(query);
+    assertThat(readRows(lepanto, "EXPLAIN ANALYZE " + query).toString())
+        .containsPattern("quantize 1[0-9]{3} ");
   }
 
   private static void assertSameRows(String query) throws SQLException {

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * last cell takes NULLs and all other groups. Immutable.
  */
 public final class ValueHistograms {
-  /** Bounds the message in which a node sends its counts. */
-  public static final int MAX_CELL_COUNT = 1 << 14;
+  /** More buckets would be finer than the extremes of the sample justify. */
+  public static final int CELLS_PER_SAMPLE_ROW = 2;
 
   private static final int MAX_BUCKET_COUNT = 1 << 10;
 
@@ -37,7 +37,8 @@ public final class ValueHistograms {
 
   private ValueHistograms(ColumnVector sample, long[] values, int[] groups, int groupCount) {
     this.groupCount = groupCount;
-    int bucketCount = Math.min(MAX_BUCKET_COUNT, MAX_CELL_COUNT / groupCount);
+    int bucketCount =
+        Math.min(MAX_BUCKET_COUNT, CELLS_PER_SAMPLE_ROW * sample.getSize() / groupCount);
     bucketBits = Integer.numberOfTrailingZeros(Integer.highestOneBit(bucketCount));
     scale = getScale(sample);
     minimums = new long[groupCount + 1];
@@ -57,8 +58,8 @@ public final class ValueHistograms {
   }
 
   /**
-   * Returns the buckets of the groups below {@code groupCount}, which is from 1 to half of {@link
-   * #MAX_CELL_COUNT}, or null if the values of {@code sample} are not longs.
+   * Returns the buckets of the groups below {@code groupCount}, which is from 1 to the size of
+   * {@code sample}, or null if its values are not longs.
    */
   public static @Nullable ValueHistograms create(
       ColumnVector sample, int[] groups, int groupCount) {
