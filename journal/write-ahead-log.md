@@ -37,3 +37,10 @@ sync for each commit. That lost data, and the guess was wrong: see [Log damage](
 
 One log for the whole node would share syncs between its primary and its backup. It was not built: truncation, retention
 and deletion all differ by fragment, and the two syncs run in parallel.
+
+## Writes of whole pages
+
+On 64 one-core machines, single logs stalled for up to 90 ms while a cold scan used the disk's whole quota. Kernel stacks showed the log thread in
+`ext4_block_write_begin`. Those guests evict unused pages within seconds, so a write that ended inside a page of a pre-filled file read that page first.
+
+Each write is now padded with zeros to the end of its page. During that query the purchase p99 fell from 57 to 24 ms, and the maximum from 98 to 48 ms, in one night each.

@@ -16,6 +16,12 @@ import java.util.function.Supplier;
  * reads and writes, which then run on a blocking executor.
  */
 final class LogSegment {
+  /**
+   * A write is padded with zeros to whole pages. The kernel would otherwise read an uncached last
+   * page first, and that read can wait behind a scan's. See journal/write-ahead-log.md.
+   */
+  private static final int PAGE_BYTES = 4096;
+
   private final SegmentFile file;
   private final SharedLogFile sharedFile;
   private final LogFormat.Header header;
@@ -122,7 +128,9 @@ final class LogSegment {
   Runnable prepareWrite(List<LogEntry> entries, boolean includesHeader, BinaryWriter scratch) {
     int syncedCount = entryCount - entries.size();
     int start = includesHeader ? 0 : endOffsets[syncedCount];
-    int length = endOffsets[entryCount] - start;
+    int end = endOffsets[entryCount];
+    int paddedEnd = Math.min(Math.ceilDiv(end, PAGE_BYTES) * PAGE_BYTES, file.getCapacityBytes());
+    int length = Math.max(end, paddedEnd) - start;
     long syncedEpoch = lastEpoch;
     lastEpoch = entries.isEmpty() ? lastEpoch : entries.getLast().epoch();
     return () -> {
@@ -137,6 +145,7 @@ final class LogSegment {
         LogFormat.writeRecord(buffer, header, entry, previousEpoch, syncedCount);
         previousEpoch = entry.epoch();
       }
+      Arrays.fill(buffer.array(), buffer.position(), length, (byte) 0);
       DiskFile diskFile = file.getFile();
       diskFile.write(start, buffer.rewind(), IoPriority.LOG);
       LogWrites.syncFile(diskFile);

@@ -3,6 +3,8 @@ package io.lepanto.storage.wal;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lepanto.common.codec.BinaryWriter;
+import io.lepanto.common.codec.DiskFormat;
 import io.lepanto.common.io.IoPriority;
 import io.lepanto.simulation.SimulatedDisk;
 import io.lepanto.simulation.SimulatedNode;
@@ -102,6 +104,24 @@ class WriteAheadLogTest {
       }
       return entries;
     }
+  }
+
+  @Test
+  void overwritesTheRestOfTheLastPage() {
+    SimulatedDisk disk = new SimulatedDisk(new Random(1));
+    SegmentFile file = new SegmentFile(disk, "log/reused.log", 8_192, true);
+    file.getFile().rewriteAndSync(0, ISO_8859_1.encode("x".repeat(8_192)));
+    int version = DiskFormat.LOG_SEGMENT.getActiveVersion();
+    LogSegment segment =
+        new LogSegment(file, new LogFormat.Header(version, 1, 1, LogPosition.ORIGIN, false));
+    LogEntry entry = new LogEntry(1, 1, new byte[] {1});
+    segment.addEntry(entry);
+
+    segment.prepareWrite(List.of(entry), true, new BinaryWriter()).run();
+
+    int paddingBytes = 4_096 - LogFormat.HEADER_BYTES - LogFormat.getRecordBytes(entry);
+    assertThat(new String(disk.readFile(file.getPath(), IoPriority.LOG), ISO_8859_1))
+        .endsWith("\0".repeat(paddingBytes) + "x".repeat(4_096));
   }
 
   static LongStream generateSeeds() {
