@@ -14,7 +14,7 @@ import java.util.function.Supplier;
  * nothing is stolen has none. Thread-safe. See journal/admission-control.md.
  */
 final class IdleReserve {
-  static final double MAX_SHARE = 0.3;
+  static final double MAX_SHARE = 0.2;
 
   /** Less is the host's ordinary scheduling, which idle time would not prevent. */
   private static final double MIN_STOLEN_SHARE = 0.05;

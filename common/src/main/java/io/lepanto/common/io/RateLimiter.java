@@ -16,6 +16,9 @@ public final class RateLimiter {
   /** The idle time that can be saved up for a burst. */
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** Pausing a shorter message saves no CPU time, and other nodes wait for it. */
+  static final int MIN_PAUSED_BYTES = 8_000;
+
   private final Clock clock;
   private final LongAdder reservedBytes = new LongAdder();
   private final LongAdder delayNanos = new LongAdder();
@@ -40,7 +43,7 @@ public final class RateLimiter {
   public long reserveBytes(long byteCount, boolean isUrgent) {
     long waitNanos =
         Math.max(takeTokens(byteCount, isUrgent), ordinaryRate.reserveBytes(byteCount, isUrgent));
-    if (!isUrgent) {
+    if (!isUrgent && byteCount >= MIN_PAUSED_BYTES) {
       waitNanos = Math.max(waitNanos, ordinaryPause.getAsLong());
     }
     reservedBytes.add(byteCount);
@@ -65,7 +68,7 @@ public final class RateLimiter {
     return ordinaryRate.isInUse();
   }
 
-  /** Makes ordinary reservations wait for at least the nanoseconds that {@code pause} returns. */
+  /** Makes large, ordinary reservations wait for at least the nanoseconds of {@code pause}. */
   void setOrdinaryPause(LongSupplier pause) {
     ordinaryPause = pause;
   }

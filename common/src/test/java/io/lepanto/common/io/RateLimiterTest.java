@@ -27,6 +27,15 @@ class RateLimiterTest {
   }
 
   @Test
+  void pausesOnlyLargeOrdinaryTransfers() {
+    RateLimiter unlimited = new RateLimiter(clock, RateLimiter.UNLIMITED);
+    unlimited.setOrdinaryPause(() -> MILLISECOND);
+    assertThat(unlimited.reserveBytes(RateLimiter.MIN_PAUSED_BYTES, false)).isEqualTo(MILLISECOND);
+    assertThat(unlimited.reserveBytes(RateLimiter.MIN_PAUSED_BYTES - 1, false)).isZero();
+    assertThat(unlimited.reserveBytes(RateLimiter.MIN_PAUSED_BYTES, true)).isZero();
+  }
+
+  @Test
   void limitsUrgentBytesAmongThemselves() {
     assertThat(limiter.reserveBytes(70, true)).isEqualTo(50 * MILLISECOND);
   }

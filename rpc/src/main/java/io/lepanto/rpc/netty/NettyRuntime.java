@@ -97,7 +97,8 @@ public final class NettyRuntime implements AutoCloseable {
     watchdogGroup = createGroup(createForegroundFactory(prefix + "watchdog"));
     transportGroups =
         IntStream.range(0, transportThreadCount)
-            .mapToObj(_ -> createGroup(new DefaultThreadFactory(prefix + "transport", true)))
+            .mapToObj(_ -> new DefaultThreadFactory(prefix + "transport", true))
+            .map(factory -> createGroup(ThreadPriority.AUXILIARY.wrapFactory(factory)))
             .toList();
     clientGroups =
         IntStream.range(0, CLIENT_THREAD_COUNT)
