@@ -74,10 +74,12 @@ public final class AuditReader {
             consumer.accept(new Event(nodeId, category, record, record.outcome()));
           } else if (record.outcome() == null) {
             openTransactions.computeIfAbsent(transaction, _ -> new ArrayList<>()).add(record);
-          } else if (openTransactions.remove(transaction) instanceof List<AuditRecord> statements) {
-            statements.forEach(
-                statement ->
-                    consumer.accept(new Event(nodeId, category, statement, record.outcome())));
+          } else if (openTransactions.containsKey(transaction)) {
+            openTransactions
+                .remove(transaction)
+                .forEach(
+                    statement ->
+                        consumer.accept(new Event(nodeId, category, statement, record.outcome())));
           }
         });
     openTransactions.values().stream()
