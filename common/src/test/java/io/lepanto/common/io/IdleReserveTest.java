@@ -22,10 +22,10 @@ class IdleReserveTest {
 
   @Test
   void staysWithinAQuotaOnceItHasExceededIt() {
-    runQuery(5, 82, 3);
+    runQuery(5, 88, 3);
     long earlierStolenMillis = stolenMillis;
     assertThat(earlierStolenMillis).isPositive();
-    assertThat(runQuery(50, 82, 3)).isGreaterThan(0.35);
+    assertThat(runQuery(50, 88, 3)).isGreaterThan(0.35);
     assertThat(stolenMillis - earlierStolenMillis).isLessThan(50);
   }
 
