@@ -1,5 +1,6 @@
 package io.lepanto.session;
 
+import io.lepanto.sql.plan.Expressions;
 import io.lepanto.catalog.system.SystemTables;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.operator.function.CatalogProperty;
@@ -28,7 +29,7 @@ final class PlanFeatures {
   private final Set<CatalogProperty> catalogProperties = EnumSet.noneOf(CatalogProperty.class);
   private final Set<String> systemTableNames = new HashSet<>();
   private final Map<String, SequenceDescriptor> sequencesByName = new HashMap<>();
-  private boolean usesSequences;
+  private boolean usesSequences; private boolean drawsValues;
   private boolean needsWorkerForSequences;
   private boolean readsSettings;
 
@@ -54,7 +55,9 @@ final class PlanFeatures {
     return Collections.unmodifiableSet(catalogProperties);
   }
 
-  boolean usesSequences() {
+  boolean drawsValues() { return drawsValues; }
+
+boolean usesSequences() {
     return usesSequences;
   }
 
@@ -109,7 +112,7 @@ final class PlanFeatures {
   }
 
   private void visitSequenceCall(Expression.Call call) {
-    usesSequences = true;
+    usesSequences = true; drawsValues |= Expressions.callsNextval(call);
     needsWorkerForSequences |=
         Set.of("setval", "pg_sequence_last_value").contains(call.function().name());
     needsWorkerForSequences |=

@@ -1,5 +1,7 @@
 package io.lepanto.session;
 
+import java.util.Set;
+import java.util.HashSet;
 import static io.lepanto.sql.parser.Identifiers.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -70,11 +72,13 @@ final class ReferentialActions {
   private final CatalogSnapshot catalog;
   private final WorkerStatement.Inputs inputs;
   private final Runner runner;
+private final Consumer<CompiledQuery> auditor;
+private final Set<ReferentialAction> auditedActions = new HashSet<>();
 
   /** For each action that has yet to run, the old and then any new values of its keys. */
   private final SequencedMap<ReferentialAction, RowBatch> pendingKeys = new LinkedHashMap<>();
 
-  ReferentialActions(WorkerStatement.Inputs inputs, CatalogSnapshot catalog, Runner runner) {
+  ReferentialActions(WorkerStatement.Inputs inputs, CatalogSnapshot catalog, Consumer<CompiledQuery> auditor, Runner runner) { this.auditor = auditor;
     compiler = inputs.services().compiler();
     this.catalog = catalog;
     this.inputs = inputs;
@@ -226,7 +230,7 @@ final class ReferentialActions {
               formatStatement(action, kind, false),
               columns.stream().map(ColumnDescriptor::type).toList(),
               catalog);
-      if (query.keyed() != null || keys.getRowCount() == 1) {
+      if (query.keyed() != null || keys.getRowCount() == 1) { auditAction(action, query);
         for (int index = 0; index < keys.getRowCount(); index++) {
           WorkMeter.runCheckpoint();
           runStatement(query, keys.getRow(index), batch -> receiver.accept(query, batch));
@@ -243,7 +247,7 @@ final class ReferentialActions {
                     Parser.parseStatements(formatStatement(action, kind, true)).getFirst(),
                 new ExtendedCatalog(catalog, table),
                 List.of());
-    CompiledQuery query = compiler.optimizeStatement(analyzed, analyzed.relations());
+    CompiledQuery query = compiler.optimizeStatement(analyzed, analyzed.relations()); auditAction(action, query);
     runner.runDataflow(
         query,
         List.of(),
@@ -251,7 +255,9 @@ final class ReferentialActions {
         batch -> receiver.accept(query, batch));
   }
 
-  /** Returns a statement that takes its keys from {@link #KEYS_TABLE}, or one key as parameters. */
+  private void auditAction(ReferentialAction action, CompiledQuery query) { if (query.isWrite() && auditedActions.add(action)) { auditor.accept(query); } }
+
+/** Returns a statement that takes its keys from {@link #KEYS_TABLE}, or one key as parameters. */
   private static String formatStatement(
       ReferentialAction action, Action kind, boolean readsKeysTable) {
     ForeignKey key = action.key();

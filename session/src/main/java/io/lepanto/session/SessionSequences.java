@@ -101,13 +101,9 @@ final class SessionSequences {
         used.add(entry.sequence());
       }
     }
-    // Values are valid only if no change of their sequence has read its position before them.
-    List<RelationVersion> unlocked =
-        RelationVersion.listVersions(used).stream()
-            .filter(version -> !query.isWrite() || !query.relations().contains(version))
-            .toList();
-    if (!unlocked.isEmpty()) {
-      services.catalogWriter().lockRelations(transaction, unlocked);
+    // A sequence whose name was computed could not be locked before the statement.
+if (query.features().drawsValues() && query.features().needsWorkerForSequences()) {
+      services.catalogWriter().lockRelations(transaction, RelationVersion.listVersions(used));
     }
     return effects.assignments().stream()
         .map(after -> moveOrigin(sequencesByName.get(after.name()), after, after.origin()))

@@ -197,7 +197,8 @@ final class WorkerStatement implements OnlineAlteration.Runner {
               ? "May run as procedures on all fragments, without a dataflow"
               : "Runs as a procedure on known keys, without a dataflow");
     }
-    if (explain.isAnalyze()) {
+    query.actions().forEach(action -> summary.add("Then enforces foreign key %s on %s".formatted(action.key().name(), action.child().name())));
+if (explain.isAnalyze()) {
       long startNanos = services.environment().clock().getNanos();
       boolean returnsRows = !query.isWrite() || !(query.plan().root() instanceof PlanNode.Write);
       annotator = runDataflow(query, Map.of(), true, returnsRows, _ -> {}).profile()::describeNode;
@@ -462,7 +463,7 @@ final class WorkerStatement implements OnlineAlteration.Runner {
   private ReferentialActions createActions() {
     return new ReferentialActions(
         inputs,
-        getCachedCatalog(),
+        getCachedCatalog(), query -> logDataAccess(query.permits(), true),
         (query, parameters, sources, results) ->
             runPlan(
                     query,
@@ -506,7 +507,7 @@ final class WorkerStatement implements OnlineAlteration.Runner {
     services.metrics().countEvent(SessionMetrics.Event.DATAFLOW_STATEMENTS);
     if (query.isWrite()) {
       services.catalogWriter().lockRelations(transaction, query.relations());
-    }
+    } else if (features.drawsValues()) { services.catalogWriter().lockRelations(transaction, RelationVersion.listVersions(List.copyOf(features.getSequences().values()))); }
     Map<String, RowSource> allSources = new HashMap<>(sources);
     Map<String, String> settings = collectSettings(query.features());
     if (!query.features().getCatalogProperties().isEmpty()
