@@ -91,7 +91,7 @@ record SequenceCounter(TransactionManager transactions, int fragmentCount, long 
       return CompletableFuture.failedFuture(createUnavailableError());
     }
     List<Integer> otherIds = new ArrayList<>(listFragments());
-    int sourceId = otherIds.remove(sourceIndex % otherIds.size());
+    int sourceId = otherIds.remove(/* index */ sourceIndex % otherIds.size());
     return sendClaim(sourceId, new ClaimIndexes(counterId, sourceId, minStart, count))
         .handle(
             (proposal, failure) -> {

@@ -1,6 +1,5 @@
 package io.lepanto.session;
 
-import io.lepanto.sql.plan.Expressions;
 import io.lepanto.catalog.system.SystemTables;
 import io.lepanto.common.type.ByteString;
 import io.lepanto.operator.function.CatalogProperty;
@@ -11,6 +10,7 @@ import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.SequenceDescriptor;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.ExpressionTrees;
+import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.Plan;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanTrees;
@@ -29,7 +29,8 @@ final class PlanFeatures {
   private final Set<CatalogProperty> catalogProperties = EnumSet.noneOf(CatalogProperty.class);
   private final Set<String> systemTableNames = new HashSet<>();
   private final Map<String, SequenceDescriptor> sequencesByName = new HashMap<>();
-  private boolean usesSequences; private boolean drawsValues;
+  private boolean usesSequences;
+  private boolean drawsValues;
   private boolean needsWorkerForSequences;
   private boolean readsSettings;
 
@@ -55,9 +56,11 @@ final class PlanFeatures {
     return Collections.unmodifiableSet(catalogProperties);
   }
 
-  boolean drawsValues() { return drawsValues; }
+  boolean drawsValues() {
+    return drawsValues;
+  }
 
-boolean usesSequences() {
+  boolean usesSequences() {
     return usesSequences;
   }
 
@@ -112,7 +115,8 @@ boolean usesSequences() {
   }
 
   private void visitSequenceCall(Expression.Call call) {
-    usesSequences = true; drawsValues |= Expressions.callsNextval(call);
+    usesSequences = true;
+    drawsValues |= Expressions.callsNextval(call);
     needsWorkerForSequences |=
         Set.of("setval", "pg_sequence_last_value").contains(call.function().name());
     needsWorkerForSequences |=

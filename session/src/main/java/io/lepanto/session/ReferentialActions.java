@@ -1,7 +1,5 @@
 package io.lepanto.session;
 
-import java.util.Set;
-import java.util.HashSet;
 import static io.lepanto.sql.parser.Identifiers.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -31,10 +29,12 @@ import io.lepanto.sql.parser.CatalogSql;
 import io.lepanto.sql.parser.Parser;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -72,13 +72,18 @@ final class ReferentialActions {
   private final CatalogSnapshot catalog;
   private final WorkerStatement.Inputs inputs;
   private final Runner runner;
-private final Consumer<CompiledQuery> auditor;
-private final Set<ReferentialAction> auditedActions = new HashSet<>();
+  private final Consumer<CompiledQuery> auditor;
+  private final Set<ReferentialAction> auditedActions = new HashSet<>();
 
   /** For each action that has yet to run, the old and then any new values of its keys. */
   private final SequencedMap<ReferentialAction, RowBatch> pendingKeys = new LinkedHashMap<>();
 
-  ReferentialActions(WorkerStatement.Inputs inputs, CatalogSnapshot catalog, Consumer<CompiledQuery> auditor, Runner runner) { this.auditor = auditor;
+  ReferentialActions(
+      WorkerStatement.Inputs inputs,
+      CatalogSnapshot catalog,
+      Consumer<CompiledQuery> auditor,
+      Runner runner) {
+    this.auditor = auditor;
     compiler = inputs.services().compiler();
     this.catalog = catalog;
     this.inputs = inputs;
@@ -129,7 +134,7 @@ private final Set<ReferentialAction> auditedActions = new HashSet<>();
       KeyedOutcome outcome =
           CompletableFuture.supplyAsync(
                   () -> services.keyedExecutor().execute(inputs.transaction(), invocations, null),
-                  services.environment().eventLoop()::execute)
+                  services.environment().eventLoop())
               .join()
               .join();
       if (outcome.error() != null) {
@@ -230,7 +235,8 @@ private final Set<ReferentialAction> auditedActions = new HashSet<>();
               formatStatement(action, kind, false),
               columns.stream().map(ColumnDescriptor::type).toList(),
               catalog);
-      if (query.keyed() != null || keys.getRowCount() == 1) { auditAction(action, query);
+      if (query.keyed() != null || keys.getRowCount() == 1) {
+        auditAction(action, query);
         for (int index = 0; index < keys.getRowCount(); index++) {
           WorkMeter.runCheckpoint();
           runStatement(query, keys.getRow(index), batch -> receiver.accept(query, batch));
@@ -247,7 +253,8 @@ private final Set<ReferentialAction> auditedActions = new HashSet<>();
                     Parser.parseStatements(formatStatement(action, kind, true)).getFirst(),
                 new ExtendedCatalog(catalog, table),
                 List.of());
-    CompiledQuery query = compiler.optimizeStatement(analyzed, analyzed.relations()); auditAction(action, query);
+    CompiledQuery query = compiler.optimizeStatement(analyzed, analyzed.relations());
+    auditAction(action, query);
     runner.runDataflow(
         query,
         List.of(),
@@ -255,9 +262,13 @@ private final Set<ReferentialAction> auditedActions = new HashSet<>();
         batch -> receiver.accept(query, batch));
   }
 
-  private void auditAction(ReferentialAction action, CompiledQuery query) { if (query.isWrite() && auditedActions.add(action)) { auditor.accept(query); } }
+  private void auditAction(ReferentialAction action, CompiledQuery query) {
+    if (query.isWrite() && auditedActions.add(action)) {
+      auditor.accept(query);
+    }
+  }
 
-/** Returns a statement that takes its keys from {@link #KEYS_TABLE}, or one key as parameters. */
+  /** Returns a statement that takes its keys from {@link #KEYS_TABLE}, or one key as parameters. */
   private static String formatStatement(
       ReferentialAction action, Action kind, boolean readsKeysTable) {
     ForeignKey key = action.key();

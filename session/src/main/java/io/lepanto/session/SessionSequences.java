@@ -102,7 +102,7 @@ final class SessionSequences {
       }
     }
     // A sequence whose name was computed could not be locked before the statement.
-if (query.features().drawsValues() && query.features().needsWorkerForSequences()) {
+    if (query.features().drawsValues() && query.features().needsWorkerForSequences()) {
       services.catalogWriter().lockRelations(transaction, RelationVersion.listVersions(used));
     }
     return effects.assignments().stream()

@@ -130,9 +130,8 @@ final class SessionState {
     ErrorReport report =
         ErrorFilter.hideRowValues(
             error.getReport(), transaction.getRole(), services.catalogCache().getLastPolicy());
-    return transaction.findTemporarySchema() instanceof TemporarySchema schema
-        ? schema.removeQualifier(report)
-        : report;
+    TemporarySchema schema = transaction.findTemporarySchema();
+    return schema != null ? schema.removeQualifier(report) : report;
   }
 
   void openTemporarySchema() {
@@ -144,7 +143,8 @@ final class SessionState {
 
   /** Drops the session's temporary relations in the background. No rollback undoes that. */
   void dropTemporarySchema() {
-    if (transaction.findTemporarySchema() instanceof TemporarySchema schema) {
+    TemporarySchema schema = transaction.findTemporarySchema();
+    if (schema != null) {
       schema.dropRelations(services.temporarySchemas());
       transaction.setTemporarySchema(null);
     }

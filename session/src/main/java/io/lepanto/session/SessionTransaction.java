@@ -450,13 +450,13 @@ public final class SessionTransaction {
 
   /** Returns whether the ON COMMIT clause of a temporary table applies to it. */
   boolean hasCommitAction() {
-    return hasWritten
-        && temporarySchema instanceof TemporarySchema schema
-        && schema.hasCommitAction(catalogChanges);
+    TemporarySchema schema = temporarySchema;
+    return hasWritten && schema != null && schema.hasCommitAction(catalogChanges);
   }
 
   void addCatalogChanges(AnalyzedDefinition definition) {
-    if (temporarySchema instanceof TemporarySchema schema) {
+    TemporarySchema schema = temporarySchema;
+    if (schema != null) {
       schema.expectChanges(definition.changes());
     }
     securityChanges =
@@ -516,9 +516,8 @@ public final class SessionTransaction {
     if (!hasSnapshot()) {
       snapshotSchema.setPresumed(committedCatalog);
     }
-    return (temporarySchema instanceof TemporarySchema schema
-            ? schema.addTo(committedCatalog)
-            : committedCatalog)
+    TemporarySchema schema = temporarySchema;
+    return (schema != null ? schema.addTo(committedCatalog) : committedCatalog)
         .applyChanges(catalogChanges)
         .applySecurityChanges(securityChanges)
         .restrictToSnapshot(importedCatalog);

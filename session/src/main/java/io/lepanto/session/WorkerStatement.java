@@ -197,8 +197,14 @@ final class WorkerStatement implements OnlineAlteration.Runner {
               ? "May run as procedures on all fragments, without a dataflow"
               : "Runs as a procedure on known keys, without a dataflow");
     }
-    query.actions().forEach(action -> summary.add("Then enforces foreign key %s on %s".formatted(action.key().name(), action.child().name())));
-if (explain.isAnalyze()) {
+    query
+        .actions()
+        .forEach(
+            action ->
+                summary.add(
+                    "Then enforces foreign key %s on %s"
+                        .formatted(action.key().name(), action.child().name())));
+    if (explain.isAnalyze()) {
       long startNanos = services.environment().clock().getNanos();
       boolean returnsRows = !query.isWrite() || !(query.plan().root() instanceof PlanNode.Write);
       annotator = runDataflow(query, Map.of(), true, returnsRows, _ -> {}).profile()::describeNode;
@@ -463,7 +469,8 @@ if (explain.isAnalyze()) {
   private ReferentialActions createActions() {
     return new ReferentialActions(
         inputs,
-        getCachedCatalog(), query -> logDataAccess(query.permits(), true),
+        getCachedCatalog(),
+        query -> logDataAccess(query.permits(), true),
         (query, parameters, sources, results) ->
             runPlan(
                     query,
@@ -507,7 +514,13 @@ if (explain.isAnalyze()) {
     services.metrics().countEvent(SessionMetrics.Event.DATAFLOW_STATEMENTS);
     if (query.isWrite()) {
       services.catalogWriter().lockRelations(transaction, query.relations());
-    } else if (features.drawsValues()) { services.catalogWriter().lockRelations(transaction, RelationVersion.listVersions(List.copyOf(features.getSequences().values()))); }
+    } else if (features.drawsValues()) {
+      services
+          .catalogWriter()
+          .lockRelations(
+              transaction,
+              RelationVersion.listVersions(List.copyOf(features.getSequences().values())));
+    }
     Map<String, RowSource> allSources = new HashMap<>(sources);
     Map<String, String> settings = collectSettings(query.features());
     if (!query.features().getCatalogProperties().isEmpty()

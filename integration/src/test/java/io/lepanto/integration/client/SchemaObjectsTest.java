@@ -90,6 +90,24 @@ final class SchemaObjectsTest {
   }
 
   @Test
+  void checksIndexEntryWithoutLockingParentRow() throws Exception {
+    executeSql(
+        first,
+        """
+        CREATE TABLE wallets (id integer PRIMARY KEY, balance integer);
+        CREATE UNIQUE INDEX ON wallets (id);
+        CREATE TABLE debits (wallet_id integer REFERENCES wallets);
+        INSERT INTO wallets VALUES (1, 0)""");
+    executeSql(
+        first,
+        "BEGIN; INSERT INTO debits VALUES (1); INSERT INTO debits SELECT 1 FROM generate_series(1, 9999)");
+    executeSql(second, "UPDATE wallets SET balance = 1 WHERE id = 1");
+    assertThat(queryValue(second, "SELECT count(*) FROM debits")).isEqualTo("0");
+    executeSql(first, "COMMIT");
+    assertFails("23503", () -> executeSql(second, "DELETE FROM wallets WHERE id = 1"));
+  }
+
+  @Test
   void discardsValuesThatOtherNodesHaveCached() throws Exception {
     String draw = "SELECT nextval('cached')";
     executeSql(first, "CREATE SEQUENCE cached CACHE 100");

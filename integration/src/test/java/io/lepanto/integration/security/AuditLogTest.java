@@ -101,6 +101,24 @@ final class AuditLogTest {
   }
 
   @Test
+  void logsCascadeIntoChosenTable() throws Exception {
+    executeSql(
+        administrator,
+        """
+        CREATE TABLE owners (id int PRIMARY KEY);
+        CREATE TABLE claims (id int REFERENCES owners ON DELETE CASCADE);
+        INSERT INTO owners VALUES (1);
+        CREATE USER remover PASSWORD '%s';
+        GRANT DELETE ON owners TO remover;
+        GRANT DELETE ON claims TO pg_audit_tables"""
+            .formatted(PASSWORD));
+    try (Connection remover = logIn("remover", PASSWORD)) {
+      executeSql(remover, "DELETE FROM owners");
+    }
+    assertEvents("usename = 'remover'", "configured|remover|DELETE FROM owners|committed");
+  }
+
+  @Test
   void logsFailedLoginsWithoutPasswordsOrForgedLines() throws Exception {
     String forgedName = "x\"}\n{\"time\":\"2020-01-01T00:00:00Z\"}\u0085\u001b[2J";
     executeSql(administrator, "CREATE USER chief SUPERUSER PASSWORD '%s'".formatted(PASSWORD));

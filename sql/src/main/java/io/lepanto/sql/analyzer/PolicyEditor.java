@@ -96,10 +96,10 @@ final class PolicyEditor {
 
   /** Returns a table or view, which must stay as it is until the statement commits. */
   Relation getRelation(RelationName name) {
-    if (catalog.findRelation(
-                Objects.requireNonNullElse(name.schema(), TemporaryNames.SCHEMA_ALIAS), name.name())
-            instanceof Relation found
-        && TemporaryNames.isTemporary(found.name())) {
+    Relation found =
+        catalog.findRelation(
+            Objects.requireNonNullElse(name.schema(), TemporaryNames.SCHEMA_ALIAS), name.name());
+    if (found != null && TemporaryNames.isTemporary(found.name())) {
       throw DatabaseException.createUnsupported("this statement on a temporary relation");
     }
     Relation relation =

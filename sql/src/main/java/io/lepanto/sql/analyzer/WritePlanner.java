@@ -147,11 +147,11 @@ final class WritePlanner {
       return createIdentityDefault(context, identity, table.columns().get(columnIndex));
     }
     ColumnDescriptor column = table.columns().get(columnIndex);
-    return column.defaultSql() == null
+    String defaultSql = column.defaultSql();
+    return defaultSql == null
         ? new Constant(column.type(), null)
         : context.analyzeStoredText(
-            table,
-            () -> analyzeDefault(context, Parser.parseExpression(column.defaultSql()), column));
+            table, () -> analyzeDefault(context, Parser.parseExpression(defaultSql), column));
   }
 
   static Expression createIdentityDefault(

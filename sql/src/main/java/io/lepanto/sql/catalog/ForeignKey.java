@@ -49,13 +49,16 @@ public record ForeignKey(
   /** A table or index whose primary key consists of these {@code columns} of the parent. */
   public record UniqueKey(TableDescriptor table, List<Integer> columns) {}
 
-  /** Returns the primary key or a unique index on the referenced columns, or null. */
+  /**
+   * Returns a unique index on the referenced columns, or else the primary key, or null. An index
+   * comes first, because updates of other columns leave its entries alone.
+   */
   public @Nullable UniqueKey findUniqueKey(TableDescriptor parent) {
     return Stream.concat(
-            Stream.of(new UniqueKey(parent, parent.schema().keyColumns())),
             parent.listValidIndexes().stream()
                 .filter(IndexDescriptor::isUnique)
-                .map(index -> new UniqueKey(index.table(), index.columns())))
+                .map(index -> new UniqueKey(index.table(), index.columns())),
+            Stream.of(new UniqueKey(parent, parent.schema().keyColumns())))
         .filter(
             key ->
                 key.columns.size() == parentColumns.size()
