@@ -1,5 +1,7 @@
 package io.lepanto.common.memory;
 
+import java.lang.management.MemoryPoolMXBean;
+import java.util.Optional;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class GarbageCollector {
   private static final List<GarbageCollectorMXBean> COLLECTORS =
       ManagementFactory.getGarbageCollectorMXBeans();
+
+  private static final Optional<MemoryPoolMXBean> OLD_GENERATION =
+      ManagementFactory.getMemoryPoolMXBeans().stream().filter(pool -> pool.getName().equals("G1 Old Gen")).findFirst();
 
   /** A virtual thread that waited for a collection would block its carrier. */
   private static final Executor REQUESTER =
@@ -28,6 +33,11 @@ final class GarbageCollector {
       pauseCount += collector.getCollectionCount();
     }
     return pauseCount;
+  }
+
+  /** Returns the bytes in old and humongous regions, or 0 if the collector is not G1. */
+  static long measureOldBytes() {
+    return OLD_GENERATION.map(pool -> pool.getUsage().getUsed()).orElse(0L);
   }
 
   /** Returns the end of a collection of the whole heap that starts after this call. */

@@ -30,6 +30,9 @@ public final class HeapBudget {
   /** Statements fail until this fraction is free, so that one shortage does not follow another. */
   private static final int FREED_DIVISOR = 8;
 
+  /** The old generation is checked whenever this fraction has been reserved or released. */
+  private static final int CHECK_DIVISOR = 64;
+
   /** Bounds the wait for a failed statement that is slow to end. */
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
 
@@ -47,6 +50,9 @@ public final class HeapBudget {
 
   private final AtomicLong survivingBytes = new AtomicLong();
   private final AtomicLong shortageCount = new AtomicLong();
+  private final AtomicLong uncheckedBytes = new AtomicLong();
+  private final OldGenerationMonitor oldGeneration =
+      new OldGenerationMonitor(Runtime.getRuntime().maxMemory(), GarbageCollector::measureOldBytes, GarbageCollector::requestCollection);
   private volatile long observedPauseCount;
   private volatile @Nullable Shortage shortage;
 
@@ -123,7 +129,11 @@ public final class HeapBudget {
   }
 
   void addUsedBytes(long deltaBytes) {
-    usedBytes.addAndGet(deltaBytes);
+    long reservedBytes = usedBytes.addAndGet(deltaBytes);
+    if (uncheckedBytes.addAndGet(Math.abs(deltaBytes)) > limitBytes / CHECK_DIVISOR) {
+      uncheckedBytes.set(0);
+      oldGeneration.collectIfNeeded(reservedBytes);
+    }
   }
 
   void addPendingBytes(long deltaBytes) {
@@ -151,6 +161,9 @@ public final class HeapBudget {
 
   /** Returns once the bytes that {@code account} has just added fit. */
   void awaitRoom(HeapAccount account) {
+    while (oldGeneration.isHeapNearlyFull() && account.getUsedBytes() > SMALL_STATEMENT_BYTES) {
+      account.awaitNextPoll();
+    }
     if ((shortage == null && getUsedBytes() <= limitBytes)
         || (account.getUsedBytes() <= SMALL_STATEMENT_BYTES && hasRoomWithMargin(0))) {
       return;
