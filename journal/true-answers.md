@@ -57,7 +57,7 @@ These options were weighed by reasoning, and only the last was built.
 
 A purchase pays one locked read of an absent key in the message that it already sends. A fence costs one commit on each fragment, and is needed only
 if a rejection meets an unanswered attempt and the key is absent. With the gateway paused, such a rejection took 179 and 182 ms on three local nodes,
-80 of them the hedge delay. Fence rows are never deleted, since nothing bounds the delay of a request. Only a role that can write, and so could fill a disk anyway, may add them.
+80 of them the hedge delay. Fence rows were at first never deleted, since nothing bounds the delay of a request. Only a role that can write, and so could fill a disk anyway, may add them.
 Three ways to bound them were rejected on paper:
 
 | Option | Drawback |
@@ -65,6 +65,13 @@ Three ways to bound them were rejected on paper:
 | Delete rows after some time, or beyond some count | `REJECTED` would rest on a bound on delays. |
 | A fixed number of slots, each fencing all tokens up to its highest | One client with high tokens could stop every terminal of its role for good. |
 | Tokens that the server issues and that expire | Sound, but every driver's recipe needs a renewal, and one forward clock jump expires all connections at once. |
+
+Two more were rejected later. A generation number in each request would cost every purchase a second catalog read. Changing every table's version
+would invalidate delayed requests for free, but would abort a running load.
+
+`FenceCollector` needs no bound on delays. Each node ends its fenced sessions, waits for its open commits, and then gets an answer from every node.
+Messages between two nodes arrive in order, also across a restart, so no request of those sessions remains, and the rows can go. A purchase pays nothing.
+A collection costs N² small messages, and runs only after a fence. The session simulator collects after 20 ms, which is less than its delays.
 
 ## The driver's Sync
 

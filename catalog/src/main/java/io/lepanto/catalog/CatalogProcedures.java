@@ -82,8 +82,14 @@ public final class CatalogProcedures implements ProcedureHandler {
         fence.lockRow(context);
         yield SUCCESS;
       }
-      case CatalogRequest.InsertFence(SessionFence fence) -> {
-        fence.insertRow(context);
+      case CatalogRequest.InsertFence(SessionFence fence, int ownerNodeId) -> {
+        fence.insertRow(context, ownerNodeId);
+        yield SUCCESS;
+      }
+      case CatalogRequest.ListFences(int ownerNodeId) ->
+          createResult(CatalogRequest.FencePage.class, SessionFence.listRows(context, ownerNodeId));
+      case CatalogRequest.DeleteFences(List<SessionFence> fences) -> {
+        fences.forEach(fence -> fence.deleteRow(context));
         yield SUCCESS;
       }
       case CatalogRequest.SwapLockToken swap ->

@@ -59,7 +59,16 @@ public sealed interface CatalogRequest {
 
   record LockFence(SessionFence fence) implements CatalogRequest {}
 
-  record InsertFence(SessionFence fence) implements CatalogRequest {}
+  /** Inserts the row of {@code fence}, which {@code ownerNodeId} later deletes. */
+  record InsertFence(SessionFence fence, int ownerNodeId) implements CatalogRequest {}
+
+  /** Returns the fences of one node as {@link FencePage}. */
+  record ListFences(int ownerNodeId) implements CatalogRequest {}
+
+  record DeleteFences(List<SessionFence> fences) implements CatalogRequest {}
+
+  /** {@code isComplete} is false if there were too many rows to examine at once. */
+  record FencePage(List<SessionFence> fences, boolean isComplete) {}
 
   /** A compare-and-set of the row of an advisory lock. Returns its token as {@link Version}. */
   record SwapLockToken(String key, long expectedToken, long newToken) implements CatalogRequest {}

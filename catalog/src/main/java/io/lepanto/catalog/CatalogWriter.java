@@ -1,5 +1,6 @@
 package io.lepanto.catalog;
 
+import io.lepanto.catalog.CatalogRequest.FencePage;
 import io.lepanto.catalog.CatalogRequest.FirstId;
 import io.lepanto.catalog.CatalogRequest.Row;
 import io.lepanto.catalog.CatalogRequest.RowChange;
@@ -77,8 +78,32 @@ public final class CatalogWriter {
    * Fences a session, with a transaction for each fragment so that none is in doubt. Does not
    * block.
    */
-  public CompletableFuture<Void> insertFence(SessionFence fence) {
-    return transactions.commitSeparately(createCalls(new CatalogRequest.InsertFence(fence)));
+  public CompletableFuture<Void> insertFence(SessionFence fence, int ownerNodeId) {
+    return transactions.commitSeparately(
+        createCalls(new CatalogRequest.InsertFence(fence, ownerNodeId)));
+  }
+
+  /** Returns the fences that {@code ownerNodeId} has inserted on any fragment. Does not block. */
+  public CompletableFuture<FencePage> listFences(int ownerNodeId) {
+    return Futures.collectAll(
+            createCalls(new CatalogRequest.ListFences(ownerNodeId)).stream()
+                .map(transactions::readApplied)
+                .toList())
+        .thenApply(
+            results -> {
+              List<FencePage> pages =
+                  results.stream()
+                      .map(result -> RecordCodec.of(FencePage.class).decode(result.response()))
+                      .toList();
+              return new FencePage(
+                  pages.stream().flatMap(page -> page.fences().stream()).distinct().toList(),
+                  pages.stream().allMatch(FencePage::isComplete));
+            });
+  }
+
+  /** Deletes the rows of fences whose sessions and requests have all ended. Does not block. */
+  public CompletableFuture<Void> deleteFences(List<SessionFence> fences) {
+    return transactions.commitSeparately(createCalls(new CatalogRequest.DeleteFences(fences)));
   }
 
   /** Keeps {@code relations} unchanged until the transaction ends. */

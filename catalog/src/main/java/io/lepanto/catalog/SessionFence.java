@@ -4,9 +4,12 @@ import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.table.RowKeys;
 import io.lepanto.common.type.ByteString;
+import io.lepanto.storage.KeyRange;
 import io.lepanto.transaction.LockMode;
 import io.lepanto.transaction.ProcedureContext;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a client end, from any node, the writes of a session that it can no longer reach. Every
@@ -25,6 +28,12 @@ public record SessionFence(ByteString rowName) {
   static final ByteString FIRST_KEY =
       new SessionFence(CatalogTable.encodeUnlistedName("")).encodeKey();
 
+  /** Among the unlisted names, only that of a fence begins with a digit. */
+  private static final KeyRange ALL_KEYS =
+      new KeyRange(FIRST_KEY, new SessionFence(CatalogTable.encodeUnlistedName(":")).encodeKey());
+
+  private static final int PAGE_ROW_COUNT = 512;
+
   /** Returns the fence of the sessions of {@code roleId} that have {@code token}. */
   public static SessionFence createForToken(long roleId, String token) {
     return new SessionFence(CatalogTable.encodeUnlistedName(roleId + " " + token));
@@ -39,9 +48,26 @@ public record SessionFence(ByteString rowName) {
     }
   }
 
-  /** Does nothing if the row exists. */
-  void insertRow(ProcedureContext context) {
-    context.insertRow(TABLE_ID, encodeKey(), List.of(rowName, 0L, ByteString.EMPTY));
+  /** Does nothing if the row exists. Its version column holds {@code ownerNodeId}. */
+  void insertRow(ProcedureContext context, long ownerNodeId) {
+    context.insertRow(TABLE_ID, encodeKey(), List.of(rowName, ownerNodeId, ByteString.EMPTY));
+  }
+
+  void deleteRow(ProcedureContext context) {
+    if (context.getRow(TABLE_ID, encodeKey(), LockMode.EXCLUSIVE) != null) {
+      context.deleteRow(TABLE_ID, encodeKey());
+    }
+  }
+
+  static CatalogRequest.FencePage listRows(ProcedureContext context, long ownerNodeId) {
+    List<List<@Nullable Object>> rows =
+        context.getRows(TABLE_ID, ALL_KEYS, LockMode.SHARED, PAGE_ROW_COUNT);
+    return new CatalogRequest.FencePage(
+        rows.stream()
+            .filter(row -> Objects.equals(row.get(CatalogTable.VERSION_COLUMN), ownerNodeId))
+            .map(row -> new SessionFence((ByteString) Objects.requireNonNull(row.getFirst())))
+            .toList(),
+        rows.size() < PAGE_ROW_COUNT);
   }
 
   private ByteString encodeKey() {

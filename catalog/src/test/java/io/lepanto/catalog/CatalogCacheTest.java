@@ -99,6 +99,11 @@ class CatalogCacheTest {
     }
 
     @Override
+    public CompletableFuture<Void> flushCommits() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public long generatePriority() {
       throw new UnsupportedOperationException();
     }

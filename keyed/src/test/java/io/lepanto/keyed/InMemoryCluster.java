@@ -74,6 +74,11 @@ final class InMemoryCluster implements TransactionManager {
   }
 
   @Override
+  public CompletableFuture<Void> flushCommits() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public long generatePriority() {
     return 1;
   }

@@ -139,7 +139,13 @@ final class ControlStatements {
     long roleId = state.getTransaction().getRole().id();
     SessionFence fence = SessionFence.createForToken(state.startupSettings.getRole().id(), token);
     return checkCanWrite(roleId)
-        .thenCompose(_ -> state.services.catalogWriter().insertFence(fence))
+        .thenCompose(
+            _ ->
+                state
+                    .services
+                    .catalogWriter()
+                    .insertFence(fence, state.services.environment().nodeId()))
+        .whenComplete((_, _) -> state.services.fenceCollector().scheduleCollection())
         .thenApply(_ -> "CALL");
   }
 

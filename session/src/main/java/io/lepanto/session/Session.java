@@ -1,5 +1,6 @@
 package io.lepanto.session;
 
+import io.lepanto.catalog.SessionFence;
 import io.lepanto.catalog.monitor.SessionStatus;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.ErrorField;
@@ -186,6 +187,10 @@ public final class Session {
     close();
     transaction.cancelCommit();
     connection.close();
+  }
+
+  @Nullable SessionFence findFence() {
+    return state.findFence();
   }
 
   /** Ends the session once it has answered the end of its current transaction, if it has one. */

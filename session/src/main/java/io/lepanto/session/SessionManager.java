@@ -73,12 +73,20 @@ public final class SessionManager {
     slots = new SessionSlots(maxSessionCount);
     SessionMetrics metrics = new SessionMetrics();
     CatalogCache catalogCache = new CatalogCache(environment, rpc, transactions, copies);
+    CatalogWriter catalogWriter = new CatalogWriter(transactions, copies, environment.nodeCount());
     services =
         new SessionServices(
             environment,
             transactions,
             catalogCache,
-            new CatalogWriter(transactions, copies, environment.nodeCount()),
+            catalogWriter,
+            new FenceCollector(
+                environment,
+                rpc,
+                transactions,
+                catalogWriter,
+                sessionsByProcessId.values(),
+                FenceCollector.DEFAULT_DELAY),
             coordinator.getSequences(),
             new TemporarySchemas(environment, transactions, copies),
             new AdvisoryLocks(environment, rpc, transactions),
@@ -107,6 +115,7 @@ public final class SessionManager {
 
   public void startServing() {
     isServing = true;
+    services.fenceCollector().scheduleCollection();
     services.temporarySchemas().dropAbandonedSchemas();
   }
 

@@ -19,6 +19,7 @@ record SessionServices(
     TransactionManager transactions,
     CatalogCache catalogCache,
     CatalogWriter catalogWriter,
+    FenceCollector fenceCollector,
     SequenceAllocator sequences,
     TemporarySchemas temporarySchemas,
     AdvisoryLocks advisoryLocks,

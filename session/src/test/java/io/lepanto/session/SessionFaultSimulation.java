@@ -58,7 +58,22 @@ public final class SessionFaultSimulation implements LongConsumer {
         () -> gateways.values().stream().allMatch(gateway -> gateway.isCurrent(cluster)),
         Duration.ofMinutes(1));
     history.checkAnswers(runner, simulation.hasDiskBeenFull());
+    if (!cluster.hasDiskFault()) {
+      checkFencesAreDeleted(cluster, gateways);
+    }
     return simulation.getTaskCount();
+  }
+
+  private static void checkFencesAreDeleted(
+      TransactionCluster cluster, Map<Integer, SimulatedGateway> gateways) {
+    gateways.forEach(
+        (nodeId, gateway) ->
+            assertThat(
+                    cluster
+                        .awaitResult(gateway.getServices().catalogWriter().listFences(nodeId))
+                        .fences())
+                .as("undeleted fences")
+                .isEmpty());
   }
 
   static TransactionCluster createCluster(long seed, int nodeCount) {

@@ -58,6 +58,11 @@ class SessionFaultTest {
             "isSync(nextStep) && transaction.getState() == State.IMPLICIT",
             "isSync(nextStep)"),
         new PlantedBug(
+            "a fence is deleted while its session is open",
+            FenceCollector.class.getName(),
+            "session.terminateSession(reason);",
+            ""),
+        new PlantedBug(
             "keyed writes ignore the fence",
             KeyedPipeline.class.getName(),
             "state.findFence()",

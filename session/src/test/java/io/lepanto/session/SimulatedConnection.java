@@ -2,7 +2,6 @@ package io.lepanto.session;
 
 import io.lepanto.common.error.SqlState;
 import io.lepanto.common.io.EventLoop;
-import io.lepanto.session.response.CancelKey;
 import io.lepanto.session.response.Response;
 import io.lepanto.session.response.RowChunk;
 import io.lepanto.session.setting.Settings;
@@ -46,7 +45,7 @@ final class SimulatedConnection implements ClientConnection {
   SimulatedConnection(Simulation simulation, SimulatedGateway gateway, Settings settings) {
     this.simulation = simulation;
     eventLoop = gateway.getServices().environment().eventLoop();
-    session = new Session(gateway.getServices(), new CancelKey(1, 1), settings, this, () -> {});
+    session = gateway.openSession(settings, this);
   }
 
   /**

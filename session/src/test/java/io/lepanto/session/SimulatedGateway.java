@@ -14,6 +14,7 @@ import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.memory.HeapBudget;
 import io.lepanto.keyed.KeyedExecutor;
 import io.lepanto.replication.ReplicationService;
+import io.lepanto.session.response.CancelKey;
 import io.lepanto.session.setting.Settings;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
 import io.lepanto.sql.ast.DefinitionStatement;
@@ -25,8 +26,12 @@ import io.lepanto.transaction.replica.TransactionCluster;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The production services of sessions in one simulated process. Workers are real threads, so the
@@ -35,6 +40,10 @@ import java.util.concurrent.atomic.AtomicLong;
 final class SimulatedGateway {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
+  /** Shorter than the delays of the requests that a fence must stop. */
+  private static final Duration FENCE_COLLECTION_DELAY = Duration.ofMillis(20);
+
+  private final List<Session> sessions = new ArrayList<>();
   private final ReplicationService replication;
   private final SessionServices services;
 
@@ -46,12 +55,20 @@ final class SimulatedGateway {
     CopySelector copies = new CopySelector(replication.getPlacementMap(), environment.nodeId());
     CatalogCache catalog = new CatalogCache(environment, process.rpc(), transactions, copies);
     SessionMetrics metrics = new SessionMetrics();
+    CatalogWriter catalogWriter = new CatalogWriter(transactions, copies, environment.nodeCount());
     services =
         new SessionServices(
             environment,
             transactions,
             catalog,
-            new CatalogWriter(transactions, copies, environment.nodeCount()),
+            catalogWriter,
+            new FenceCollector(
+                environment,
+                process.rpc(),
+                transactions,
+                catalogWriter,
+                sessions,
+                FENCE_COLLECTION_DELAY),
             new SequenceAllocator(environment, transactions),
             new TemporarySchemas(environment, transactions, copies),
             null,
@@ -70,6 +87,20 @@ final class SimulatedGateway {
             (_, _, _) -> {},
             metrics,
             new OverloadRefusal(environment.nodeId(), metrics));
+  }
+
+  Session openSession(Settings settings, ClientConnection connection) {
+    AtomicReference<@Nullable Session> opened = new AtomicReference<>();
+    Session session =
+        new Session(
+            services,
+            new CancelKey(1, 1),
+            settings,
+            connection,
+            () -> sessions.remove(opened.get()));
+    opened.set(session);
+    sessions.add(session);
+    return session;
   }
 
   SessionServices getServices() {
@@ -112,6 +143,7 @@ final class SimulatedGateway {
   void startServing(Runnable onServing) {
     if (replication.isReady() && services.catalogCache().findCatalog() != null) {
       planStatements();
+      services.fenceCollector().scheduleCollection();
       onServing.run();
     } else {
       services.environment().eventLoop().schedule(POLL_INTERVAL, () -> startServing(onServing));

@@ -47,6 +47,12 @@ public interface TransactionManager {
             .toArray(CompletableFuture[]::new));
   }
 
+  /**
+   * Completes once the commits that this node has begun so far have ended, and every request that
+   * it has sent, also before a restart, has reached its handler or is lost. It needs every node.
+   */
+  CompletableFuture<Void> flushCommits();
+
   /** Runs a read-only call as a transaction of its own: linearizable, and without locks. */
   CompletableFuture<ProcedureResult> readLatest(ProcedureCall call);
 

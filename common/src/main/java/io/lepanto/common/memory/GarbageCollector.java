@@ -1,10 +1,10 @@
 package io.lepanto.common.memory;
 
-import java.lang.management.MemoryPoolMXBean;
-import java.util.Optional;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -16,7 +16,9 @@ final class GarbageCollector {
       ManagementFactory.getGarbageCollectorMXBeans();
 
   private static final Optional<MemoryPoolMXBean> OLD_GENERATION =
-      ManagementFactory.getMemoryPoolMXBeans().stream().filter(pool -> pool.getName().equals("G1 Old Gen")).findFirst();
+      ManagementFactory.getMemoryPoolMXBeans().stream()
+          .filter(pool -> pool.getName().equals("G1 Old Gen"))
+          .findFirst();
 
   /** A virtual thread that waited for a collection would block its carrier. */
   private static final Executor REQUESTER =

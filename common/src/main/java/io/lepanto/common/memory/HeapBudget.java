@@ -52,7 +52,10 @@ public final class HeapBudget {
   private final AtomicLong shortageCount = new AtomicLong();
   private final AtomicLong uncheckedBytes = new AtomicLong();
   private final OldGenerationMonitor oldGeneration =
-      new OldGenerationMonitor(Runtime.getRuntime().maxMemory(), GarbageCollector::measureOldBytes, GarbageCollector::requestCollection);
+      new OldGenerationMonitor(
+          Runtime.getRuntime().maxMemory(),
+          GarbageCollector::measureOldBytes,
+          GarbageCollector::requestCollection);
   private volatile long observedPauseCount;
   private volatile @Nullable Shortage shortage;
 

@@ -27,7 +27,8 @@ final class OldGenerationMonitor {
   /** The lowest unreserved share since the last collection that this monitor started. */
   private double baselineShare;
 
-  OldGenerationMonitor(long heapBytes, LongSupplier oldBytesReader, Supplier<CompletableFuture<Void>> collector) {
+  OldGenerationMonitor(
+      long heapBytes, LongSupplier oldBytesReader, Supplier<CompletableFuture<Void>> collector) {
     this.heapBytes = heapBytes;
     this.oldBytesReader = oldBytesReader;
     this.collector = collector;
@@ -47,6 +48,7 @@ final class OldGenerationMonitor {
 
   /** Returns whether large statements must wait for the collection in progress. */
   boolean isHeapNearlyFull() {
-    return !collection.isDone() && (double) oldBytesReader.getAsLong() > BLOCKING_SHARE * (double) heapBytes;
+    return !collection.isDone()
+        && (double) oldBytesReader.getAsLong() > BLOCKING_SHARE * (double) heapBytes;
   }
 }

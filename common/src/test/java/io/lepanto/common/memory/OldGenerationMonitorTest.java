@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 class OldGenerationMonitorTest {
   private final AtomicLong oldBytes = new AtomicLong(750);
   private final List<CompletableFuture<Void>> collections = new ArrayList<>();
-  private final OldGenerationMonitor monitor = new OldGenerationMonitor(1000, oldBytes::get, this::startCollection);
+  private final OldGenerationMonitor monitor =
+      new OldGenerationMonitor(1000, oldBytes::get, this::startCollection);
 
   @Test
   void collectsOnceStatementsHaveReleasedTheirMemory() {

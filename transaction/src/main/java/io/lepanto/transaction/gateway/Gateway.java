@@ -12,11 +12,13 @@ import io.lepanto.transaction.protocol.Messages.Read;
 import io.lepanto.transaction.protocol.Messages.ReadAnswer;
 import io.lepanto.transaction.protocol.Messages.ReadMode;
 import io.lepanto.transaction.protocol.NodeContext;
+import io.lepanto.transaction.protocol.PrimaryRouter;
 import io.lepanto.transaction.protocol.ReadSet;
 import io.lepanto.transaction.protocol.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** The coordinating half of a node's transaction layer. */
 public final class Gateway implements TransactionManager {
@@ -84,6 +86,23 @@ public final class Gateway implements TransactionManager {
               .sendRound(() -> calls.forEach(call -> commits.add(executeAndCommit(List.of(call)))));
           return CompletableFuture.allOf(commits.toArray(CompletableFuture[]::new));
         });
+  }
+
+  @Override
+  public CompletableFuture<Void> flushCommits() {
+    return scheduler.callOnLoop(() -> state.awaitOpenCommits().thenCompose(_ -> probeAllNodes()));
+  }
+
+  /** A probe follows all earlier requests, since messages of one traffic class arrive in order. */
+  private CompletableFuture<Void> probeAllNodes() {
+    Messages.Probe probe = new Messages.Probe(state.createTransactionId(), false);
+    return CompletableFuture.allOf(
+        IntStream.range(0, node.environment().nodeCount())
+            .mapToObj(
+                nodeId ->
+                    node.rpc()
+                        .sendRequest(nodeId, Messages.PROBE, probe, PrimaryRouter.REQUEST_TIMEOUT))
+            .toArray(CompletableFuture[]::new));
   }
 
   @Override

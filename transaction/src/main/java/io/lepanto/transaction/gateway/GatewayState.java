@@ -1,10 +1,13 @@
 package io.lepanto.transaction.gateway;
 
 import io.lepanto.transaction.TransactionId;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -12,12 +15,15 @@ import java.util.concurrent.atomic.AtomicLong;
  * {@link #createTransactionId}. Nothing here is durable: a restart is a new incarnation.
  */
 final class GatewayState {
+  private record CommitWait(long lastSequence, CompletableFuture<Boolean> finished) {}
+
   private final int nodeId;
   private final long incarnation;
   private final AtomicLong lastTransactionSequence = new AtomicLong();
   private final Set<TransactionId> activeTransactionIds = new HashSet<>();
   private final Set<TransactionId> preemptibleTransactionIds = new HashSet<>();
   private final SequencedSet<Long> openCommitSequences = new LinkedHashSet<>();
+  private final Queue<CommitWait> commitWaits = new ArrayDeque<>();
   private final FanOutPolicy fanOutPolicy;
   private long lastCommitSequence;
 
@@ -66,6 +72,23 @@ final class GatewayState {
   void finishCommit(TransactionId id, long commitSequence) {
     deactivateTransaction(id);
     openCommitSequences.remove(commitSequence);
+    completeCommitWaits();
+  }
+
+  /** Completes once the commits that are open now have finished. */
+  CompletableFuture<Boolean> awaitOpenCommits() {
+    CommitWait wait = new CommitWait(lastCommitSequence, new CompletableFuture<>());
+    commitWaits.add(wait);
+    completeCommitWaits();
+    return wait.finished();
+  }
+
+  private void completeCommitWaits() {
+    while (!commitWaits.isEmpty()
+        && (openCommitSequences.isEmpty()
+            || getWatermark() > commitWaits.element().lastSequence())) {
+      commitWaits.remove().finished().complete(true);
+    }
   }
 
   /** Returns the lowest open commit sequence, of which there must be one. */
