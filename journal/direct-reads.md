@@ -40,3 +40,20 @@ changes to snapshots and commits.
 | `frequent_winners`, which reads 0.6 GB | 12.7 s | 4.5 s |
 | Result time | 33.5 s | 27.6 s |
 | The report again | 16.6 s | 16.3 s |
+
+## Large nodes
+
+Four nodes with 8 GiB heaps share a quiet 32-core virtual machine and its one unthrottled disk, which the host may cache. They hold 400 million tickets, or 11 GB,
+and do not sell. Commit 3f6532b was compared with itself, with `LocalFile.isCached` always true, so that every read uses the page cache and nothing is read ahead.
+Each run restarted the nodes without a warm-up, and ran the report four times through psql. The three runs of each kind alternated.
+
+| Page cache at the start | Reads | First report, s | Its CPU time, s | Read from the device, GB | Fourth report, s |
+| --- | --- | --- | --- | --- | --- |
+| Empty | Direct | 6.02, 5.16, 5.31 | 74, 68, 68 | 4.0 | 1.42, 1.22, 1.21 |
+| Empty | Page cache | 5.90, 5.67, 5.80 | 69, 68, 70 | 4.4 | 1.23, 1.30, 1.21 |
+| Holds all files | Direct | 4.66, 4.27, 4.69 | 71, 68, 69 | 0 | 1.35, 1.27, 1.28 |
+| Holds all files | Page cache | 4.45, 4.27, 4.39 | 67, 65, 69 | 0 | 1.22, 1.21, 1.31 |
+
+The medians favor direct reads by 8% when cold, and the page cache by 5 to 6% when warm, and all ranges overlap. Compilation is most of a first report here. So large nodes
+neither gain nor lose much, and both sizes keep one path. The warm loss is probably the `cachestat` call for each block. After a cold start, direct reads still
+fetched 50 to 400 MB in the fourth report, against at most 5.

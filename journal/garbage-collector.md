@@ -86,3 +86,5 @@ These are single runs on the machines of [the compilation entry](compilation.md)
   between recovery and joining took the first pauses to 9 to 22 ms.
 - **The serial collector** with a young generation of 128 MiB paused for 4 to 13 ms, against 6 to 17 for G1. It was not kept: a statement that lacks memory
   requests a collection of the whole heap, which would stop sales.
+
+The slow pace for the middle of the heap was later [given up](statement-scheduling.md#the-remaining-misses): large statements then met pauses of up to 270 ms.

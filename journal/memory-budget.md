@@ -72,3 +72,15 @@ therefore load unchanged. Changing the row also changes the role's version, whic
 
 `CONNECTION LIMIT` counts on each node. A count for the cluster would need a shared counter or a question to every node at each login,
 when thousands of terminals reconnect after a failure.
+
+## Released memory is still in the heap
+
+On heaps of 1,500 MiB, `bin/bench-resources` had four full collections of 92 to 162 ms, on nodes with two and eight cores. Three of them freed about a
+gigabyte. In a reproduction, 120 unread results had just ended and returned their memory to the budget. G1 was still running mixed collections from a
+marking that had seen it alive, so it started no new one, and 30 new statements filled the heap within a second.
+
+`OldGenerationMonitor` now starts that marking. The reproduction, with `-XX:ActiveProcessorCount=8` on one core for each of four nodes, had two full collections
+at about 1,490 MiB before, and none at a full heap after; one run each. One remained, at 671 MiB, because no contiguous regions were free for a huge array.
+
+Not fixed: during a long shortage, each requested collection cancels the mixed collections of the previous one. The old generation then grows to 1,300 MiB
+with 600 reserved. Java cannot request a mixed collection.

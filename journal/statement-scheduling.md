@@ -50,3 +50,29 @@ each statement ran. The cells give the slowest insert in ms, from one run, or fr
 
 A result of 6.4 GB first held inserts for 519 to 646 ms on all three clusters, with no long collection. With the kernel's send buffer limited to 512 KiB
 instead of 4 MiB, the slowest insert on one core took 170 ms, and the result flowed as fast as before, at 37 MB/s. Client sockets now have that limit.
+
+## The remaining misses
+
+`bin/bench-resources` repeated them on four one-core nodes of a busy machine, whose cores the clients shared. Each slow insert was matched with the
+safepoint log, with `perf` samples of every thread, and with Java stacks. All figures are single runs. The changes were not measured one by one, so
+the evidence for each is its symptom.
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| Young collections of 125 to 270 ms, of which 80 to 240 ms were system time; 246 ms to reach one safepoint | The middle of the heap had never been touched. `HeapPopulator` gave it 1% of a core, on the guess that a node needs it much later. One large statement needs it at once. | All pages at half a core. |
+| 30 statements at once: the event loop got a sixth of its core | Two carriers of short work, the quick compiler and two of G1's threads all had its priority. | The JVM's threads run at nice 5. |
+| Those carriers ran for half of the time | Parsing and analysis had no checkpoint, so a statement of 10,000 terms stayed short work until it was planned. | They report their work. |
+| A login took 0.9 s | Its thread had the priority of long work. | Nice 5. The reconnect storm was not measured again. |
+| A quarter of the event loop's samples copied one array | A keyed read copied a 30 MB value, and only then found its budget exceeded. | It checks first. |
+| The result of 6.4 GB: inserts of 202 ms without a long collection | Found by reading, and not isolated from the first row. Netty 4.2 runs tasks for up to a second before it polls its sockets, and TLS encrypted each 6.4 MB row in one task. The smaller send buffer addressed neither. | A quantum of 2 ms, and `WriteSlicer`. |
+
+| Slowest insert and login on that machine, ms | Before | With the last row only; two runs | With all |
+| --- | --- | --- | --- |
+| The result of 6.4 GB | 202; 420 | 979; 697, as the first statement of a new cluster | 123; 346, ten seconds later |
+| 30 statements at once | 231; 920 | 276; 831, and 1,192; 1,290 under a profiler | 103; 324 |
+
+On quiet cores those two inserts then took 63 and 60 ms ([all figures](../docs/benchmarks.md#beside-expensive-statements)). The separate virtual machines
+of the first table were not used again.
+
+Not fixed: after each marking cycle, the first call of every compiled method passes an entry barrier. That took 158 of 830 ms on one core, probably because
+its serializing instruction exits the virtual machine.
