@@ -144,8 +144,14 @@ public final class NettyRuntime implements AutoCloseable {
   /** Returns the one-thread group for the socket of a new client, which may be the event loop. */
   public EventLoopGroup chooseClientGroup(int sessionCount, int maxSessionCount) {
     // A node with a low limit, such as one of the warm-up, still uses both kinds of thread.
+    return sessionCount < Math.min(EVENT_LOOP_CLIENT_COUNT, maxSessionCount / 4)
+        ? mainGroup
+        : chooseSocketGroup();
+  }
+
+  /** Returns a thread for a client's socket, which is the event loop only on one core. */
+  public EventLoopGroup chooseSocketGroup() {
     return clientGroups.isEmpty()
-            || sessionCount < Math.min(EVENT_LOOP_CLIENT_COUNT, maxSessionCount / 4)
         ? mainGroup
         : clientGroups.get(Math.floorMod(clientCount.getAndIncrement(), clientGroups.size()));
   }

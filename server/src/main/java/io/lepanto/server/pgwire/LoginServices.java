@@ -22,6 +22,7 @@ record LoginServices(
     ClientEventQueue events,
     ProgressSender progress,
     BooleanSupplier redirector,
+    SocketOffloader offloader,
     Supplier<EventLoopGroup> socketLoops,
     SessionManager sessionManager,
     ConnectionLimits limits) {}

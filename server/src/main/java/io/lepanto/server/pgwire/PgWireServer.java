@@ -75,6 +75,7 @@ public final class PgWireServer implements AutoCloseable {
             new ClientEventQueue(runtime.getEventLoopGroup().next()),
             new ProgressSender(runtime.getEventLoopGroup().next()),
             redirector,
+            new SocketOffloader(runtime.getEventLoop()::getCpuNanos, runtime::chooseSocketGroup),
             () ->
                 runtime.chooseClientGroup(
                     sessionManager.getSessionCount(), sessionManager.getMaxSessionCount()),

@@ -164,6 +164,10 @@ final class SessionHandler extends ByteToMessageDecoder {
 
   /** Keeps a stalled client from holding the node's buffers, unless the session paused reading. */
   private void checkStall(long previousMessageCount) {
+    if (!channel.eventLoop().inEventLoop()) { // The socket has moved since.
+      channel.eventLoop().execute(() -> checkStall(previousMessageCount));
+      return;
+    }
     stallCheck = null;
     if (actualReadableBytes() == 0) {
       return;

@@ -11,6 +11,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import java.lang.ref.Reference;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -40,6 +42,7 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
   private final ClientEventQueue events;
   private final ProgressSender progress;
   private final BooleanSupplier redirector;
+  private final SocketOffloader offloader;
   private final ConnectionLimits limits;
 
   /** The size of the requests in the event queue and in the session's queue. */
@@ -49,6 +52,11 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
   private volatile boolean isOpened;
   private boolean isEnding;
   private long redirectCount;
+  private long writeCount;
+
+  /** Whether the socket is about to change its thread. Confined to the event loop. */
+  private boolean isMoving;
+
   private boolean hasSlicer;
 
   /** The requests that the socket's thread has submitted, and the event loop has passed on. */
@@ -72,8 +80,10 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
       ClientEventQueue events,
       ProgressSender progress,
       BooleanSupplier redirector,
+      SocketOffloader offloader,
       ConnectionLimits limits) {
     this.redirector = redirector;
+    this.offloader = offloader;
     this.progress = progress;
     this.channel = channel;
     this.events = events;
@@ -186,7 +196,35 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
       channel.pipeline().addLast(new WriteSlicer(channel));
     }
     channel.write(messages, createPromise(responses));
+    long expectedWriteCount = ++writeCount;
+    if (isMoving) {
+      return;
+    }
     events.scheduleFlush(channel);
+    EventLoop loop = channel.eventLoop();
+    if (loop.inEventLoop()
+        && offloader.findTarget(loop.ticker().nanoTime()) instanceof EventLoopGroup target) {
+      loop.execute(() -> moveSocket(target, expectedWriteCount));
+    }
+  }
+
+  /** Requires an empty send buffer, so that no task of the old thread continues a flush. */
+  private void moveSocket(EventLoopGroup target, long expectedWriteCount) {
+    if (writeCount != expectedWriteCount
+        || channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark()) {
+      return;
+    }
+    isMoving = true;
+    channel
+        .deregister()
+        .addListener(
+            _ -> {
+              isMoving = false;
+              if (channel.isOpen()) {
+                target.register(channel);
+                channel.flush();
+              }
+            });
   }
 
   @Override

@@ -256,6 +256,7 @@ final class StartupHandler extends ByteToMessageDecoder {
             services.events(),
             services.progress(),
             services.redirector(),
+            services.offloader(),
             services.limits());
     link.openSession(connection -> services.sessionManager().openSession(startup, connection));
     // The link then chooses when to close the socket of a client that has left.

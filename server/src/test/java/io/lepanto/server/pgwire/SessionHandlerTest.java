@@ -31,7 +31,12 @@ final class SessionHandlerTest {
     events = new ClientEventQueue(channel.eventLoop());
     link =
         new SessionLink(
-            channel, events, new ProgressSender(channel.eventLoop()), () -> false, limits);
+            channel,
+            events,
+            new ProgressSender(channel.eventLoop()),
+            () -> false,
+            new SocketOffloader(() -> 0, channel::eventLoop),
+            limits);
     channel.pipeline().addLast(new SessionHandler(channel, link, limits));
   }
 

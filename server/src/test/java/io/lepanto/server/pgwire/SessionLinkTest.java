@@ -18,6 +18,7 @@ final class SessionLinkTest {
           new ClientEventQueue(channel.eventLoop()),
           new ProgressSender(channel.eventLoop()),
           () -> false,
+          new SocketOffloader(() -> 0, channel::eventLoop),
           limits);
 
   @Test
