@@ -163,3 +163,34 @@ shortened the timeout for queries is gone.
 
 A scan's snapshot also waits for the two fragments next to the lost one, which a raised timeout kept from failing over for up to 3 s.
 So the fixed threshold makes those two fail over as well. A false alarm therefore aborts their open transactions, though no read-only query by itself.
+
+## One suspicion level
+
+On 256 machines, most purchases over 200 ms waited for a stalled copy while the timeout was raised. Three stalls of the observer alone could raise it to seconds, and slow machines are often adjacent.
+A node that kept stalling also stayed out for up to 32 s, during which its fragments had one complete copy, and so no fast failover.
+
+`StallSimulation` pauses some of twelve nodes for 40 to 300 ms about every 5 s, for two simulated minutes. Each cell counts the outages of a fragment that exceeded 200 ms, for one seed.
+
+| Version | Nodes 2, 4 and 6: 53 stalls | Nodes 3 and 4: 42 | Nodes 3 to 6: 98 |
+| --- | --- | --- | --- |
+| Before (1c18458f) | 22 | 13 | 65 |
+| The timeout follows the median of the nearby nodes' own stalls | 0 | 4 | Not finished |
+| Also, a node is a backup again after 1 s, and nodes that stall are the last choice of a temporary backup | 0 | 4 | 11 |
+| After 100 ms instead | 0 | 2 | 2 |
+| After 125 ms, and up to 4 s if it is suspected again within 2.5 s (**kept**) | 0 | 2 | 7 |
+
+The fourth row lets a node that stalls every second cost two epochs each time. The remaining outages were not traced; no failover helps while both copies stall.
+
+The median replaced three rules: the stalls of peers, the increase after a false alarm, and the decay. It needs three stalls on half of the nodes, so a starved cluster
+may fail over more often before it settles. Delays of the network alone no longer raise the timeout.
+
+| Check | Now |
+| --- | --- |
+| Failover, refusal, and the end of a node's queries | Thresholds on the level. |
+| The supervisor's own table of each gateway's last request | Deleted. It sends a probe, and asks the detector whether the node is silent. |
+| A query's probe of a deposed node | The same. |
+| A neighbour's report of silence | Kept, since distant nodes exchange too few heartbeats. It raises the peer's classification until the peer answers. |
+| The log stream's reply timeout, the primary's 3 s without a commit, TCP's user timeout | Kept. They are deadlines of one operation or connection. |
+
+Every commit message is now a sign of life, so a gateway's traffic counts without a table. The price is that a nearby gateway whose event loop is stuck keeps its locks for
+the watchdog's 500 ms instead of 90, like its roles.

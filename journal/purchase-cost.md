@@ -89,8 +89,53 @@ maxima of 154 ms, before all these changes, and 208 ms.
   `SCHED_IDLE`, and 16.7 with the event loop at nice −15. Yielding gained in two trials of three, so it deserves a longer one.
 - **Real-time priority for the event loop.** Netty's task queue spins while a producer is preempted, which on one core would stop the node.
 - **One flush for both logs.** Each syncs 68 times a second for about a millisecond, so they rarely coincide.
-- **Keys that hash to the terminal's own gateway.** That would halve the nodes' packets and remove one of a purchase's three machines. It changes the
-  workload and not the database.
+
+## Key affinity
+
+After the changes above, sales still took 34% of the median core, and 50 to 55% of the slowest, which decide the night. The floor of a purchase through a gateway is 17%,
+and 13% without one. A terminal cannot keep a connection to every node, but it generates its own keys. So it now skips ids until one belongs to its gateway's fragment.
+
+This had been rejected once, because **it changes the client and not the database**. It also makes a failover easier, since the terminals of a dead node take their new purchases with them.
+The benchmark therefore reports `key_affinity`, and its fault tests keep `--no-key-affinity`.
+
+The counts below are from six nodes with TLS, one processor and 900 MiB each, in network namespaces on one bridge, two to a core of a busy machine. Each node had 59 purchases/s
+with receipts from 117 terminals of `bench terminals`. A range spans three pairs of nodes. The same code's CPU time varied by a third between runs there, so only counts are compared.
+
+| A second, for each node | Before | Key affinity | And no wake-up for the primary's own sync |
+| --- | --- | --- | --- |
+| Packets sent | 408 | 262 to 279 | 258 to 271 |
+| Packets received | 469 | 320 to 343 | 314 to 333 |
+| Kilobytes sent | 736 | 384 to 436 | 380 to 405 |
+| Sleeps of the event loop | 445 | 372 to 412 | 309 to 319 |
+
+On 16 one-core machines, in one run each, key affinity alone took the packets from 484 to 360 a second, the median purchase from 9 to 7 ms, and the core from 34 to 28%.
+The event loop stayed at 10 to 11%. Its profile is flat, and an idle loop takes 3% for only 120 wake-ups a second, so the cost is that of cold caches after each wake-up.
+
+- **The primary's own sync** ends before the backup answers, so its completion now waits in the loop's queue. The first version also delayed a *failed* sync, which seed 22 of the disk fault simulation found.
+- **Heartbeats** were encoded into nearly every commit message, and a **request to the same node** was serialized. Neither is now. Their own gains were not measured; all codecs together were 5% of the loop.
+
+### Sales follow speed
+
+With key affinity, a terminal that changes its gateway also changes its fragment. The first night showed the opposite case: a deposed node's terminals kept their keys, and doubled
+the load of its slow successor. A node now redirects its terminals to their standbys while it is deposed, or while its event loop takes over 1.3 times the CPU time of the nearby median.
+
+With two of the six nodes slowed by profiling code, at 30 purchases/s a node, they sent 141 to 150 packets a second against the others' 171 to 186, and their loops settled at 1.1 to 1.2 times
+the others' CPU time. That is one run, with no control run. Terminals could compare latencies instead, but one that sells every 2 s has too few samples.
+
+### Found, and not changed
+
+- **`PerMethodTrapLimit=0` switches off intrinsics.** Every capturing lambda is then allocated through JNI, which is 5% of the loop. Three pairs of nodes ran side by side, for two intervals of 8 s.
+  The first report on one core compiles 0.3 s longer with a limit of 1, so only a cold night on separate machines can decide.
+
+  | Percent of a core | Event loop | Compilers |
+  | --- | --- | --- |
+  | Limit 0, as on one core | 8.7, 9.5 | 0.4, 0.3 |
+  | Limit 1 | 7.6, 8.9 | 1.0, 0.5 |
+  | Also `FreqInlineSize=200`, `InlineSmallCode=1500` and `MaxInlineLevel=12` | 7.1, 8.1 | 1.4, 0.6 |
+
+- **A sync makes three device requests, not two.** On these machines' ext4, `fdatasync` also writes the inode, which is 17% of the log threads. `sync_file_range` and a flush
+  through another file would avoid that, but would lose data on a file system that copies on write.
+- **Spacing groups 15 ms apart** would save 28% of them, by calculation, and add up to 15 ms to a purchase.
 
 ## Left
 
