@@ -83,6 +83,6 @@ final class Follower implements ReplicaRole {
                 acknowledgedIndex,
                 store.getAppliedIndex(),
                 confirmationRound,
-                store.hasState()));
+                store.hasState() && !store.isStateDamaged()));
   }
 }

@@ -111,7 +111,7 @@ public final class FailureDetector {
 
   private EventLoop.Timer tickTimer = () -> {};
   private long lastTickNanos;
-  private long lastHostTickNanos;
+  private long nextHostTickNanos;
   private long nextTickNanos;
   private long heartbeatCount;
   private boolean needsLongTimeout;
@@ -156,7 +156,7 @@ public final class FailureDetector {
     rpc.setCommitTrafficListener(this::recordContact);
     rpc.setAttachmentSource(Heartbeat.ON_COMMIT_CONNECTION, this::createAttachedHeartbeat);
     lastTickNanos = getNanos();
-    lastHostTickNanos = lastTickNanos;
+    nextHostTickNanos = lastTickNanos;
     nextTickNanos = lastTickNanos;
     runTick();
     watchdog.start();
@@ -164,6 +164,7 @@ public final class FailureDetector {
 
   /** Cuts short the longer tick of a quiet node, because something has changed. */
   public void expediteTick() {
+    nextHostTickNanos = lastTickNanos;
     long tickNanos = Math.max(getNanos(), lastTickNanos + TICK_NANOS);
     if (nextTickNanos > tickNanos) {
       scheduleTick(tickNanos);
@@ -305,8 +306,8 @@ public final class FailureDetector {
     }
     List.copyOf(lostPeers).forEach(peer -> visitPeer(peer, nowNanos));
     boolean hasMadeFirstContact = visitDistantPeers(DISTANT_VISITS_PER_TICK * tickCount, nowNanos);
-    if (!schedule.isQuiet(nowNanos) || nowNanos - lastHostTickNanos >= MAX_QUIET_TICK_NANOS) {
-      lastHostTickNanos = nowNanos;
+    if (!schedule.isQuiet(nowNanos) || nowNanos - nextHostTickNanos >= 0) {
+      nextHostTickNanos = nowNanos + MAX_QUIET_TICK_NANOS;
       host.onTick();
     }
     // A long tick lowers the admission limits at most once, and raises them for the rest of it.
