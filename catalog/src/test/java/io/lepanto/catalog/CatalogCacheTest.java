@@ -73,7 +73,7 @@ class CatalogCacheTest {
     }
 
     @Override
-    public boolean isBusierThanPeers() {
+    public boolean isSlowerThanPeers() {
       return false;
     }
 

@@ -17,8 +17,8 @@ public interface PlacementMap {
    */
   boolean isSilent(int nodeId, Duration threshold);
 
-  /** Returns whether this node's event loop has for seconds been much busier than nearby ones. */
-  boolean isBusierThanPeers();
+  /** Returns whether this node's event loop is much busier, or stalls more, than nearby ones. */
+  boolean isSlowerThanPeers();
 
   /**
    * Adds a permanent listener, which receives each new view on the event loop. A paused node closes

@@ -116,9 +116,9 @@ final class PlacementTracker implements PlacementMap {
   }
 
   @Override
-  public boolean isBusierThanPeers() {
+  public boolean isSlowerThanPeers() {
     FailureDetector current = detector;
-    return current != null && current.isBusierThanPeers();
+    return current != null && current.isSlowerThanPeers();
   }
 
   @Override

@@ -122,9 +122,25 @@ class FailureDetectorTest {
             .addCpuTime(Duration.ofMillis(nodeId == 1 ? ownPercent : otherPercent));
       }
       runFor(100);
-      hasReported |= cluster.getService(1).getPlacementMap().isBusierThanPeers();
+      hasReported |= cluster.getService(1).getPlacementMap().isSlowerThanPeers();
     }
     assertThat(hasReported).isEqualTo(expectsReport);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, true", "12, false"})
+  void reportsStallsOnlyIfNearbyNodesHaveFewer(int slowNodeCount, boolean expectsReport) {
+    stallNodes(200, IntStream.range(0, slowNodeCount).toArray());
+    runFor(4_000);
+    assertThat(cluster.getService(1).getPlacementMap().isSlowerThanPeers())
+        .isEqualTo(expectsReport);
+  }
+
+  @Test
+  void failsOverAtOnceWhileEventLoopWaitsInKernel() {
+    cluster.getNode(1).suspendEventLoop();
+    runFor(120);
+    assertThat(getPlacement().getPrimaryNodeId(1)).isEqualTo(2);
   }
 
   @Test

@@ -95,6 +95,13 @@ public final class SimulatedNode implements Clock {
     }
   }
 
+  /** Stops only the event loop until {@link #resume}, as a page fault or a mutex does. */
+  public void suspendEventLoop() {
+    if (process != null) {
+      process.suspendEventLoop();
+    }
+  }
+
   /** Adds to the CPU time that the event loop reports, without delaying it. */
   public void addCpuTime(Duration duration) {
     if (process != null) {

@@ -16,6 +16,7 @@ final class SimulatedProcess implements EventLoop {
   private boolean isAlive = true;
   private boolean isPaused;
   private boolean isEventLoopBlocked;
+  private boolean isEventLoopSuspended;
   private boolean isInEventLoop;
 
   SimulatedProcess(Simulation simulation) {
@@ -54,6 +55,16 @@ final class SimulatedProcess implements EventLoop {
   @Override
   public long getCpuNanos() {
     return cpuNanos;
+  }
+
+  @Override
+  public boolean isWaiting() {
+    return isEventLoopSuspended;
+  }
+
+  void suspendEventLoop() {
+    isEventLoopBlocked = true;
+    isEventLoopSuspended = true;
   }
 
   void addCpuTime(Duration duration) {
@@ -111,6 +122,7 @@ final class SimulatedProcess implements EventLoop {
   void resume() {
     isPaused = false;
     isEventLoopBlocked = false;
+    isEventLoopSuspended = false;
     while (!isPaused && !isEventLoopBlocked && !suspendedTasks.isEmpty()) {
       suspendedTasks.remove().run();
     }

@@ -194,8 +194,11 @@ public final class FailureDetector {
     return nodeId == self.nodeId() ? 0 : getNanos() - peers.get(nodeId).heardNanos;
   }
 
-  /** Returns whether this node is much busier than the nearby ones. Any thread may call it. */
-  public boolean isBusierThanPeers() {
+  /**
+   * Returns whether this node is much busier, or stalls more, than nearby ones. Any thread may call
+   * it.
+   */
+  public boolean isSlowerThanPeers() {
     return load.isAbovePeers();
   }
 
@@ -269,7 +272,9 @@ public final class FailureDetector {
     Duration delay = Duration.ofNanos(Math.max(0, tickNanos - getNanos()));
     tickTimer = environment.eventLoop().schedule(delay, this::runTick);
     watchdog.expectTick(
-        tickNanos, thresholds.getEventLoopGraceNanos(needsLongTimeout) - TICK_NANOS);
+        tickNanos,
+        thresholds.getEventLoopGraceNanos(needsLongTimeout) - TICK_NANOS,
+        needsLongTimeout || isIdle);
   }
 
   private void runTick() {
@@ -277,6 +282,7 @@ public final class FailureDetector {
     long latenessNanos = Math.max(0, nowNanos - nextTickNanos);
     long tickCount = Math.max(1, (nextTickNanos - lastTickNanos + TICK_NANOS / 2) / TICK_NANOS);
     timeout.updateTimeout(nowNanos, nearbyPeers);
+    load.recordLateness(latenessNanos);
     load.sampleIfDue(nowNanos, nearbyPeers);
     lastTickNanos = nowNanos;
     needsLongTimeout = host.needsLongTimeout();
@@ -404,6 +410,7 @@ public final class FailureDetector {
             host.getDiskStallNanos(),
             timeout.getUsualStallNanos(),
             load.getUtilization(),
+            load.getRecentStallNanos(),
             peer.getLatenessNanos(lastTickNanos) <= timeout.getNanos(),
             peer.isReportedSilent,
             needsLongTimeout,

@@ -10,7 +10,8 @@ import io.lepanto.rpc.MessageType;
  * @param intervalNanos the time after which the next one is late
  * @param timeoutNanos how late the sender lets the receiver's heartbeats be
  * @param usualStallNanos the sender's report for the {@link SuspicionTimeout}
- * @param utilization the sender's report for the {@link RelativeLoad}
+ * @param utilization the sender's report for the {@link RelativeLoad}, with {@code
+ *     recentStallNanos}
  * @param isReceiverHealthy whether the receiver's own heartbeats arrive in time
  * @param requestsReply asks for a heartbeat at once, because the receiver is reported silent
  * @param requestsPromptHeartbeats asks the receiver for the short interval and the control class
@@ -25,6 +26,7 @@ record Heartbeat(
     long diskStallNanos,
     long usualStallNanos,
     double utilization,
+    double recentStallNanos,
     boolean isReceiverHealthy,
     boolean requestsReply,
     boolean needsLongTimeout,

@@ -9,8 +9,9 @@ import java.util.List;
 
 /**
  * Repeats a node's last heartbeats, for a limited time, while its event loop is behind. Moving the
- * load of such a node to its neighbours would spread the overload. It runs on the watchdog's
- * thread, where its own lateness shows a stall of the whole process.
+ * load of such a node to its neighbours would spread the overload. A loop that waits for a page or
+ * a mutex is not overloaded, and gets no such time while it has keyed requests. It runs on the
+ * watchdog's thread, where its own lateness shows a stall of the whole process.
  */
 final class HeartbeatWatchdog {
   private static final long INTERVAL_NANOS = 2 * TICK_NANOS;
@@ -24,6 +25,7 @@ final class HeartbeatWatchdog {
   private final SuspicionTimeout timeout;
   private volatile long nextTickNanos;
   private volatile long maxDelayNanos;
+  private volatile boolean toleratesWaits;
 
   HeartbeatWatchdog(
       NodeEnvironment environment, Rpc rpc, List<Peer> nearbyPeers, SuspicionTimeout timeout) {
@@ -39,7 +41,8 @@ final class HeartbeatWatchdog {
   }
 
   /** Announces the event loop's next tick, and for how long a delay of it is tolerated. */
-  void expectTick(long tickNanos, long toleratedDelayNanos) {
+  void expectTick(long tickNanos, long toleratedDelayNanos, boolean isWaitTolerated) {
+    toleratesWaits = isWaitTolerated;
     maxDelayNanos = toleratedDelayNanos;
     nextTickNanos = tickNanos;
   }
@@ -56,7 +59,9 @@ final class HeartbeatWatchdog {
     if (stallNanos > TICK_NANOS) {
       environment.eventLoop().execute(() -> timeout.recordStall(nowNanos, stallNanos));
     }
-    if (!isBehind || delayNanos > maxDelayNanos) {
+    if (!isBehind
+        || delayNanos > maxDelayNanos
+        || (!toleratesWaits && environment.eventLoop().isWaiting())) {
       return;
     }
     for (Peer peer : nearbyPeers) {

@@ -114,8 +114,10 @@ public final class AcceptorStore {
   private void writeImage() {
     List<Runnable> callbacks = waitingCallbacks;
     waitingCallbacks = new ArrayList<>();
+    // A write of less than a page would first read it, if it has left the page cache.
     ByteBuffer image =
-        ByteBuffer.wrap(new AcceptorImage(++sequence, diskId, states, isClusterFormed).encode());
+        ByteBuffer.allocate(SLOT_BYTES)
+            .put(0, new AcceptorImage(++sequence, diskId, states, isClusterFormed).encode());
     long position = sequence % SLOT_COUNT * SLOT_BYTES;
     BlockingTasks.createForLog(environment)
         .submitAction(

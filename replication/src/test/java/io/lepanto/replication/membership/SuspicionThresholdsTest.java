@@ -44,6 +44,7 @@ class SuspicionThresholdsTest {
             0,
             0,
             0,
+            0,
             true,
             false,
             false,

@@ -3,6 +3,7 @@ package io.lepanto.rpc.netty;
 import io.lepanto.common.io.AdmissionController;
 import io.lepanto.common.io.CpuTimes;
 import io.lepanto.common.io.EventLoop;
+import io.lepanto.common.io.KernelThreadState;
 import io.lepanto.common.io.LocalDisk;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.io.SystemClock;
@@ -85,6 +86,7 @@ public final class NettyRuntime implements AutoCloseable {
   private final ExecutorService logThreads;
   private final ExecutorService backgroundThreads;
   private final EventLoop eventLoop = new MainEventLoop();
+  private final KernelThreadState eventLoopState = new KernelThreadState();
   private volatile boolean isClosed;
 
   /** Starts the threads. {@code fatalErrorHandler} receives whatever a task throws. */
@@ -94,6 +96,7 @@ public final class NettyRuntime implements AutoCloseable {
     int transportThreadCount =
         Math.clamp(PROCESSOR_COUNT / PROCESSORS_PER_TRANSPORT_THREAD, 1, MAX_TRANSPORT_THREADS);
     mainGroup = createGroup(createForegroundFactory(prefix + "event-loop"));
+    mainGroup.execute(eventLoopState::observeCurrentThread);
     watchdogGroup = createGroup(createForegroundFactory(prefix + "watchdog"));
     transportGroups =
         IntStream.range(0, transportThreadCount)
@@ -268,6 +271,11 @@ public final class NettyRuntime implements AutoCloseable {
       } catch (RejectedExecutionException rejection) {
         return () -> {};
       }
+    }
+
+    @Override
+    public boolean isWaiting() {
+      return eventLoopState.isWaiting();
     }
 
     @Override

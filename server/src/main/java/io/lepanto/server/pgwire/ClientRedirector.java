@@ -30,7 +30,7 @@ public final class ClientRedirector {
     if (placementMap.getPlacement().getPrimaryNodeId(nodeId) != nodeId) {
       return true;
     }
-    if (!placementMap.isBusierThanPeers() || clock.getNanos() - nextRedirectNanos < 0) {
+    if (!placementMap.isSlowerThanPeers() || clock.getNanos() - nextRedirectNanos < 0) {
       return false;
     }
     nextRedirectNanos = clock.getNanos() + MIN_INTERVAL_NANOS;

@@ -185,8 +185,12 @@ final class LogEndFile {
     lastSyncedSlot = slot;
   }
 
+  /** Writes a whole page, since that of an idle log would otherwise be read first. */
   private void writeSlot(int slot, LogEnd end) {
-    file.write((long) slot * SLOT_BYTES, ByteBuffer.wrap(end.encode()), IoPriority.LOG);
+    file.write(
+        (long) slot * SLOT_BYTES,
+        ByteBuffer.allocate(SLOT_BYTES).put(0, end.encode()),
+        IoPriority.LOG);
   }
 
   private static byte @Nullable [] readContent(Disk disk, String directory) {
