@@ -208,7 +208,8 @@ public final class Session {
         awaitWritability();
         continue;
       }
-      if (state.pendingRollback instanceof CompletableFuture<Void> rollback) {
+      CompletableFuture<Void> rollback = state.pendingRollback;
+      if (rollback != null) {
         state.pendingRollback = null;
         runAction(null, () -> rollback);
         continue;
