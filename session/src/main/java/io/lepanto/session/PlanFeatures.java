@@ -14,8 +14,9 @@ import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.Plan;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.PlanTrees;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumSet;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +27,8 @@ import java.util.Set;
 final class PlanFeatures {
   private static final String EXPORT_SNAPSHOT = "pg_export_snapshot";
 
-  private final Set<CatalogProperty> catalogProperties = EnumSet.noneOf(CatalogProperty.class);
+  private final Map<CatalogProperty, List<Expression>> readersByProperty =
+      new EnumMap<>(CatalogProperty.class);
   private final Set<String> systemTableNames = new HashSet<>();
   private final Map<String, SequenceDescriptor> sequencesByName = new HashMap<>();
   private boolean usesSequences;
@@ -49,11 +51,12 @@ final class PlanFeatures {
   }
 
   boolean readsSettings() {
-    return readsSettings || !catalogProperties.isEmpty();
+    return readsSettings || !readersByProperty.isEmpty();
   }
 
-  Set<CatalogProperty> getCatalogProperties() {
-    return Collections.unmodifiableSet(catalogProperties);
+  /** Returns the properties that the plan reads, each with the expressions that read it. */
+  Map<CatalogProperty, List<Expression>> getCatalogProperties() {
+    return Collections.unmodifiableMap(readersByProperty);
   }
 
   boolean drawsValues() {
@@ -99,7 +102,7 @@ final class PlanFeatures {
   private void visitExpression(Expression expression) {
     for (CatalogProperty property : CatalogProperty.values()) {
       if (property.isReadBy(expression)) {
-        catalogProperties.add(property);
+        readersByProperty.computeIfAbsent(property, _ -> new ArrayList<>()).add(expression);
       }
     }
     if (expression instanceof Expression.Call call) {

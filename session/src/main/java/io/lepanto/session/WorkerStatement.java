@@ -286,7 +286,7 @@ final class WorkerStatement implements OnlineAlteration.Runner {
   }
 
   String lockTables(Statement.LockTables lock) {
-    CatalogSnapshot catalog = readCatalog();
+    CatalogSnapshot catalog = readDescribedCatalog();
     AnalyzedDefinition definition = createAccessAnalyzer(catalog).analyzeLock(lock);
     if (!lock.waits()) {
       transaction.setLockTimeout(1);
@@ -538,7 +538,9 @@ final class WorkerStatement implements OnlineAlteration.Runner {
       query
           .features()
           .getCatalogProperties()
-          .forEach(property -> CatalogProperties.addToSettings(property, system, settings));
+          .forEach(
+              (property, readers) ->
+                  CatalogProperties.addToSettings(property, readers, system, settings));
     }
     try (var _ =
         query.features().controlsSession()

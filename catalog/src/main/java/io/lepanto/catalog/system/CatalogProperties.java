@@ -6,10 +6,12 @@ import static java.util.Objects.requireNonNull;
 import io.lepanto.operator.function.CatalogProperty;
 import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.TemporaryNames;
+import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.security.AccessList;
 import io.lepanto.sql.security.Principal;
 import io.lepanto.sql.security.Privilege;
 import io.lepanto.sql.security.RoleDescriptor;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -29,12 +31,15 @@ public final class CatalogProperties {
   }
 
   public static void addToSettings(
-      CatalogProperty property, SystemContext context, Map<String, String> settings) {
+      CatalogProperty property,
+      List<Expression> readers,
+      SystemContext context,
+      Map<String, String> settings) {
     new CatalogProperties(property, context.getState(), settings)
-        .addTexts(context.getState().getObjects());
+        .addTexts(context.getState().getObjects(), readers);
   }
 
-  private void addTexts(CatalogObjects objects) {
+  private void addTexts(CatalogObjects objects, List<Expression> readers) {
     switch (property) {
       case CLASS_NAME -> objects.listClasses().forEach(this::addClassNames);
       case NAMESPACE_NAME ->
@@ -82,6 +87,10 @@ public final class CatalogProperties {
       case VIEW_DEFINITION ->
           objects
               .listRules()
+              .filter(
+                  rule ->
+                      readers.stream()
+                          .anyMatch(reader -> mayReadObject(reader, rule.entry().oid())))
               .forEach(rule -> addText(rule.entry().oid(), RelationTables.formatView(state, rule)));
       case FUNCTION_ARGUMENTS ->
           BuiltInObjects.listFunctions()
@@ -96,6 +105,14 @@ public final class CatalogProperties {
                               function.signature().resultType())));
       case SIZE -> addSizes(objects);
     }
+  }
+
+  /** Printing a view analyzes its query, and a dump asks for one view in each statement. */
+  private static boolean mayReadObject(Expression reader, long oid) {
+    return !(reader instanceof Expression.Call call
+            && call.arguments().getFirst() instanceof Expression.Constant constant
+            && constant.value() instanceof Long argument)
+        || argument == oid;
   }
 
   private static String getAlias(Namespace schema) {

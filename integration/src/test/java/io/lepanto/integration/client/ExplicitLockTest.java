@@ -101,4 +101,19 @@ final class ExplicitLockTest {
       executeSql(holder, "COMMIT");
     }
   }
+
+  /** pg_dump locks the tables that it has listed. */
+  @Test
+  void readOnlyTransactionLocksTableThatWasDroppedAfterItsSnapshot(LocalCluster cluster)
+      throws Exception {
+    try (Connection reader = cluster.openConnection(0);
+        Connection writer = cluster.openConnection(1)) {
+      executeSql(writer, "CREATE TABLE listed AS SELECT 7 AS id");
+      executeSql(reader, "BEGIN READ ONLY");
+      assertThat(queryValue(reader, "SELECT to_regclass('listed')")).isEqualTo("listed");
+      executeSql(writer, "DROP TABLE listed");
+      executeSql(reader, "LOCK TABLE listed IN ACCESS SHARE MODE");
+      assertThat(queryValue(reader, "SELECT id FROM listed")).isEqualTo("7");
+    }
+  }
 }
