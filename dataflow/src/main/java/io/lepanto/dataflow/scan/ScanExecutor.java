@@ -335,8 +335,21 @@ public final class ScanExecutor {
               new FragmentMorsels(
                   fragmentId,
                   view,
-                  view.planScan(scan.table().schema().tableId(), sliceMask, constraint)));
+                  planMorsels(view, scan.table().schema(), fragmentId, sliceMask, constraint)));
         });
+    return morsels;
+  }
+
+  private List<Morsel> planMorsels(
+      ReadView view, TableSchema schema, int fragmentId, int sliceMask, ScanConstraint constraint) {
+    List<Morsel> morsels = new ArrayList<>();
+    SlicePruner.divideKeys(schema, constraint, fragmentId, assignment.getFragmentCount())
+        .forEach(
+            (keyMask, keyConstraint) -> {
+              if ((keyMask & sliceMask) != 0) {
+                morsels.addAll(view.planScan(schema.tableId(), keyMask & sliceMask, keyConstraint));
+              }
+            });
     return morsels;
   }
 

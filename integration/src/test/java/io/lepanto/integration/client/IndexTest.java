@@ -114,6 +114,7 @@ final class IndexTest {
       for (String sql :
           List.of(
               "SELECT max(id) FROM clustered",
+              "SELECT id FROM clustered JOIN generate_series(1, 1000000, 3001) low ON id BETWEEN low AND low + 9",
               "SELECT * FROM clustered ORDER BY id LIMIT 20",
               "SELECT id FROM clustered JOIN (VALUES (1), (500)) r (low) ON id BETWEEN low AND low + 9")) {
         Matcher scanned =
@@ -124,6 +125,13 @@ final class IndexTest {
         assertThat(scanned.find()).as(sql).isTrue();
         assertThat(Integer.parseInt(scanned.group(1))).as(sql).isLessThan(rowCount / 2);
       }
+      executeSql(connection, "DELETE FROM clustered WHERE id % 7 = 0");
+      executeSql(connection, "UPDATE clustered SET price = 1 WHERE id % 11 = 0");
+      String join =
+          "SELECT count(*) || ' ' || sum(id * price) FROM clustered JOIN generate_series(-5, 1000000, 3001) low"
+              + " ON %1$s BETWEEN low AND low + 9 OR %1$s > low + 20 AND %1$s < low + 23";
+      assertThat(queryValue(connection, join.formatted("id")))
+          .isEqualTo(queryValue(connection, join.formatted("code").replace("-5,", "-4,")));
     }
   }
 

@@ -127,9 +127,7 @@ final class JoinProbe extends ForwardingConsumer {
   private void matchRows(RowBatch batch) {
     int rowCount = batch.getRowCount();
     RangeIndex ranges =
-        keyColumns.length == 0 && rowCount >= RangeIndex.MIN_PROBE_ROW_COUNT
-            ? table.findRangeIndex(specification)
-            : null;
+        keyColumns.length == 0 ? table.findRangeIndex(specification, rowCount) : null;
     if (ranges != null) {
       matchRanges(batch, ranges);
       return;

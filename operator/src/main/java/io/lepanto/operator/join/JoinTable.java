@@ -55,6 +55,7 @@ final class JoinTable {
 
   private @Nullable RangeIndex rangeIndex;
   private boolean hasDerivedRanges;
+  private long probeRowCount;
 
   /** Builds the table of {@code rows}, which must not change afterwards. */
   JoinTable(OperatorContext context, JoinSpecification specification, RowBatch rows) {
@@ -106,9 +107,16 @@ final class JoinTable {
     return 3 * sizeInBytes / 2 + rowCount * (Integer.BYTES + 1) + WordIndex.estimateBytes(rowCount);
   }
 
-  /** Returns the ranges of a join without keys, which the first call derives, or null. */
-  synchronized @Nullable RangeIndex findRangeIndex(JoinSpecification specification) {
-    if (!hasDerivedRanges && rows.getRowCount() >= RangeIndex.MIN_BUILD_ROW_COUNT) {
+  /**
+   * Returns the ranges of a join without keys, or null. It derives them once enough rows have
+   * probed.
+   */
+  synchronized @Nullable RangeIndex findRangeIndex(
+      JoinSpecification specification, int batchRowCount) {
+    probeRowCount += batchRowCount;
+    if (!hasDerivedRanges
+        && probeRowCount >= RangeIndex.MIN_PROBE_ROW_COUNT
+        && rows.getRowCount() >= RangeIndex.MIN_BUILD_ROW_COUNT) {
       rangeIndex = RangeIndex.create(specification, rows);
       hasDerivedRanges = true;
     }

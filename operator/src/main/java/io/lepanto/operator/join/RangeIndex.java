@@ -10,6 +10,7 @@ import io.lepanto.operator.Batches;
 import io.lepanto.operator.sort.BatchSorter;
 import io.lepanto.operator.sort.SortColumn;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Immutable.
  */
 public final class RangeIndex {
-  /** Below this size of a batch, testing all pairs is cheaper than deriving the ranges. */
+  /** For fewer probe rows, testing all pairs is cheaper than deriving the ranges. */
   static final int MIN_PROBE_ROW_COUNT = 64;
 
   /** With fewer build rows, testing all pairs is cheaper than sorting a batch. */
@@ -43,14 +44,26 @@ public final class RangeIndex {
   private final int probeColumn;
   private final long[] lows;
   private final long[] highs;
+
+  /** At each index, the greatest of {@link #highs} up to it. */
+  private final long[] maxHighs;
+
   private final int[] buildRows;
 
   private RangeIndex(int probeColumn, List<Range> ranges) {
     this.probeColumn = probeColumn;
     ranges.sort(Comparator.comparingLong(Range::low));
-    lows = ranges.stream().mapToLong(Range::low).toArray();
-    highs = ranges.stream().mapToLong(Range::high).toArray();
-    buildRows = ranges.stream().mapToInt(Range::buildRow).toArray();
+    lows = new long[ranges.size()];
+    highs = new long[ranges.size()];
+    maxHighs = new long[ranges.size()];
+    buildRows = new int[ranges.size()];
+    for (int index = 0; index < lows.length; index++) {
+      Range range = ranges.get(index);
+      lows[index] = range.low;
+      highs[index] = range.high;
+      maxHighs[index] = index == 0 ? range.high : Math.max(range.high, maxHighs[index - 1]);
+      buildRows[index] = range.buildRow;
+    }
   }
 
   /** Returns null unless every build row confines the same probe column to a few ranges. */
@@ -72,16 +85,15 @@ public final class RangeIndex {
                 ? null
                 : rows.getColumn(column - probeTypes.size()).getValue(row));
       }
-      int requiredIndex = chosenIndex;
-      ColumnConstraint constraint =
-          constraints.apply(values).columns().stream()
-              .filter(column -> requiredIndex < 0 || column.columnIndex() == requiredIndex)
-              .filter(
-                  column ->
-                      !column.allowsNull()
-                          && probeTypes.get(columns[column.columnIndex()]) == Representation.LONG)
-              .max(Comparator.comparing(RangeIndex::isBounded))
-              .orElse(null);
+      ColumnConstraint constraint = null;
+      for (ColumnConstraint column : constraints.apply(values).columns()) {
+        if ((chosenIndex < 0 || column.columnIndex() == chosenIndex)
+            && !column.allowsNull()
+            && probeTypes.get(columns[column.columnIndex()]) == Representation.LONG
+            && (constraint == null || (!isBounded(constraint) && isBounded(column)))) {
+          constraint = column;
+        }
+      }
       if (constraint == null || ranges.size() + constraint.ranges().size() > MAX_RANGE_COUNT) {
         return null;
       }
@@ -133,7 +145,8 @@ public final class RangeIndex {
       rowCount--;
     }
     int start = 0;
-    for (int range = 0; range < lows.length && start < rowCount; range++) {
+    int firstRange = rowCount == 0 ? 0 : countRangesBelow(values[sortedRows[0]]);
+    for (int range = firstRange; range < lows.length && start < rowCount; range++) {
       if (highs[range] >= values[sortedRows[start]]) {
         while (start < rowCount && values[sortedRows[start]] < lows[range]) {
           start++;
@@ -142,9 +155,20 @@ public final class RangeIndex {
         while (end < rowCount && values[sortedRows[end]] <= highs[range]) {
           end++;
         }
-        consumer.acceptRows(buildRows[range], sortedRows, start, end);
+        if (end > start) {
+          consumer.acceptRows(buildRows[range], sortedRows, start, end);
+        }
       }
     }
+  }
+
+  /** Returns how many leading ranges end below {@code value}. */
+  private int countRangesBelow(long value) {
+    int index = Arrays.binarySearch(maxHighs, value);
+    while (index > 0 && maxHighs[index - 1] == value) {
+      index--;
+    }
+    return index < 0 ? ~index : index;
   }
 
   private static boolean isAscending(long[] values, int count) {

@@ -14,6 +14,7 @@ import io.lepanto.storage.segment.Segment;
 import io.lepanto.storage.segment.SegmentReader;
 import io.lepanto.storage.table.ColumnPredicate;
 import io.lepanto.storage.table.SegmentRun;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +26,16 @@ final class MorselCursor implements ScanCursor {
   private static final int BATCH_ROWS = RowBatch.TARGET_ROW_COUNT;
   private static final int PAGE_ROWS = ColumnBlock.PAGE_ROWS;
 
+  /** For more keys of a row group, testing every row is faster. */
+  private static final int MAX_SOUGHT_KEY_COUNT = 256;
+
   private final SegmentReader reader = new SegmentReader(BlockAccess.SCAN);
   private final LongAdder scannedBytes;
   private final RowSelection batchRows = new RowSelection();
   private final RowSelection selectedRows = new RowSelection();
   private final LongVector commitTimestamps = new LongVector();
 
+  private final LongVector pageKeys = new LongVector();
   private int[] batchIndexes = new int[0];
   private int[] selectedIndexes = new int[0];
   private TableScan.@Nullable GroupMorsel morsel;
@@ -41,6 +46,9 @@ final class MorselCursor implements ScanCursor {
 
   /** One bit for each row of the morsel's group whose deletion the scan sees; the rest are 0. */
   private long[] deletedWords = new long[0];
+
+  /** Not null if the scan needs only a few keys of the morsel, which it then searches for. */
+  private @Nullable ColumnPredicate keyPredicate;
 
   private long reportedBytes;
 
@@ -58,9 +66,19 @@ final class MorselCursor implements ScanCursor {
     deletedWords =
         next.deletes().collectBetween(filter.changesAfter(), filter.timestamp()).toLongArray();
     pageMask = (1 << Math.ceilDiv(next.getRowCount(), PAGE_ROWS)) - 1;
-    if (next.run() instanceof SegmentRun run && pageMask > 1) {
+    keyPredicate = null;
+    if (next.run() instanceof SegmentRun run) {
       for (ColumnPredicate predicate : next.scan().predicates()) {
-        prunePages(run.getSegment(), next.group(), predicate);
+        if (next.getRowCount() > PAGE_ROWS) {
+          prunePages(run.getSegment(), next.group(), predicate);
+        }
+        int column = predicate.getColumnIndex();
+        if (next.scan().schema().keyColumns().equals(List.of(column))
+            && predicate.hasOnlyPoints(
+                run.getSegment().getGroup(next.group()).zoneMaps()[column], MAX_SOUGHT_KEY_COUNT)
+            && seesAllCommits(next)) {
+          keyPredicate = predicate;
+        }
       }
     }
   }
@@ -68,6 +86,9 @@ final class MorselCursor implements ScanCursor {
   @Override
   public int nextBatch() {
     TableScan.GroupMorsel current = requireNonNull(morsel);
+    if (keyPredicate != null && seekKeys(current, keyPredicate) > 0) {
+      return batchRows.getCount();
+    }
     while (pageMask != 0) {
       int firstPage = Integer.numberOfTrailingZeros(pageMask);
       int pageCount =
@@ -122,6 +143,37 @@ final class MorselCursor implements ScanCursor {
         .readColumn(reader, current.scan().schema(), current.group(), column, rows, output);
   }
 
+  /**
+   * Selects the visible rows with a key of {@code predicate}, from as many pages as fit a batch.
+   */
+  private int seekKeys(TableScan.GroupMorsel current, ColumnPredicate predicate) {
+    if (batchIndexes.length == 0) {
+      batchIndexes = new int[BATCH_ROWS];
+    }
+    int[] rowCount = {0};
+    for (; pageMask != 0 && rowCount[0] <= BATCH_ROWS - PAGE_ROWS; pageMask &= pageMask - 1) {
+      int firstRow = current.startRow() + Integer.numberOfTrailingZeros(pageMask) * PAGE_ROWS;
+      batchRows.selectRange(firstRow, Math.min(PAGE_ROWS, current.endRow() - firstRow));
+      readColumn(predicate.getColumnIndex(), pageKeys);
+      predicate.findPoints(
+          pageKeys.getValues(),
+          batchRows.getCount(),
+          index -> {
+            int row = firstRow + index;
+            batchIndexes[rowCount[0]] = row;
+            rowCount[0] += (int) (~getDeletedWord(row) >>> row & 1);
+          });
+    }
+    batchRows.selectRows(batchIndexes, rowCount[0]);
+    return rowCount[0];
+  }
+
+  private static boolean seesAllCommits(TableScan.GroupMorsel current) {
+    VersionFilter filter = current.scan().filter();
+    return filter.isSnapshot()
+        && current.run().getMaximumTimestamp(current.group()) <= filter.timestamp();
+  }
+
   private void prunePages(Segment segment, int group, ColumnPredicate predicate) {
     int column = predicate.getColumnIndex();
     if (pageMask == 0
@@ -141,10 +193,8 @@ final class MorselCursor implements ScanCursor {
 
   /** Narrows the range of rows in {@code batchRows} to the versions that the scan yields. */
   private void filterVersions(TableScan.GroupMorsel current, int firstRow) {
-    VersionFilter filter = current.scan().filter();
     int count = batchRows.getCount();
-    long maximumTimestamp = current.run().getMaximumTimestamp(current.group());
-    boolean seesAllCommits = filter.isSnapshot() && maximumTimestamp <= filter.timestamp();
+    boolean seesAllCommits = seesAllCommits(current);
     if (seesAllCommits && deletedWords.length == 0) {
       return;
     }

@@ -12,9 +12,11 @@ import io.lepanto.common.vector.LongVector;
 import io.lepanto.storage.encoding.ColumnBlock;
 import io.lepanto.storage.segment.KeyEncoder;
 import io.lepanto.storage.segment.ZoneMap;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link ColumnConstraint} that tests zone maps and longs without boxing. Immutable. */
@@ -27,35 +29,39 @@ public final class ColumnPredicate {
   /** At each index, the highest inclusive upper bound of the ranges up to that index. */
   private final long[] highs;
 
+  private final boolean hasOnlyPoints;
+
   private ColumnPredicate(ColumnConstraint constraint, Representation representation) {
     this.constraint = constraint;
     if (representation != Representation.LONG) {
       lows = null;
       highs = new long[0];
+      hasOnlyPoints = false;
       return;
     }
-    List<LongRange> ranges =
-        constraint.ranges().stream()
-            .flatMap(LongRange::convertRange)
-            .sorted(Comparator.comparingLong(LongRange::low))
-            .toList();
+    List<LongRange> ranges = new ArrayList<>(constraint.ranges().size());
+    constraint.ranges().forEach(range -> LongRange.addRange(range, ranges));
+    ranges.sort(Comparator.comparingLong(LongRange::low));
     lows = ranges.stream().mapToLong(LongRange::low).toArray();
     highs = ranges.stream().mapToLong(LongRange::high).toArray();
+    hasOnlyPoints = Arrays.equals(lows, highs);
     for (int index = 1; index < highs.length; index++) {
       highs[index] = Math.max(highs[index], highs[index - 1]);
     }
   }
 
   private record LongRange(long low, long high) {
-    /** Returns the inclusive form of {@code range}, or nothing if it is empty. */
-    static Stream<LongRange> convertRange(ValueRange range) {
+    /** Adds the inclusive form of {@code range}, unless it is empty. */
+    static void addRange(ValueRange range, List<LongRange> ranges) {
       long low = range.low() == null ? Long.MIN_VALUE : (Long) range.low();
       long high = range.high() == null ? Long.MAX_VALUE : (Long) range.high();
       int lowStep = range.low() != null && !range.includesLow() ? 1 : 0;
       int highStep = range.high() != null && !range.includesHigh() ? 1 : 0;
       boolean isEmpty =
           low > high || Long.compareUnsigned(high - low, lowStep + (long) highStep) < 0;
-      return isEmpty ? Stream.empty() : Stream.of(new LongRange(low + lowStep, high - highStep));
+      if (!isEmpty) {
+        ranges.add(new LongRange(low + lowStep, high - highStep));
+      }
     }
   }
 
@@ -107,6 +113,35 @@ public final class ColumnPredicate {
     long maximum = ColumnBlock.getMaximum(block, page);
     return (constraint.allowsNull() && ColumnBlock.getNullCount(block, page) > 0)
         || (minimum <= maximum && overlapsLongs(minimum, maximum));
+  }
+
+  /**
+   * Returns whether all its ranges are single longs, and at most {@code maxCount} lie in the zone.
+   */
+  public boolean hasOnlyPoints(ZoneMap zoneMap, int maxCount) {
+    return hasOnlyPoints
+        && zoneMap.minimum() instanceof Long minimum
+        && zoneMap.maximum() instanceof Long maximum
+        && findRange(maximum) - findRange(minimum) < maxCount;
+  }
+
+  /**
+   * Passes on each index of the ascending {@code values[0, count)} that holds one of its points.
+   */
+  public void findPoints(long[] values, int count, IntConsumer indexes) {
+    int index = 0;
+    for (int range = findRange(values[0]); range < highs.length && index < count; range++) {
+      long point = highs[range];
+      index = KeyEncoder.findFirst(index, count, probed -> values[probed] >= point);
+      while (index < count && values[index] == point) {
+        indexes.accept(index++);
+      }
+    }
+  }
+
+  /** Returns the first range that ends at or above {@code value}, or their number. */
+  private int findRange(long value) {
+    return KeyEncoder.findFirst(0, highs.length, range -> highs[range] >= value);
   }
 
   /** Returns true only if one range allows every non-null value of a LONG column's zone map. */
