@@ -75,6 +75,7 @@ public final class PromiseCheck {
             new AppendWorkload(dialect),
             new TransferWorkload(),
             new SettlementWorkload(),
+            new IndexWorkload(),
             sales,
             new BulkWorkload(dialect == Dialect.LEPANTO ? endpoints.getNodeCount() : 0),
             new ReceiptWorkload(),
