@@ -33,4 +33,6 @@ SELECT ticket_no, board, (ARRAY['STRAIGHT', 'FRONT3', 'BACK3', 'FRONT2', 'BACK2'
        lpad((floor(power(random(), 3) * 10000)::integer * 1111 % 10000)::text, 4, '0'), 100
 FROM ticket, generate_series(1, 2) AS board;
 
+BEGIN;
 CREATE INDEX ON ticket (terminal_no, sold_at);
+COMMIT;

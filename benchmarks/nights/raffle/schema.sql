@@ -29,4 +29,6 @@ INSERT INTO entries
 SELECT raffle_id, row_number() OVER (PARTITION BY raffle_id ORDER BY payment_id), payment_id FROM payments, generate_series(1, 3);
 INSERT INTO ticket_counters SELECT raffle_id, count(payment_id) FROM raffles LEFT JOIN entries USING (raffle_id) GROUP BY 1;
 
+BEGIN;
 CREATE INDEX ON entries (payment_id);
+COMMIT;

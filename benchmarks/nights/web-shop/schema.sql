@@ -39,8 +39,10 @@ SELECT id, CASE WHEN random() < 0.05 THEN ARRAY[7, 14, 21, 28, 35]
                            25 + floor(random() * 8), 33 + floor(random() * 8)]::integer[] END
 FROM orders, generate_series(1, 2);
 
+BEGIN;
 CREATE INDEX ON game_draws (game_id);
 CREATE INDEX ON orders (customer_id, created_at);
 CREATE INDEX ON orders (draw_id);
 CREATE INDEX ON order_lines (order_id);
 CREATE INDEX ON winnings (customer_id);
+COMMIT;

@@ -15,6 +15,7 @@ import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Types;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -41,7 +42,13 @@ final class NightOracle implements AutoCloseable {
         ResultSet result = statement.executeQuery("SELECT * FROM " + tableName + " LIMIT 0")) {
       ResultSetMetaData columns = result.getMetaData();
       for (int column = 1; column <= columns.getColumnCount(); column++) {
-        String type = columns.getColumnTypeName(column).replace("numeric", DECIMAL_TYPE);
+        String type =
+            switch (columns.getColumnType(column)) {
+              // pgjdbc names the type of a generated key serial or bigserial.
+              case Types.INTEGER -> "integer";
+              case Types.BIGINT -> "bigint";
+              default -> columns.getColumnTypeName(column).replace("numeric", DECIMAL_TYPE);
+            };
         columnTypes.put(columns.getColumnLabel(column), type.replaceFirst("^_(.*)", "$1[]"));
       }
     }

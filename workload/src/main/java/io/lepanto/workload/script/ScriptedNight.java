@@ -19,6 +19,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Loads a schema, settles a draw and reports on it during sales, and then checks all answers. */
 public final class ScriptedNight {
@@ -70,11 +71,7 @@ public final class ScriptedNight {
       phases.forEach(phase -> printLatencies(phase, records));
       Map<String, List<TransactionRecord>> recordsByScript =
           records.stream().collect(Collectors.groupingBy(TransactionRecord::scriptName));
-      recordsByScript.forEach(
-          (name, scriptRecords) ->
-              printLatencies(
-                  new Phase(name, phases.getFirst().startNanos, phases.getLast().endNanos),
-                  scriptRecords));
+      recordsByScript.forEach(this::printScriptFigures);
       List<String> errors = findErrors(connection, recordsByScript);
       errors.forEach(output::println);
       output.println(errors.isEmpty() ? "All answers are exact" : "ANSWERS DIFFER");
@@ -98,7 +95,7 @@ public final class ScriptedNight {
 
   private void loadSchema(Connection connection) throws IOException, SQLException {
     List<String> statements = new ArrayList<>(files.readStatements("schema.sql"));
-    statements.addFirst("DROP TABLE IF EXISTS " + String.join(", ", readTableNames()));
+    statements.addFirst("DROP TABLE IF EXISTS " + String.join(", ", readTableNames()) + " CASCADE");
     if (database.getDialect() != Dialect.LEPANTO) {
       statements.replaceAll(statement -> DISTRIBUTION.matcher(statement).replaceFirst(""));
       statements.addAll(List.of("VACUUM ANALYZE", "CHECKPOINT"));
@@ -159,6 +156,28 @@ public final class ScriptedNight {
     }
     Database.executeStatements(connection, List.of("COMMIT"));
     return String.join(", ", times);
+  }
+
+  private void printScriptFigures(String name, List<TransactionRecord> records) {
+    Phase night = new Phase(name, phases.getFirst().startNanos, phases.getLast().endNanos);
+    printLatencies(night, records);
+    List<List<Long>> stepNanos =
+        records.stream()
+            .filter(record -> record.isCommitted() && record.startNanos() >= night.startNanos)
+            .map(TransactionRecord::stepNanos)
+            .toList();
+    if (!stepNanos.isEmpty() && stepNanos.getFirst().size() > 1) {
+      output.println(
+          IntStream.range(0, stepNanos.getFirst().size())
+              .mapToDouble(
+                  step ->
+                      stepNanos.stream()
+                          .mapToLong(nanos -> nanos.get(step))
+                          .average()
+                          .orElseThrow())
+              .mapToObj(nanos -> "%.1f".formatted(nanos / 1e6))
+              .collect(Collectors.joining(", ", "  Mean of each step, ms: ", "")));
+    }
   }
 
   /** Latency counts for the phase in which a transaction was due, and the rate where it ended. */

@@ -103,7 +103,8 @@ final class ScriptedSales implements AutoCloseable {
     for (int retryCount = 0; ; retryCount++) {
       Map<String, Object> variables = new HashMap<>(arrival.inputs);
       try {
-        boolean isCommitted = arrival.script.runSteps(connection, variables);
+        List<Long> stepNanos = new ArrayList<>();
+        boolean isCommitted = arrival.script.runSteps(connection, variables, stepNanos);
         if (!isCommitted) {
           Database.executeStatements(connection, List.of("ROLLBACK"));
         }
@@ -113,7 +114,8 @@ final class ScriptedSales implements AutoCloseable {
             System.nanoTime(),
             retryCount,
             isCommitted,
-            variables);
+            variables,
+            stepNanos);
       } catch (SQLException error) {
         if (!isConflict(error) || retryCount == MAX_RETRY_COUNT) {
           throw error;

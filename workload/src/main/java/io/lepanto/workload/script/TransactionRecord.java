@@ -1,5 +1,6 @@
 package io.lepanto.workload.script;
 
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -7,6 +8,7 @@ import java.util.Map;
  *
  * @param startNanos when it was scheduled, by {@link System#nanoTime}
  * @param variables the inputs and answers of its last attempt
+ * @param stepNanos the time of each step that this attempt completed
  */
 record TransactionRecord(
     String scriptName,
@@ -14,4 +16,5 @@ record TransactionRecord(
     long endNanos,
     int retryCount,
     boolean isCommitted,
-    Map<String, Object> variables) {}
+    Map<String, Object> variables,
+    List<Long> stepNanos) {}

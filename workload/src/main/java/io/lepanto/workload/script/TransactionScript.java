@@ -64,12 +64,18 @@ record TransactionScript(String name, int weight, List<Sample> samples, List<Ste
     return variables;
   }
 
-  /** Adds the first row of each answer to {@code variables}. Returns false after a rejection. */
-  boolean runSteps(Connection connection, Map<String, Object> variables) throws SQLException {
+  /**
+   * Adds the first row of each answer to {@code variables}. It stores each step's time in {@code
+   * stepNanos}, and returns false after a rejection.
+   */
+  boolean runSteps(Connection connection, Map<String, Object> variables, List<Long> stepNanos)
+      throws SQLException {
     for (Step step : steps) {
+      long startNanos = System.nanoTime();
       if (!step.runStep(connection, variables)) {
         return false;
       }
+      stepNanos.add(System.nanoTime() - startNanos);
     }
     return true;
   }

@@ -85,6 +85,9 @@ public record SqlTemplate(String text, List<String> parameterNames) {
   }
 
   public void bindValues(PreparedStatement statement, Map<String, ?> values) throws SQLException {
-    bindParameters(statement, 1, name -> Objects.requireNonNull(values.get(name), name));
+    bindParameters(
+        statement,
+        1,
+        name -> Objects.requireNonNull(values.get(name), () -> "variable has no value: " + name));
   }
 }

@@ -1,0 +1,1 @@
+SELECT * FROM range_rows ORDER BY id LIMIT 20;
