@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class KeyedExecutor {
   private static final int MAX_PREDICTION_COUNT = 4096;
 
+  /** A snapshot waits for no writer, so a query soon prefers one. */
+  private static final int READ_LOCK_TIMEOUT_MILLIS = 1;
+
   private final TransactionManager transactions;
   private final IntSupplier defaultFragment;
   private final LoadShedder shedder;
@@ -56,6 +59,9 @@ public final class KeyedExecutor {
         && invocations.getFirst().statement().isReadOnly()
         && invocations.getFirst().statement().getStages().isUniqueLookup()) {
       return new StagedRun(this::readLookupStage).runStages(invocations.getFirst());
+    }
+    if (invocations.size() == 1 && isJoinOfKnownKeys(invocations.getFirst().statement())) {
+      return readUnderTentativeLocks(invocations.getFirst(), cancellation);
     }
     List<RoutedStatement> statements = new ArrayList<>(invocations.size());
     boolean isReadOnly = true;
@@ -90,6 +96,35 @@ public final class KeyedExecutor {
             ? calls -> transactions.readLatest(calls.getFirst()).thenApply(List::of)
             : calls -> transactions.executeAndCommit(calls, priority, cancellation);
     return runIfAdmitted(batch, totalCost, sender);
+  }
+
+  private static boolean isJoinOfKnownKeys(KeyedStatement statement) {
+    return statement.isReadOnly() && statement.isSequential() && !statement.readsAllFragments();
+  }
+
+  /**
+   * Reads consistently without a snapshot, which would involve every node. Any writer of the rows
+   * aborts this attempt, which is then declined and repeated on a snapshot.
+   */
+  private CompletableFuture<KeyedOutcome> readUnderTentativeLocks(
+      Invocation invocation, Cancellation cancellation) {
+    Transaction reader = transactions.beginTransaction();
+    reader.yieldPrecedence();
+    reader.setLockTimeout(READ_LOCK_TIMEOUT_MILLIS);
+    cancellation.setAction(reader::rollback);
+    return new StagedRun(
+            stage ->
+                new CallBatch(List.of(stage), Messages.Mode.READ, defaultFragment, scratch)
+                    .runCalls(reader::readBeforeWrite))
+        .runStages(invocation)
+        .thenCompose(
+            outcome ->
+                outcome.isComplete()
+                    ? reader
+                        .commit()
+                        .handle((_, failure) -> failure == null ? outcome : KeyedOutcome.DECLINED)
+                    : CompletableFuture.completedFuture(KeyedOutcome.DECLINED))
+        .whenComplete((_, _) -> reader.rollback());
   }
 
   /** The second stage verifies an entry, so only the absence of one needs a linearizable read. */
@@ -146,24 +181,38 @@ public final class KeyedExecutor {
     }
     List<Invocation> remaining =
         invocations.subList(Math.max(1, statements.size()), invocations.size());
+    boolean runsAlone = statements.size() <= 1;
+    transaction.beginStatement();
     CompletableFuture<KeyedOutcome> leading =
         statements.isEmpty()
             ? runInStages(transaction, first, trace)
             : runInTransaction(transaction, statements, trace);
     return leading
-        .exceptionally(KeyedOutcome::createFailure)
         .thenCompose(
-            outcome ->
-                outcome.isComplete() && !remaining.isEmpty()
-                    ? execute(transaction, remaining, trace).thenApply(outcome::append)
-                    : CompletableFuture.completedFuture(outcome));
+            outcome -> {
+              if (outcome.isDeclined() && runsAlone) {
+                // They would otherwise delay writers for as long as the dataflow runs.
+                return transaction.releaseStatementLocks().thenApply(_ -> outcome);
+              }
+              return outcome.isComplete() && !remaining.isEmpty()
+                  ? execute(transaction, remaining, trace).thenApply(outcome::append)
+                  : CompletableFuture.completedFuture(outcome);
+            })
+        .exceptionally(KeyedOutcome::createFailure);
   }
 
   private CompletableFuture<KeyedOutcome> runInStages(
       Transaction transaction, Invocation invocation, @Nullable TransactionTrace trace) {
     KeyedStatement statement = invocation.statement();
     KeyedStatement staged = statement.isSequential() ? statement : statement.getStages().fallback();
-    if (staged == null || !scanAdmission.admitRun(invocation, trace != null)) {
+    if (staged == null) {
+      return CompletableFuture.completedFuture(KeyedOutcome.DECLINED);
+    }
+    int missingRunCount = scanAdmission.countMissingRuns(invocation, trace != null);
+    if (missingRunCount > 0) {
+      if (trace != null && missingRunCount <= TableScanAdmission.MIN_RUN_COUNT) {
+        trace.markDataflowTemporary();
+      }
       return CompletableFuture.completedFuture(KeyedOutcome.DECLINED);
     }
     return new StagedRun(stage -> runInTransaction(transaction, List.of(stage), trace))

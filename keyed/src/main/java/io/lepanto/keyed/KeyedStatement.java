@@ -169,7 +169,7 @@ public final class KeyedStatement {
 
   /** Returns whether this stage itself writes. */
   boolean hasWrite() {
-    return !program.listSteps(Program.Write.class).isEmpty();
+    return !writtenTableIds.isEmpty();
   }
 
   boolean hasGlobalAggregate() {

@@ -26,19 +26,22 @@ final class TableScanAdmission {
     this.clock = clock;
   }
 
-  /** Counts a run. {@code mayWrite} says whether its transaction may write later. */
-  boolean admitRun(Invocation invocation, boolean mayWrite) {
+  /**
+   * Counts a run, and returns how many earlier ones it lacks to be admitted. {@code mayWrite} says
+   * whether its transaction may write later.
+   */
+  int countMissingRuns(Invocation invocation, boolean mayWrite) {
     StatementSummary summary = invocation.statement().getSummary();
     if (!summary.extent().readsAllFragments()
         || invocation.scanPolicy() == TableScanPolicy.AGGRESSIVE
         || (summary.extent() == AccessPath.Extent.TOP_ROWS && summary.isReadOnly() && !mayWrite)) {
-      return true;
+      return 0;
     }
     Series series = seriesByShapeHash.get(summary.shapeHash());
     int runCount =
         series == null || clock.getNanos() - series.lastNanos > MAX_GAP_NANOS ? 0 : series.runCount;
     setRunCount(summary, Math.min(runCount + 1, MIN_RUN_COUNT));
-    return runCount == MIN_RUN_COUNT;
+    return MIN_RUN_COUNT - runCount;
   }
 
   /** Records that an admitted statement met too many rows. */

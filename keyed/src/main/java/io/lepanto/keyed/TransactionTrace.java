@@ -12,6 +12,8 @@ public final class TransactionTrace {
   /** A transaction with more reads is a batch job, whose locks could delay short ones. */
   private static final int MAX_READ_COUNT = 16;
 
+  private static final int MAX_WRITER_CREDIT = 4;
+
   private static final class Read {
     final WritePrediction prediction;
     final long tableId;
@@ -28,34 +30,51 @@ public final class TransactionTrace {
   private final List<Read> reads = new ArrayList<>(0);
   private int lastFragmentId = RoutedStatement.ANY_FRAGMENT;
 
-  /**
-   * Whether the session's last block with a keyed read wrote. One that never writes never locks.
-   */
-  private boolean isWritingSession;
+  /** The blocks with a keyed read for which the session still counts as a writer. */
+  private int writerCredit;
+
+  /** Whether a statement ran as a dataflow only because it is not yet known to be frequent. */
+  private boolean isDataflowTemporary;
 
   /** Ends a transaction whose client has sent all its statements. */
   public void finishTransaction(boolean hasWritten, boolean hasRunDataflow) {
+    boolean isLong = (hasRunDataflow && !isDataflowTemporary) || reads.size() == MAX_READ_COUNT;
+    // A rejected purchase has only reads that usually precede a write.
+    boolean isQuery =
+        !hasWritten
+            && reads.size() > 1
+            && (writerCredit == 0
+                || !reads.stream().allMatch(read -> read.prediction.hasPrecededWrites()));
     for (Read read : reads) {
-      isWritingSession = hasWritten;
-      if (hasRunDataflow || reads.size() >= (hasWritten ? MAX_READ_COUNT : 2)) {
+      if (isLong || isQuery) {
         read.prediction.recordQuery();
       } else if (hasWritten) {
         read.prediction.recordWrite(read.isUpdated);
       } else {
-        read.prediction.recordSingleRead();
+        read.prediction.recordRejection();
       }
+    }
+    if (!reads.isEmpty()) {
+      writerCredit = hasWritten ? MAX_WRITER_CREDIT : isQuery ? 0 : Math.max(0, writerCredit - 1);
     }
     clearStatements();
   }
 
   /** Ends a transaction that an error has interrupted. */
   public void discardTransaction(boolean hasWritten) {
-    isWritingSession |= hasWritten;
+    if (hasWritten) {
+      writerCredit = MAX_WRITER_CREDIT;
+    }
     clearStatements();
+  }
+
+  void markDataflowTemporary() {
+    isDataflowTemporary = true;
   }
 
   private void clearStatements() {
     reads.clear();
+    isDataflowTemporary = false;
     lastFragmentId = RoutedStatement.ANY_FRAGMENT;
   }
 
@@ -66,7 +85,7 @@ public final class TransactionTrace {
       return false;
     }
     reads.add(new Read(prediction, statement.getStatement().getOnlyReadTableId(), fragmentId));
-    return isWritingSession && prediction.predictsWrite();
+    return writerCredit > 0 && prediction.predictsWrite();
   }
 
   void addWrite(RoutedStatement statement) {

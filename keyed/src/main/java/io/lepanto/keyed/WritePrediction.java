@@ -10,8 +10,8 @@ final class WritePrediction {
   static final int MIN_WRITE_SCORE = 16;
   private static final int MAX_WRITE_SCORE = 64;
 
-  /** Tolerates about one rejected purchase in five. A single read cannot fail by its locks. */
-  private static final int SINGLE_READ_PENALTY = 4;
+  /** Tolerates about one rejected purchase in five. */
+  private static final int REJECTION_PENALTY = 4;
 
   private static final int QUERY_SCORE = -256;
 
@@ -22,6 +22,10 @@ final class WritePrediction {
 
   boolean predictsWrite() {
     return writeScore >= MIN_WRITE_SCORE;
+  }
+
+  boolean hasPrecededWrites() {
+    return writeScore > 0;
   }
 
   /** Returns whether the write is likely to affect the rows that the statement reads. */
@@ -41,7 +45,7 @@ final class WritePrediction {
     writeScore = QUERY_SCORE;
   }
 
-  void recordSingleRead() {
-    writeScore = Math.min(writeScore, Math.max(0, writeScore - SINGLE_READ_PENALTY));
+  void recordRejection() {
+    writeScore = Math.min(writeScore, Math.max(0, writeScore - REJECTION_PENALTY));
   }
 }

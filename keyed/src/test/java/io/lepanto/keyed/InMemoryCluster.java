@@ -158,6 +158,17 @@ final class InMemoryCluster implements TransactionManager {
     public void setLockTimeout(int timeoutMillis) {}
 
     @Override
+    public void yieldPrecedence() {}
+
+    @Override
+    public void beginStatement() {}
+
+    @Override
+    public CompletableFuture<Void> releaseStatementLocks() {
+      return CompletableFuture.allOf();
+    }
+
+    @Override
     public void abortStatement() {}
 
     @Override

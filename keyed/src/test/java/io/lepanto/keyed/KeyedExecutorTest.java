@@ -152,6 +152,29 @@ class KeyedExecutorTest {
   }
 
   @Test
+  void joinsKnownKeysWithoutASnapshot() {
+    assertThat(run("SELECT count(*) FROM orders o JOIN items i ON i.id = o.shop WHERE o.id = 2"))
+        .isEqualTo("1 [[4]]");
+    assertThat(cluster.calls)
+        .containsExactly(
+            "tentative" + List.of(findFragment(2L)), "tentative" + List.of(findFragment(1L)));
+  }
+
+  @Test
+  void keepsLockingReadsAfterARejectedPurchase() {
+    String[] reads = {
+      "SELECT total FROM orders WHERE id = 1", "SELECT code FROM items WHERE id = 2"
+    };
+    String write = "INSERT INTO events VALUES (1)";
+    TransactionTrace trace = new TransactionTrace();
+    for (int count = 0; count < 2 * WritePrediction.MIN_WRITE_SCORE; count++) {
+      runBlock(trace, reads[0], reads[1], write);
+    }
+    runBlock(trace, reads);
+    assertThat(runBlock(trace, reads[0], reads[1], write)).isEqualTo("SHARED");
+  }
+
+  @Test
   void readsAllFragmentsOnlyForAFrequentStatement() {
     createPrices();
     List<Invocation> batch = createBatch("SELECT sum(cents) FROM prices");

@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 
@@ -35,6 +37,7 @@ final class WarmUpTransactions implements AutoCloseable {
   private static final int PAUSED_NODE_ID = 1;
   private static final int RESTARTED_NODE_ID = 2;
   private static final int REQUESTS_PER_GLOBAL_STATEMENT = 250;
+  private static final int TRANSACTIONS_PER_BLOCK = 16;
   private static final int ROUNDS_PER_LOGIN = 8;
   private static final int ORDERS_PER_REJECTION = 40;
   private static final int ROUNDS_PER_LOAD = 60;
@@ -49,6 +52,10 @@ final class WarmUpTransactions implements AutoCloseable {
       CREATE TABLE items (
         id bigint, item smallint, data bytea, at timestamptz, PRIMARY KEY (id, item));
       CREATE TABLE budgets (id bigint PRIMARY KEY, amount bigint NOT NULL CHECK (amount >= 0));
+      CREATE TABLE rates (name text PRIMARY KEY, factor numeric(8, 2));
+      CREATE TABLE notes (id uuid PRIMARY KEY, topic bigint, label text UNIQUE, total numeric(8, 2));
+      CREATE INDEX ON notes (topic);
+      INSERT INTO rates VALUES ('low', 0.5), ('medium', 1), ('high', 2.25);
       INSERT INTO stores VALUES (1, 'active'), (2, 'closed');
       INSERT INTO budgets SELECT id, 1000000 FROM generate_series(0, %d) AS id
       """
@@ -60,15 +67,29 @@ final class WarmUpTransactions implements AutoCloseable {
           "INSERT INTO items VALUES ($1, $2, $3), ($1, $4, $5)",
           "UPDATE budgets SET amount = amount - $1 WHERE id = $2 RETURNING amount",
           "SELECT store, at FROM orders WHERE id = $1",
-          "SELECT amount, count(*) FROM budgets GROUP BY amount",
+          "SELECT amount, count(*) FROM budgets GROUP BY ROLLUP (amount)",
           "UPDATE items SET at = now() WHERE id = $1 AND item = $2 AND at IS NULL RETURNING item",
           "UPDATE stores SET state = 'closed' WHERE id = 2 AND state = 'closed'");
+
+  /** A transaction with a round trip for each statement. No two of them use the same keys. */
+  private static final List<String> BLOCK =
+      List.of(
+          "BEGIN",
+          "SELECT factor FROM rates WHERE factor < $1::bigint ORDER BY factor DESC LIMIT 1",
+          "INSERT INTO notes VALUES (gen_random_uuid(), $1, $1::bigint::text, 1.5)"
+              + " ON CONFLICT (label) DO UPDATE SET total = notes.total + 1 RETURNING id",
+          "SELECT sum(total * factor) FROM notes, rates WHERE topic = $1 AND name = 'high'",
+          "UPDATE notes SET total = total + 1 WHERE topic = $1",
+          "COMMIT");
 
   private final ScratchCluster cluster;
   private final Random random = new Random();
 
   /** In the order of their gateways. */
   private final List<LoopbackClient> clients = new ArrayList<>();
+
+  /** The index in {@link #BLOCK} of the next statement, for each client that is in a block. */
+  private final Map<LoopbackClient, Integer> blockPositions = new HashMap<>();
 
   private long orderCount;
   private long requestCount;
@@ -125,6 +146,9 @@ final class WarmUpTransactions implements AutoCloseable {
     client.runQuery("SET lepanto.progress_messages = on");
     for (int index = 0; index < STATEMENTS.size(); index++) {
       client.addParse("s" + index, STATEMENTS.get(index));
+    }
+    for (int index = 0; index < BLOCK.size(); index++) {
+      client.addParse("b" + index, BLOCK.get(index));
     }
     client.addParse("unused", STATEMENTS.getFirst());
     client.addDescribeAndClose("unused");
@@ -200,7 +224,10 @@ final class WarmUpTransactions implements AutoCloseable {
 
   private void sendRound() throws IOException {
     for (LoopbackClient client : clients) {
-      if (++requestCount % REQUESTS_PER_GLOBAL_STATEMENT == 0) {
+      requestCount++;
+      if (blockPositions.containsKey(client) || random.nextInt(TRANSACTIONS_PER_BLOCK) == 0) {
+        continueBlock(client);
+      } else if (requestCount % REQUESTS_PER_GLOBAL_STATEMENT == 0) {
         // Each involves every fragment: a scan, or a write to the replicated table.
         client.addExecution(
             requestCount / REQUESTS_PER_GLOBAL_STATEMENT % 2 == 0 ? "s4" : "s6", List.of());
@@ -209,6 +236,15 @@ final class WarmUpTransactions implements AutoCloseable {
         sendTransaction(client);
       }
     }
+  }
+
+  private void continueBlock(LoopbackClient client) throws IOException {
+    int position = blockPositions.merge(client, 1, Integer::sum) - 1;
+    blockPositions.remove(client, BLOCK.size());
+    long topic = (roundCount - position) * 1000 + clients.indexOf(client);
+    client.addExecution(
+        "b" + position, BLOCK.get(position).contains("$1") ? List.of(topic) : List.of());
+    client.sendSync();
   }
 
   private void readRound() throws IOException {

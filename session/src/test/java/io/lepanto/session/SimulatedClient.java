@@ -1,5 +1,7 @@
 package io.lepanto.session;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lepanto.catalog.security.SessionRole;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
@@ -110,6 +112,27 @@ final class SimulatedClient {
       }
     }
     sendRoundTrips(attempt, roundTrips, commits);
+    if (attempt.number % 4 == 2) {
+      checkJoinConsistency(attempt.accountId);
+    }
+  }
+
+  /** A join outside a block reads the account in its first and third stage, without a snapshot. */
+  private void checkJoinConsistency(long accountId) {
+    long otherId = (accountId + 1) % AnswerHistory.ACCOUNT_COUNT;
+    sendSeparately(SimulatedSql.READ_VERSION_TWICE.createRequests(accountId, otherId))
+        .thenAccept(
+            answer -> {
+              if (answer.isSuccess()) {
+                // The future would swallow an assertion error.
+                simulation.schedule(
+                    Duration.ZERO,
+                    () ->
+                        assertThat(answer.values())
+                            .as("version difference within one join")
+                            .containsExactly(0L));
+              }
+            });
   }
 
   private void addSubtransaction(Attempt attempt, List<RoundTrip> roundTrips) {

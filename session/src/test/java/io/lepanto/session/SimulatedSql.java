@@ -28,6 +28,11 @@ enum SimulatedSql {
   DRAW_VALUE("SELECT nextval('orders_id_seq')"),
   MOVE_ENTRY("UPDATE entries SET attempt = $2 WHERE id = $1"),
   READ_BY_ATTEMPT("SELECT id + payload FROM entries WHERE attempt = $1"),
+  READ_VERSION_TWICE(
+      """
+      SELECT b.version - a.version FROM accounts a JOIN accounts other ON other.id = $2 + 0 * a.version
+      JOIN accounts b ON b.id = a.id + 0 * other.version WHERE a.id = $1
+      """),
   READ_ATTEMPT("SELECT attempt FROM entries WHERE id = $1"),
   READ_BALANCE("SELECT balance FROM accounts WHERE id = $1"),
   READ_VERSION("SELECT version FROM accounts WHERE id = $1");

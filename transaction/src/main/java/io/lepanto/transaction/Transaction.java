@@ -96,8 +96,20 @@ public interface Transaction {
    */
   void takePrecedence(int level);
 
+  /** Makes it younger than every transaction that has not done so. Must precede its first call. */
+  void yieldPrecedence();
+
   /** Makes later lock waits fail with 55P03 after {@code timeoutMillis}, unless that is 0. */
   void setLockTimeout(int timeoutMillis);
+
+  /** Begins the calls whose locks {@link #releaseStatementLocks} releases. It sends no message. */
+  void beginStatement();
+
+  /**
+   * Releases the locks that calls have added since {@link #beginStatement}. Those calls must have
+   * written nothing, and the caller discards their results.
+   */
+  CompletableFuture<Void> releaseStatementLocks();
 
   /** Returns the id of a new savepoint. It sends no message, and needs no release. */
   CompletableFuture<Integer> createSavepoint();

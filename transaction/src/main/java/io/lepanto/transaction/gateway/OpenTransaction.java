@@ -86,6 +86,11 @@ final class OpenTransaction implements Transaction {
   private volatile int lockTimeoutMillis;
   private Phase phase = Phase.OPEN;
 
+  private long statementNumber;
+
+  /** Whether a call has taken locks since {@link #statementNumber} changed. */
+  private boolean hasStatementLocks;
+
   /** The most fragments that one statement has involved. */
   private int maxFanOut;
 
@@ -284,8 +289,37 @@ final class OpenTransaction implements Transaction {
   }
 
   @Override
+  public void yieldPrecedence() {
+    priority = node.clock().generateTimestamp() + PRIORITIES_PER_LEVEL;
+  }
+
+  @Override
   public void setLockTimeout(int timeoutMillis) {
     lockTimeoutMillis = timeoutMillis;
+  }
+
+  @Override
+  public void beginStatement() {
+    scheduler.dispatch(
+        () -> {
+          statementNumber++;
+          hasStatementLocks = false;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> releaseStatementLocks() {
+    return runOperation(
+        () -> {
+          List<CompletableFuture<Messages.Acknowledgement>> answers = new ArrayList<>();
+          for (int fragmentId : hasStatementLocks ? participantFragmentIds : Set.<Integer>of()) {
+            Messages.ReleaseLocks request =
+                new Messages.ReleaseLocks(fragmentId, id, statementNumber);
+            answers.add(node.router().sendIdempotent(Messages.RELEASE_LOCKS, request));
+          }
+          beginStatement();
+          return Futures.collectAll(answers).thenRun(() -> {});
+        });
   }
 
   @Override
@@ -392,15 +426,13 @@ final class OpenTransaction implements Transaction {
    * fragment has not closed the snapshot, so neither can be its serialization point.
    */
   private CompletableFuture<Validation> chooseValidation() {
-    if (!hasHandle) {
-      return CompletableFuture.completedFuture(Validation.KEYS);
-    }
+    Validation current = hasHandle ? Validation.FOOTPRINT : Validation.KEYS;
     if (snapshot.isImported() || !snapshot.coversAllFragments()) {
-      return CompletableFuture.completedFuture(Validation.FOOTPRINT);
+      return CompletableFuture.completedFuture(current);
     }
     return snapshotReads
         .checkScans(node.router(), snapshot.getTimestamp())
-        .thenApply(hasChanges -> hasChanges ? Validation.BACKDATED : Validation.FOOTPRINT);
+        .thenApply(hasChanges -> hasChanges ? Validation.BACKDATED : current);
   }
 
   private <T> CompletableFuture<T> runOperation(Supplier<CompletableFuture<T>> operation) {
@@ -471,6 +503,7 @@ final class OpenTransaction implements Transaction {
   }
 
   private CompletableFuture<List<ProcedureResult>> executeCalls(List<ProcedureCall> calls) {
+    hasStatementLocks = true;
     replaceableFragmentIds.clear();
     maxFanOut = Math.max(maxFanOut, calls.size());
     if (!state.getFanOutPolicy().needsLockOrder(calls.size())) {
@@ -540,7 +573,8 @@ final class OpenTransaction implements Transaction {
             new ProtocolStep.Continue(
                 snapshot.coversAllFragments(),
                 isLongRetry,
-                state.getFanOutPolicy().getGracePeriodMillis(maxFanOut)),
+                state.getFanOutPolicy().getGracePeriodMillis(maxFanOut),
+                statementNumber),
             createScope());
     return node.router()
         .sendOnce(Messages.EXECUTE, request, PrimaryRouter.REQUEST_TIMEOUT)

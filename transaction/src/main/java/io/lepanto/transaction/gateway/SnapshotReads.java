@@ -2,10 +2,11 @@ package io.lepanto.transaction.gateway;
 
 import io.lepanto.transaction.gateway.CommitCoordinator.Part;
 import io.lepanto.transaction.protocol.Futures;
+import io.lepanto.transaction.protocol.KeySpan;
 import io.lepanto.transaction.protocol.Messages;
 import io.lepanto.transaction.protocol.Messages.CheckScans;
 import io.lepanto.transaction.protocol.PrimaryRouter;
-import io.lepanto.transaction.protocol.ReadSet.ScanRead;
+import io.lepanto.transaction.protocol.ReadSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,15 +26,20 @@ final class SnapshotReads {
     recorders.clear();
   }
 
-  /** Yields whether a scanned row is known to have changed after {@code timestamp}. Never fails. */
+  /**
+   * Yields whether a row of a scan or key range is known to have changed after {@code timestamp}.
+   * Never fails.
+   */
   CompletableFuture<Boolean> checkScans(PrimaryRouter router, long timestamp) {
     List<CompletableFuture<Boolean>> changes = new ArrayList<>();
     router.sendRound(
         () -> {
           for (int fragmentId : recorders.keySet()) {
-            List<ScanRead> scans = getRecorder(fragmentId).createReadSet().scanReads();
-            if (!scans.isEmpty()) {
-              CheckScans request = new CheckScans(fragmentId, timestamp, scans);
+            ReadSet reads = getRecorder(fragmentId).createReadSet();
+            List<KeySpan> ranges =
+                reads.keyReads().stream().filter(span -> span.high() != null).toList();
+            if (!reads.scanReads().isEmpty() || !ranges.isEmpty()) {
+              CheckScans request = new CheckScans(fragmentId, timestamp, reads.scanReads(), ranges);
               changes.add(
                   router
                       .sendOnce(Messages.CHECK_SCANS, request, PrimaryRouter.REQUEST_TIMEOUT)

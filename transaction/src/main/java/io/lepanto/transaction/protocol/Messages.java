@@ -35,6 +35,8 @@ public final class Messages {
       new RequestType<>("transaction.confirm", ConfirmLocks.class, LocksHeld.class, COMMIT);
   public static final RequestType<UndoWrites, WritesUndone> UNDO_WRITES =
       new RequestType<>("transaction.undo", UndoWrites.class, WritesUndone.class, COMMIT);
+  public static final RequestType<ReleaseLocks, Acknowledgement> RELEASE_LOCKS =
+      new RequestType<>("transaction.release", ReleaseLocks.class, Acknowledgement.class, COMMIT);
   public static final RequestType<CheckScans, ScanCheck> CHECK_SCANS =
       new RequestType<>("transaction.check", CheckScans.class, ScanCheck.class, COMMIT);
   public static final RequestType<Resolve, Outcome> RESOLVE =
@@ -94,8 +96,13 @@ public final class Messages {
      * @param hasCompleteSnapshot whether the transaction has a snapshot that skipped no fragment
      * @param isLongRetry whether an earlier attempt of the transaction ran for long and was aborted
      * @param gracePeriodMillis how long the gateway may be too busy with other fragments to answer
+     * @param statementNumber increases from one statement to the next; see {@link ReleaseLocks}
      */
-    record Continue(boolean hasCompleteSnapshot, boolean isLongRetry, int gracePeriodMillis)
+    record Continue(
+        boolean hasCompleteSnapshot,
+        boolean isLongRetry,
+        int gracePeriodMillis,
+        long statementNumber)
         implements ProtocolStep {}
 
     /** Ends without committing, because another fragment's procedure has failed. */
@@ -169,8 +176,16 @@ public final class Messages {
    */
   public record WritesUndone(int nodeId, List<Long> stagedTableIds) {}
 
-  /** Asks whether a row of {@code scans} has changed after {@code timestamp}. Locks nothing. */
-  public record CheckScans(int fragmentId, long timestamp, List<ReadSet.ScanRead> scans)
+  /** Releases the locks that a statement has added, if it is the participant's latest. */
+  public record ReleaseLocks(int fragmentId, TransactionId transactionId, long statementNumber)
+      implements FragmentRequest {}
+
+  /**
+   * Asks whether a row of {@code scans} or {@code ranges} has changed after {@code timestamp}.
+   * Locks nothing.
+   */
+  public record CheckScans(
+      int fragmentId, long timestamp, List<ReadSet.ScanRead> scans, List<KeySpan> ranges)
       implements FragmentRequest {}
 
   /** The answer to {@link CheckScans}. */

@@ -322,8 +322,7 @@ final class CommitService {
       participant.transitionTo(Phase.COMMITTING);
       CompletableFuture<Long> applied = appendDecisionRecord(record);
       participants.releaseLocksEarly(participant, applied);
-      long appendNanos = term.getScheduler().getNanos();
-      participants.continueAfter(participant, applied, _ -> onCommitApplied(commitId, appendNanos));
+      participants.continueAfter(participant, applied, _ -> onCommitApplied(commitId));
     }
 
     private void propose(ProtocolStep.Commit step) {
@@ -354,13 +353,14 @@ final class CommitService {
       CompletableFuture<Long> applied = term.log().appendRecord(record);
       participant.decisionRecord =
           new Participant.AppendedRecord(term.log().getLastIndex(), applied);
+      if (participant.isShort) {
+        long appendNanos = term.getScheduler().getNanos();
+        applied.thenRun(() -> term.getScheduler().recordCommit(appendNanos));
+      }
       return applied;
     }
 
-    private void onCommitApplied(CommitId commitId, long appendNanos) {
-      if (result != null) { // A procedure, unlike a bulk write, has a client that cannot wait.
-        term.getScheduler().recordCommit(appendNanos);
-      }
+    private void onCommitApplied(CommitId commitId) {
       OutcomeTable outcomes = term.state().getOutcomes();
       Outcome outcome = Objects.requireNonNull(outcomes.findOutcome(commitId));
       participant.commitTimestamp = outcome.commitTimestamp();

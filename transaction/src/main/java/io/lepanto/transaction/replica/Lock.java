@@ -11,7 +11,7 @@ final class Lock {
   final LockMode mode;
   final boolean isGranted;
 
-  // The links of the {@link LockTable}, while this is a lock on a single key.
+  // The links of the {@link LockTable}.
   LockTable.@Nullable KeyLocks keyLocks;
   @Nullable Lock previous;
   @Nullable Lock next;

@@ -3,28 +3,38 @@ package io.lepanto.transaction.replica;
 import io.lepanto.transaction.LockMode;
 import io.lepanto.transaction.protocol.KeySpan;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The locks of one fragment, indexed for conflict searches. Each mode has its own lists, so a
- * shared request never visits the other holders of a row that every transaction reads. The lists of
- * single keys are linked through the locks, so that a release takes constant time.
+ * shared request never visits the other holders of a row that every transaction reads. The lists
+ * are linked through the locks, so that a release takes constant time.
  */
 final class LockTable {
-  private final Map<KeySpan, KeyLocks> locksByKey = new LinkedHashMap<>();
-  private final List<Lock> sharedRangeLocks = new ArrayList<>();
-  private final List<Lock> exclusiveRangeLocks = new ArrayList<>();
+  /** Only tables that have locks. */
+  private final Map<Long, TableLocks> tables = new HashMap<>();
 
-  /** The newest lock of each mode on one key. At least one exists. */
+  private static final class TableLocks {
+    final Map<KeySpan, KeyLocks> locksByKey = new LinkedHashMap<>();
+    final KeyLocks rangeLocks = new KeyLocks();
+  }
+
+  /** The newest lock of each mode on one key, or on the ranges of one table. */
   static final class KeyLocks {
     private @Nullable Lock firstShared;
     private @Nullable Lock firstExclusive;
 
     private @Nullable Lock getFirst(LockMode mode) {
       return mode == LockMode.SHARED ? firstShared : firstExclusive;
+    }
+
+    private boolean isEmpty() {
+      return firstShared == null && firstExclusive == null;
     }
 
     private void setFirst(LockMode mode, @Nullable Lock lock) {
@@ -37,11 +47,11 @@ final class LockTable {
   }
 
   void addLock(Lock lock) {
-    if (lock.span.high() != null) {
-      getRangeLocks(lock.mode).add(lock);
-      return;
-    }
-    KeyLocks keyLocks = locksByKey.computeIfAbsent(lock.span, _ -> new KeyLocks());
+    TableLocks table = tables.computeIfAbsent(lock.span.tableId(), _ -> new TableLocks());
+    KeyLocks keyLocks =
+        lock.span.high() == null
+            ? table.locksByKey.computeIfAbsent(lock.span, _ -> new KeyLocks())
+            : table.rangeLocks;
     lock.keyLocks = keyLocks;
     lock.next = keyLocks.getFirst(lock.mode);
     if (lock.next != null) {
@@ -51,11 +61,7 @@ final class LockTable {
   }
 
   void removeLock(Lock lock) {
-    KeyLocks keyLocks = lock.keyLocks;
-    if (keyLocks == null) {
-      getRangeLocks(lock.mode).remove(lock);
-      return;
-    }
+    KeyLocks keyLocks = Objects.requireNonNull(lock.keyLocks);
     if (lock.next != null) {
       lock.next.previous = lock.previous;
     }
@@ -67,8 +73,12 @@ final class LockTable {
     // A released lock in the old generation would otherwise keep all later ones reachable.
     lock.previous = null;
     lock.next = null;
-    if (keyLocks.firstShared == null && keyLocks.firstExclusive == null) {
-      locksByKey.remove(lock.span);
+    if (keyLocks.isEmpty()) {
+      TableLocks table = Objects.requireNonNull(tables.get(lock.span.tableId()));
+      table.locksByKey.remove(lock.span);
+      if (table.locksByKey.isEmpty() && table.rangeLocks.isEmpty()) {
+        tables.remove(lock.span.tableId());
+      }
     }
   }
 
@@ -87,43 +97,33 @@ final class LockTable {
     return findRivals(requester, span, LockMode.SHARED);
   }
 
-  private List<Lock> getRangeLocks(LockMode mode) {
-    return mode == LockMode.SHARED ? sharedRangeLocks : exclusiveRangeLocks;
-  }
-
   private void collectRivals(
       Participant requester, KeySpan span, LockMode heldMode, List<Participant> rivals) {
-    List<Lock> rangeLocks = getRangeLocks(heldMode);
-    collectOwners(requester, span, rangeLocks, rivals);
+    TableLocks table = tables.get(span.tableId());
+    if (table == null) {
+      return;
+    }
+    collectOwners(requester, span, table.rangeLocks.getFirst(heldMode), rivals);
     if (span.high() == null) {
-      KeyLocks keyLocks = locksByKey.get(span);
+      KeyLocks keyLocks = table.locksByKey.get(span);
       if (keyLocks != null) {
-        collectKeyOwners(requester, keyLocks.getFirst(heldMode), rivals);
+        collectOwners(requester, span, keyLocks.getFirst(heldMode), rivals);
       }
       return;
     }
-    locksByKey.forEach(
+    table.locksByKey.forEach(
         (key, keyLocks) -> {
-          if (key.overlaps(span)) {
-            collectKeyOwners(requester, keyLocks.getFirst(heldMode), rivals);
+          Lock first = keyLocks.getFirst(heldMode);
+          if (first != null && key.overlaps(span)) {
+            collectOwners(requester, span, first, rivals);
           }
         });
   }
 
   private static void collectOwners(
-      Participant requester, KeySpan span, List<Lock> locks, List<Participant> rivals) {
-    for (int index = 0; index < locks.size(); index++) {
-      Lock lock = locks.get(index);
-      if (isRival(requester, lock) && lock.span.overlaps(span)) {
-        rivals.add(lock.owner);
-      }
-    }
-  }
-
-  private static void collectKeyOwners(
-      Participant requester, @Nullable Lock first, List<Participant> rivals) {
+      Participant requester, KeySpan span, @Nullable Lock first, List<Participant> rivals) {
     for (Lock lock = first; lock != null; lock = lock.next) {
-      if (isRival(requester, lock)) {
+      if (isRival(requester, lock) && lock.span.overlaps(span)) {
         rivals.add(lock.owner);
       }
     }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -51,8 +52,8 @@ final class Participant {
   final TransactionId id;
   long priority;
 
-  /** The strongest lock on each span. */
-  final Map<KeySpan, Lock> locks = new LinkedHashMap<>();
+  /** The strongest lock on each span, in the order of the first ones. */
+  final SequencedMap<KeySpan, Lock> locks = new LinkedHashMap<>();
 
   final List<Wait> waits = new ArrayList<>(0);
 
@@ -101,6 +102,18 @@ final class Participant {
    * commit is not assigned yet, and counts as {@code Long.MAX_VALUE}.
    */
   long maxVersionTimestamp;
+
+  /** The statement of its latest request, or -1 once that has released its locks. */
+  long statementNumber;
+
+  /** How many of its {@link #locks} it held before that statement. */
+  int earlierLockCount;
+
+  /** For a decider, whether no dataflow took part, so that its client cannot wait. */
+  boolean isShort = true;
+
+  /** Whether it waits to be sealed until some scans of rows that it writes have ended. */
+  boolean awaitsScanners;
 
   @Nullable Lock lockRequest;
 
@@ -277,6 +290,12 @@ final class Participant {
         request.step() instanceof ProtocolStep.Commit
             || request.step() instanceof ProtocolStep.Discard;
     maxVersionTimestamp = 0;
+    isShort &= !(request.step() instanceof ProtocolStep.Validate);
+    if (request.step() instanceof ProtocolStep.Continue step
+        && step.statementNumber() != statementNumber) {
+      statementNumber = step.statementNumber();
+      earlierLockCount = locks.size();
+    }
   }
 
   /** Returns a future for a request's result, to be passed to {@link #completeOperation}. */

@@ -316,6 +316,19 @@ final class ParticipantTable {
     participant.failOperations(error);
   }
 
+  /** Answers {@link Messages.ReleaseLocks}. */
+  CompletableFuture<Messages.Acknowledgement> releaseStatementLocks(Messages.ReleaseLocks request) {
+    Participant participant = participants.get(request.transactionId());
+    if (participant != null && participant.statementNumber == request.statementNumber()) {
+      participant.statementNumber = -1; // A duplicate must not release the locks of a dataflow.
+      while (participant.locks.size() > participant.earlierLockCount) {
+        locks.removeLock(participant.locks.pollLastEntry().getValue());
+      }
+      wakeWaiters(participant);
+    }
+    return CompletableFuture.completedFuture(new Messages.Acknowledgement());
+  }
+
   /** Answers {@link Messages.UndoWrites}. */
   CompletableFuture<Messages.WritesUndone> undoWrites(Messages.UndoWrites request) {
     Participant participant = participants.get(request.transactionId());
@@ -444,7 +457,12 @@ final class ParticipantTable {
     }
     locks.addLock(lock);
     if (mode == LockMode.EXCLUSIVE && owner.isInSubtransaction()) {
-      owner.addUndoAction(() -> grantLock(owner, span, LockMode.SHARED));
+      owner.addUndoAction(
+          () -> {
+            if (owner.locks.containsKey(span)) {
+              grantLock(owner, span, LockMode.SHARED);
+            }
+          });
     }
   }
 

@@ -3,6 +3,7 @@ package io.lepanto.transaction.replica;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
 import io.lepanto.storage.FragmentStore;
+import io.lepanto.storage.ReadResult;
 import io.lepanto.storage.WriteSet;
 import io.lepanto.transaction.ProcedureHandler;
 import io.lepanto.transaction.ProcedureResult;
@@ -33,6 +34,8 @@ record ReadService(
     BarrierService barriers,
     SnapshotReader snapshots,
     ProcedureHandler handler) {
+  private static final int MAX_CHECKED_ROW_COUNT = 2048;
+
   /** Ends a read whose keys always have a prepared writer. */
   private static final Duration REPEAT_TIMEOUT = Duration.ofMinutes(1);
 
@@ -79,12 +82,35 @@ record ReadService(
 
   /** Ignores the tables that the fragment does not have, which the reader may be creating. */
   CompletableFuture<ScanCheck> checkScans(CheckScans request) {
+    boolean hasChangedRange = hasChangedRange(request);
+    if (hasChangedRange || request.scans().isEmpty()) {
+      return CompletableFuture.completedFuture(new ScanCheck(hasChangedRange));
+    }
     List<ScanRead> scans =
         request.scans().stream()
             .filter(scan -> term.getStore().findSchema(scan.tableId(), null) != null)
             .toList();
     return participants.checkInBackground(
         view -> new ScanCheck(Validator.hasChanges(view, scans, request.timestamp())));
+  }
+
+  /** Looks only at a bounded number of cached rows, since the answer need not be exact. */
+  private boolean hasChangedRange(CheckScans request) {
+    FragmentStore store = term.getStore();
+    int remainingRowCount = MAX_CHECKED_ROW_COUNT;
+    for (KeySpan span : request.ranges()) {
+      if (remainingRowCount > 0
+          && store.findSchema(span.tableId(), null) != null
+          && store.readRange(
+                  span.tableId(), span.toRange(), remainingRowCount, FragmentStore.LATEST, null)
+              instanceof ReadResult.Rows rows) {
+        if (rows.lastChangeTimestamp() > request.timestamp()) {
+          return true;
+        }
+        remainingRowCount -= 1 + rows.rows().size();
+      }
+    }
+    return false;
   }
 
   /** Fails if the read meets a prepared write. Any failure is decided again after a barrier. */

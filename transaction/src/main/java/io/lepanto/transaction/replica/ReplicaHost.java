@@ -68,6 +68,9 @@ public final class ReplicaHost implements StateMachine.Factory, FragmentAccess {
     registerHandler(Messages.CONFIRM_LOCKS, PrimaryServices::confirmLocks);
     registerHandler(
         Messages.UNDO_WRITES, (primary, undo) -> primary.participants().undoWrites(undo));
+    registerHandler(
+        Messages.RELEASE_LOCKS,
+        (primary, release) -> primary.participants().releaseStatementLocks(release));
     registerHandler(Messages.CHECK_SCANS, (primary, check) -> primary.reads().checkScans(check));
     registerHandler(
         Messages.RESOLVE,

@@ -95,10 +95,16 @@ final class Validator {
       }
     }
     Participant blocker = participants.woundOrFindBlocker(participant, scanners);
+    participant.awaitsScanners = blocker != null;
     if (blocker != null) {
+      // Prepared scanners may wait for this transaction elsewhere, so all their delays run at once.
+      scanners.removeIf(scanner -> scanner.isAbortable() && !scanner.equals(blocker));
       participants.continueAfter(
           participant,
-          participants.awaitEnd(blocker, participant),
+          Futures.collectAll(
+              scanners.stream()
+                  .map(scanner -> participants.awaitEnd(scanner, participant))
+                  .toList()),
           _ -> sealAfterScanners(participant, scans, next));
       return;
     }
@@ -123,8 +129,10 @@ final class Validator {
       if (other.equals(owner)) {
         continue;
       }
-      if (other.getPhase() != Phase.ACTIVE
-          && WriteSets.mayAffectScan(store, other.writes, footprint.getScanReads())) {
+      // A writer that waits for scanners keeps younger ones out, or it could wait forever.
+      boolean hasPrecedence =
+          other.getPhase() != Phase.ACTIVE || (other.awaitsScanners && other.isOlderThan(owner));
+      if (hasPrecedence && WriteSets.mayAffectScan(store, other.writes, footprint.getScanReads())) {
         rivals.add(other);
       } else if (footprint.hasSegments() || other.footprint != null) {
         candidates.add(new Candidate(other, List.copyOf(other.locks.keySet()), other.footprint));

@@ -4,6 +4,7 @@ import static io.lepanto.transaction.replica.ScenarioCluster.createAppend;
 import static io.lepanto.transaction.replica.ScenarioCluster.createRead;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lepanto.transaction.ProcedureCall;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.replica.Ledger.RowId;
 import java.time.Duration;
@@ -52,6 +53,20 @@ class BackdatedCommitTest {
     writeWinner(isStaged);
 
     cluster.awaitError("40001", settlement.commit());
+  }
+
+  @Test
+  void precedesSaleInKeyRangeThatItReadOnItsSnapshot() {
+    ProcedureCall rangeRead =
+        Ledger.createCall(
+            SALE.fragmentId(), List.of(new Ledger.Operation.ReadGeneration(SALE.generation())));
+    cluster.awaitResult(settlement.readSnapshot(List.of(rangeRead)));
+    cluster.awaitResult(cluster.startCommit(2, createAppend(SALE, 2)));
+    writeWinner(false);
+
+    cluster.awaitResult(settlement.commit());
+
+    assertThat(cluster.readWriters(4, WINNER)).containsExactly(1);
   }
 
   @Test

@@ -190,6 +190,44 @@ class ConcurrencyControlTest {
   }
 
   @Test
+  void statementReleasesOnlyItsOwnLocks() {
+    Transaction transaction = cluster.beginTransaction(1);
+    cluster.executeCall(transaction, createRead(UNRELATED));
+    transaction.beginStatement();
+    cluster.executeCall(transaction, createRead(UNRELATED));
+    cluster.executeCall(
+        transaction, Ledger.createCall(0, List.of(new Operation.ReadGeneration(0))));
+    CompletableFuture<?> released = cluster.startCommit(2, createAppend(NEIGHBOR, 2));
+    CompletableFuture<?> blocked = cluster.startCommit(2, createAppend(UNRELATED, 3));
+    cluster.awaitResult(transaction.releaseStatementLocks());
+    cluster.awaitWithin(PURCHASE_LIMIT, released);
+    assertThat(blocked).isNotDone();
+    cluster.awaitResult(transaction.commit());
+  }
+
+  /** Each scanner prepares on the writer's decider, and then waits for it on the other fragment. */
+  @Test
+  void writerDoesNotStarveBehindSuccessiveScanners() {
+    Transaction writer = cluster.beginTransaction(1);
+    cluster.executeCall(writer, createAppend(FIRST, 1));
+    cluster.executeCall(writer, createAppend(REMOTE, 1));
+    List<Transaction> scanners = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      Transaction scanner = cluster.beginTransaction(2);
+      cluster.awaitResult(scanner.getHandle());
+      scanner.recordScan(Ledger.TABLE_ID, Ledger.createConstraint(0), List.of(0, 3));
+      cluster.executeCall(scanner, createAppend(new RowId(5, index, 0), 2));
+      scanners.add(scanner);
+    }
+    cluster.getNetwork().setLatency(Duration.ofMillis(2));
+    for (int index = 0; index < scanners.size(); index++) {
+      cluster.runLater(Duration.ofMillis(4L * index), scanners.get(index)::commit);
+    }
+    cluster.runFor(Duration.ofMillis(10));
+    cluster.awaitWithin(PURCHASE_LIMIT, writer.commit());
+  }
+
+  @Test
   void scanConflictsOnlyWithMatchingRows() {
     Transaction unaffected = cluster.beginTransaction(1);
     cluster.awaitResult(cluster.scanGeneration(unaffected, FIRST, 1));

@@ -117,7 +117,7 @@ class PlantedBugCheck {
         createBug(
             "a key lock ignores range locks",
             "replica.LockTable",
-            "collectOwners(requester, span, rangeLocks, rivals);",
+            "collectOwners(requester, span, table.rangeLocks.getFirst(heldMode), rivals);",
             ""),
         createBug(
             "a locked read ignores the snapshot",
