@@ -192,6 +192,20 @@ A loop whose profile comes from batches of one to three rows is not vectorized e
 | C2 after 12,000 calls outside the commit path | C2 has 11.2 s of the warm-up instead of 16.4, and the first report is the same. Not kept: library code of purchases would stay in profiling code. |
 | A dynamic class archive | 12.2 s for the transactions instead of 13.8. Not worth a training run in each build. |
 
+### Large compilations
+
+C2 inlined the streams in `TableScan.planMorsels` to 26 kB of code. That took 0.45 s of a first report, while every kernel waited in the queue, and 0.63 s again after a
+type in the streams' shared profiles had discarded it. These are single runs of two-core nodes with 25 million tickets each; the first ran under a profiler.
+
+| | C2 in the first report | All threads | Longest compilation in it |
+| --- | --- | --- | --- |
+| Before | 0.74 | 2.1 | 0.45 |
+| Streams and the exchange's senders are not inlined | 0.53 | 1.6 | 0.29 |
+| Nor are the steps of planning a scan (**kept**) | 0.44 | 1.5 | 0.04 |
+| And thresholds of 0.3 times for operators, with `PerMethodTrapLimit=1` | 0.48 | 1.5, and 0.3 in background work | 0.12 |
+
+A warm report takes 0.7 s. What remains is about 60 methods of 10 ms each.
+
 ## Serving first
 
 `warm_up = background` runs 500 transactions and one failover, joins, and runs the queries afterwards at a low priority, charged to the node's memory budget.

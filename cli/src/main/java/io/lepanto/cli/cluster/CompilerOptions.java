@@ -51,6 +51,22 @@ final class CompilerOptions {
           "io.lepanto.storage.*::scanBlock");
 
   /**
+   * Methods that reach much code. With them inlined, one compilation takes up to half a second, for
+   * which all kernels wait, and any new type in their shared profiles discards it.
+   */
+  private static final List<String> DEEP_METHODS =
+      List.of(
+          "io.lepanto.dataflow.exchange.*::addPage*",
+          "io.lepanto.dataflow.exchange.*::send*",
+          "io.lepanto.operator.aggregate.*::<init>",
+          "io.lepanto.operator.expression.ExpressionCompiler::*",
+          "io.lepanto.storage.*::captureRuns",
+          "io.lepanto.storage.*::compileConstraint",
+          "io.lepanto.storage.*::resolveRuns",
+          "io.lepanto.storage.read.TableScan::*",
+          "java.util.stream.*::*");
+
+  /**
    * Classes that are hot only in the warm-up, or while lambdas are linked and vector kernels are
    * interpreted.
    */
@@ -146,6 +162,7 @@ final class CompilerOptions {
   static List<String> buildOptions(int processorCount, boolean warmsUpQueries) {
     List<String> commands = new ArrayList<>(List.of("quiet"));
     BATCH_METHODS.forEach(methods -> commands.add("dontinline," + methods));
+    DEEP_METHODS.forEach(methods -> commands.add("dontinline," + methods));
     // The optimizing compiler gives up at once on these, and leaves them to the quick one.
     START_UP_CLASSES.forEach(methods -> commands.add("MaxNodeLimit," + methods + ",1"));
     // The Vector API is a hundred times slower than plain loops until it is fully compiled.
