@@ -190,6 +190,7 @@ A loop whose profile comes from batches of one to three rows is not vectorized e
 | `-XX:-UseFPUForSpilling` (**kept**) | A gather whose index was spilled to a vector register took 2.7 ns for each row. One noisy pair of warm reports took 2.16 and 2.51 s, the latter under a profiler. |
 | Gathers without offsets (**kept**) | 0.85 to 0.57 ns for each row in the cache, and 11 to between 4 and 7 outside it. The Vector API's gather was no faster. |
 | C2 after 12,000 calls outside the commit path | C2 has 11.2 s of the warm-up instead of 16.4, and the first report is the same. Not kept: library code of purchases would stay in profiling code. |
+| No C2 for the planner and the set-up of operators (**kept** on one core) | C2 has 0.36 s of the first report instead of 0.42, in one pair of runs. The cost to unprepared statements was not measured. |
 | A dynamic class archive | 12.2 s for the transactions instead of 13.8. Not worth a training run in each build. |
 
 ### Large compilations
