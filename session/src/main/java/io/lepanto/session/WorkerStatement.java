@@ -52,6 +52,7 @@ import io.lepanto.sql.catalog.Catalog;
 import io.lepanto.sql.catalog.Relation;
 import io.lepanto.sql.catalog.TemporaryNames;
 import io.lepanto.sql.explain.PlanPrinter;
+import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Plan;
 import io.lepanto.sql.plan.PlanNode;
@@ -110,6 +111,8 @@ final class WorkerStatement implements OnlineAlteration.Runner {
 
   /** Set by a COPY that has the option FRAGMENT. */
   private @Nullable TargetFragment targetFragment;
+
+  private @Nullable SystemContext systemContext;
 
   WorkerStatement(Inputs inputs, Consumer<Response> sink) {
     this.inputs = inputs;
@@ -354,9 +357,12 @@ final class WorkerStatement implements OnlineAlteration.Runner {
   }
 
   private Expression evaluateDefault(Expression value) {
+    PlanNode row =
+        new PlanNode.Values(
+            List.of(new Column(0, "default", value.type())), List.of(List.of(value)));
+    StatementContext context = createContext(new Plan(List.of(), List.of(), row));
     return new Expression.Constant(
-        value.type(),
-        ExpressionEvaluator.evaluateConstant(value, createContext(collectSettings())));
+        value.type(), ExpressionEvaluator.evaluateConstant(value, context));
   }
 
   @Override
@@ -380,7 +386,7 @@ final class WorkerStatement implements OnlineAlteration.Runner {
     QueryRequest request =
         new QueryRequest(
             plan,
-            createContext(collectSettings()),
+            createContext(plan),
             List.of(),
             inputs.settings().createQueryOptions(false),
             true,
@@ -523,24 +529,8 @@ final class WorkerStatement implements OnlineAlteration.Runner {
     }
     Map<String, RowSource> allSources = new HashMap<>(sources);
     Map<String, String> settings = collectSettings(query.features());
-    if (!query.features().getCatalogProperties().isEmpty()
-        || !query.features().getSystemTableNames().isEmpty()) {
-      SystemContext system =
-          new SystemContext(
-              this::readDescribedCatalog,
-              inputs.settings().collectValues(),
-              services.monitor(),
-              inputs.session().getRole(),
-              inputs.cursors());
-      for (String name : query.features().getSystemTableNames()) {
-        allSources.put(name, SystemTables.createSource(name, system));
-      }
-      query
-          .features()
-          .getCatalogProperties()
-          .forEach(
-              (property, readers) ->
-                  CatalogProperties.addToSettings(property, readers, system, settings));
+    for (String name : features.getSystemTableNames()) {
+      allSources.put(name, SystemTables.createSource(name, getSystemContext()));
     }
     try (var _ =
         query.features().controlsSession()
@@ -571,21 +561,38 @@ final class WorkerStatement implements OnlineAlteration.Runner {
     }
   }
 
-  private Map<String, String> collectSettings() {
-    Map<String, String> settings = inputs.settings().collectValues();
-    settings.put(PROCESS_ID_KEY, Integer.toString(inputs.processId()));
-    return settings;
+  private SystemContext getSystemContext() {
+    if (systemContext == null) {
+      systemContext =
+          new SystemContext(
+              this::readDescribedCatalog,
+              inputs.settings().collectValues(),
+              services.monitor(),
+              inputs.session().getRole(),
+              inputs.cursors());
+    }
+    return systemContext;
   }
 
   private Map<String, String> collectSettings(PlanFeatures features) {
     if (!features.readsSettings()) {
       return Map.of();
     }
-    Map<String, String> settings = collectSettings();
+    Map<String, String> settings = inputs.settings().collectValues();
+    settings.put(PROCESS_ID_KEY, Integer.toString(inputs.processId()));
+    features
+        .getCatalogProperties()
+        .forEach(
+            (property, readers) ->
+                CatalogProperties.addToSettings(property, readers, getSystemContext(), settings));
     if (features.exportsSnapshot()) {
       settings.put(EXPORTED_SNAPSHOT_KEY, Futures.awaitResult(transaction.exportSnapshot()));
     }
     return settings;
+  }
+
+  private StatementContext createContext(Plan plan) {
+    return createContext(collectSettings(new PlanFeatures(plan, List.of())));
   }
 
   private StatementContext createContext(Map<String, String> settings) {
