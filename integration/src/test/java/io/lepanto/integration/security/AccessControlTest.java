@@ -391,7 +391,7 @@ final class AccessControlTest {
         "GRANT SELECT (missing) ON orders TO seller | 42703",
         "GRANT SELECT ON missing TO seller | 42P01",
         "GRANT SELECT ON orders TO missing | 42704",
-        "GRANT SELECT ON ALL SEQUENCES IN SCHEMA public TO seller | 0A000",
+        "GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA public TO seller | 0A000",
         "GRANT USAGE ON SCHEMA public TO seller | 00000",
         "GRANT CONNECT ON DATABASE lepanto TO seller | 00000",
         "REVOKE CONNECT ON DATABASE lepanto FROM PUBLIC | 0A000",
