@@ -10,6 +10,7 @@ import io.lepanto.common.type.ByteString;
 import io.lepanto.storage.KeyRange;
 import io.lepanto.storage.encoding.LittleEndian;
 import io.lepanto.storage.file.Block;
+import io.lepanto.storage.file.BlockAccess;
 import io.lepanto.storage.file.BlockBatch;
 import io.lepanto.storage.file.BlockCache;
 import io.lepanto.storage.file.DataFile;
@@ -36,6 +37,8 @@ public final class Segment implements ValueFileResolver {
   private final long[] lastKeyWords;
   private final BlockCache.@Nullable Entry[] filterEntries;
 
+  private final @Nullable CachedColumns[] cachedColumns;
+
   private final NavigableMap<Long, DataFile> valueFiles = new TreeMap<>();
   private final int[] sliceStarts = new int[Partitioning.SLICE_COUNT + 1];
 
@@ -59,6 +62,7 @@ public final class Segment implements ValueFileResolver {
     groups = footer.groups().toArray(RowGroup[]::new);
     lastKeyWords =
         Arrays.stream(groups).mapToLong(group -> computeKeyWord(group.lastKey())).toArray();
+    cachedColumns = new CachedColumns[groups.length];
     filterEntries = new BlockCache.Entry[groups.length];
     for (long fileId : footer.wideValueBytes().keySet()) {
       valueFiles.put(
@@ -232,6 +236,17 @@ public final class Segment implements ValueFileResolver {
 
   long getLastKeyWord(int groupIndex) {
     return lastKeyWords[groupIndex];
+  }
+
+  /** See {@link CachedColumns#findBlock}. */
+  byte @Nullable [] findCachedColumn(BlockAccess access, int groupIndex, int column) {
+    Block[] blocks = groups[groupIndex].blocks();
+    CachedColumns columns = cachedColumns[groupIndex];
+    if (columns == null) {
+      columns = new CachedColumns(blocks.length);
+      cachedColumns[groupIndex] = columns;
+    }
+    return columns.findBlock(access, file, blocks[column], column);
   }
 
   /** Returns the key filter of a group, with its exact length, if the block cache has it. */

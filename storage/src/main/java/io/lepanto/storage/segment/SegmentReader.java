@@ -227,7 +227,7 @@ public final class SegmentReader {
     byte[] data =
         partial != null && partial.holdsBlock(group.blocks()[column])
             ? null
-            : file.getBlockCache().findBlock(file, group.blocks()[column]);
+            : segment.findCachedColumn(getAccess(), groupIndex, column);
     if (data != null) {
       loadedBlocks[column] = data;
       return data;
