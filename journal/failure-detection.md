@@ -194,3 +194,6 @@ may fail over more often before it settles. Delays of the network alone no longe
 
 Every commit message is now a sign of life, so a gateway's traffic counts without a table. The price is that a nearby gateway whose event loop is stuck keeps its locks for
 the watchdog's 500 ms instead of 90, like its roles.
+
+A quiet node reviews its replicas only every 30 ms. At first that let a damaged backup get its primary role back before it had dropped its state, without end (seed 931 with wide values
+and scrubs). Such a backup now reports that it has no state.

@@ -97,3 +97,27 @@ Two wrong guesses:
 - A session first counted as a writer only after a commit. On the hot row most never got one, and their updates kept aborting the queued readers: 88% still failed.
 - An unconfirmed answer was at first compared with every version read before it. The simulator missed the removal of that check, because it was redundant:
   reading the newer version had already confirmed the fragment. `models/opacity.pml` now shows that.
+
+## A saturated event loop
+
+On eight quiet cores PostgreSQL commits about 12,700 transfers a second, so the required factor of 1.5 is 19,000. Four event loops must then spend at most 210 µs on each.
+
+A transfer has five client round trips, and was counted at 7.8 sends, 6.3 receives and 0.5 syncs. At the [unit costs](commit-path.md#roofline) of 15 and 5 µs, the system calls
+alone take about 150 µs, so the roofline of four loops is near 27,000 a second before any SQL runs. In the loop's profile the kernel has 34%, sessions 13%,
+procedures 12% and applying records 6%, and no method of ours exceeds 2%. So the changes move work off the loop, instead of tuning it.
+
+The variants were switched within one running cluster of `bin/compare-postgresql`, for 3 s each with 512 clients, in three runs that alternated with PostgreSQL.
+
+| Variant | Transfers a second | Mean | Over PostgreSQL's mean |
+| --- | --- | --- | --- |
+| All sockets on the event loop | 16,985; 15,966; 16,302 | 16,400 | 1.29 |
+| `SocketOffloader` moves active clients to the socket thread while the loop is over 75% busy (**kept**); two trials a run | 16,760, 18,142; 17,532, 18,744; 18,597, 16,189 | 17,700 | 1.39 |
+| Also one flush to each peer at the end of the loop's turn | 18,898; 17,277; 17,180 | 17,800 | 1.40 |
+| The second row without paced groups | 15,130; 18,222; 16,704 | 16,700 | 1.31 |
+| The second row without epoch confirmations, which is unsafe and only a bound | 19,378; 19,666; 19,817 | 19,600 | 1.54 |
+
+**The requirement is missed.** The offloader's gain of 8% is about the spread of its trials. With 256 clients it gave 13,100 to 13,200 against 14,000 to 15,200 without it. That was each run's
+first trial, and it took 55% more CPU time for each transfer. We suspect the compiler, but a real loss at that load is not ruled out. A socket never moves back.
+
+Not built: a transaction's second fragment needs no confirmation of its own if the gateway has had one from there since the transaction began, and the copy's clock has passed
+both that answer's and every version read. That would save three of seven confirmations, or an estimated 5%.

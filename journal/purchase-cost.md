@@ -122,6 +122,18 @@ the load of its slow successor. A node now redirects its terminals to their stan
 With two of the six nodes slowed by profiling code, at 30 purchases/s a node, they sent 141 to 150 packets a second against the others' 171 to 186, and their loops settled at 1.1 to 1.2 times
 the others' CPU time. That is one run, with no control run. Terminals could compare latencies instead, but one that sells every 2 s has too few samples.
 
+With all of this, and unrelated changes, sales took **21%** of the core in a cold night on 16 one-core machines.
+
+### A machine that keeps stalling
+
+In traces from 16 and 64 machines, a failover took 25 to 50 ms from the suspicion. The remaining slow purchases had these causes. No change below has been measured alone.
+
+| Cause | Change |
+| --- | --- |
+| One machine stalled for 70 to 250 ms again and again, with a heartbeat in between. Most of the slow purchases were on its own fragment. | It redirects its terminals for a minute or two. Giving up its roles for that long would leave two fragments without a fast failover and a second reader. |
+| An event loop alone was 202 ms late, and the watchdog covered it. | The watchdog covers only a thread that runs or waits for a core. Whether that loop was waiting in the kernel is unknown. |
+| A write of part of a page reads it first, and these machines evict idle pages within seconds. | The register's file and the logs' `end` files are written in whole pages. |
+
 ### Found, and not changed
 
 - **`PerMethodTrapLimit=0` switches off intrinsics.** Every capturing lambda is then allocated through JNI, which is 5% of the loop. Three pairs of nodes ran side by side, for two intervals of 8 s.

@@ -53,3 +53,15 @@ Two mistakes were found on the way:
 - While a unique index is incomplete, two rows can have the same key, and deleting the one without an entry removes the other's entry.
   A conditional delete would have changed both write paths. Instead the build compares the counts of rows and entries, since an entry can be missing but never wrong.
 - The first backfill routed the entries of a replicated table by hash, to one copy. That count refused to publish the index, and seed 17 of the scenarios reported it.
+
+## Lookups on eight cores
+
+With servers and clients on cores of their own, lookups reach [0.79 to 1.06 of PostgreSQL's rate](../docs/benchmarks.md#interactive-transactions-and-indexes), at about the same CPU time each.
+PostgreSQL spreads that over eight cores. Four event loops would have to take under 59 µs for a lookup, of which 1.8 sends and their receives are about 35.
+
+| Design | Its own gain |
+| --- | --- |
+| [Client sockets leave a saturated loop](interactive-transactions.md#a-saturated-event-loop) | A mean of 61,000 a second in six trials, against 56,700 in three. The ranges overlap. |
+| A column block that has been read in part eight times is cached whole while the cache is half empty, and its row group keeps a handle on it | Reading columns fell from 14.3% of the loop, in two profiles of 8 million rows, to 9.5% in one. It is not in the published rates. |
+
+**Matching PostgreSQL is still missed in five of six trials.** More than 256 clients were not tried.
