@@ -197,3 +197,6 @@ the watchdog's 500 ms instead of 90, like its roles.
 
 A quiet node reviews its replicas only every 30 ms. At first that let a damaged backup get its primary role back before it had dropped its state, without end (seed 931 with wide values
 and scrubs). Such a backup now reports that it has no state.
+
+At a load average of 110, a fault test saw a write forwarded 1.1 s after two adjacent nodes had been paused. Every tick was late, and each lateness was discounted from the peers' silence,
+so the detector's time ran several times too slowly. The simulator reproduced that. A refusal now discounts only the longest stall.

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One case for each rule that moves a threshold. All durations are simulated. */
 class FailureDetectorTest {
@@ -206,6 +207,30 @@ class FailureDetectorTest {
 
     assertThat(getPlacement().getReaderNodeIds(1)).containsExactly(1, 2);
     assertThat(placements).allMatch(placement -> placement.isReader(1) && placement.isReader(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 60, 100})
+  void refusesSilentPairWithinOneSecondWhileOtherNodesKeepStalling(int stallMillis) {
+    int[] otherNodeIds = IntStream.range(0, NODE_COUNT).filter(id -> id != 1 && id != 2).toArray();
+    runFor(3_000);
+    for (int millis = 0; millis < 2_000; millis += stallMillis + 10) {
+      stallNodes(stallMillis, IntStream.range(0, NODE_COUNT).toArray());
+      runFor(10);
+    }
+    List<Placement> placements = recordPlacements();
+    cluster.getNode(1).pause();
+    cluster.getNode(2).pause();
+    for (int count = 1_000 / (stallMillis + 10); count > 0; count--) {
+      stallNodes(stallMillis, otherNodeIds);
+      runFor(10);
+    }
+    for (int nodeId : otherNodeIds) {
+      assertThat(cluster.getService(nodeId).getPlacementMap().getPlacement().getReaderNodeIds(1))
+          .as("nodeId=%d", nodeId)
+          .isEmpty();
+      assertThat(placements).allMatch(placement -> placement.isNodeResponsive(nodeId));
+    }
   }
 
   private boolean causesFailover(int stallMillis) {

@@ -292,9 +292,8 @@ public final class FailureDetector {
       environment.admission().adjustLimits();
       thresholds.recordTick(isIdle, host.getDiskStallNanos());
     }
-    // While this node was stalled it could hear nobody, which is no evidence against them.
     if (latenessNanos > TICK_NANOS) {
-      peers.forEach(peer -> peer.heardNanos = Math.min(nowNanos, peer.heardNanos + latenessNanos));
+      peers.forEach(peer -> peer.discountOwnStall(nowNanos, latenessNanos));
     }
     if (latenessNanos > timeout.getNanos()) {
       LOGGER.info(
@@ -384,7 +383,7 @@ public final class FailureDetector {
   private void recordContact(int sourceNodeId) {
     Peer peer = peers.get(sourceNodeId);
     if (peer.isHealthy) {
-      peer.heardNanos = getNanos();
+      peer.recordSignOfLife(getNanos());
     }
   }
 
@@ -513,11 +512,15 @@ public final class FailureDetector {
     Liveness liveness =
         heartbeat == null
             ? Liveness.DOWN
-            : thresholds.computeLiveness(heartbeat, peer.getLatenessNanos(nowNanos));
+            : thresholds.computeLiveness(
+                heartbeat,
+                peer.getLatenessNanos(nowNanos),
+                peer.repeatedOwnStallNanos - peer.ownStallNanosBeforeRequest);
     // A recent heartbeat refutes a report, such as one from a node that was itself cut off.
     if (liveness == Liveness.RESPONSIVE
         && peer.isReportedSilent
-        && nowNanos - peer.heardNanos > thresholds.getRefusalNanos() / 2) {
+        && nowNanos - peer.heardNanos + peer.repeatedOwnStallNanos
+            > thresholds.getRefusalNanos() / 2) {
       liveness = Liveness.UNRESPONSIVE;
     }
     if (liveness == Liveness.RESPONSIVE && !peer.isReportedSilent) {

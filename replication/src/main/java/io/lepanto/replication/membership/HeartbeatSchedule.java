@@ -156,9 +156,11 @@ final class HeartbeatSchedule {
     if (requestsPromptHeartbeats(peer, nowNanos)
         && peer.expectedIntervalNanos > nearbyIntervalNanos) {
       // The peer answers at once. Its watchdog does so in time if its event loop is behind.
-      peer.expectedIntervalNanos =
-          Math.min(
-              peer.expectedIntervalNanos, nowNanos - peer.heardNanos + nearbyIntervalNanos / 4);
+      long requestedNanos = nowNanos - peer.heardNanos + nearbyIntervalNanos / 4;
+      if (requestedNanos < peer.expectedIntervalNanos) {
+        peer.expectedIntervalNanos = requestedNanos;
+        peer.ownStallNanosBeforeRequest = peer.repeatedOwnStallNanos;
+      }
     }
     return intervalNanos;
   }
@@ -167,7 +169,7 @@ final class HeartbeatSchedule {
   void recordReceipt(Peer peer, Heartbeat heartbeat, long nowNanos) {
     Heartbeat sent = peer.sentHeartbeat;
     peer.heartbeat = heartbeat;
-    peer.heardNanos = nowNanos;
+    peer.recordSignOfLife(nowNanos);
     peer.expectedIntervalNanos =
         !peer.isDistant() && sent != null && sent.requestsPromptHeartbeats()
             ? Math.min(heartbeat.intervalNanos(), nearbyIntervalNanos)

@@ -38,6 +38,15 @@ final class Peer {
   /** The time from {@link #heardNanos} after which the next heartbeat is late. */
   long expectedIntervalNanos;
 
+  /** The longest of this node's own stalls that {@link #heardNanos} includes. */
+  private long longestOwnStallNanos;
+
+  /** The sum of the other ones. */
+  long repeatedOwnStallNanos;
+
+  /** The part of that sum that preceded a request for an early heartbeat. */
+  long ownStallNanosBeforeRequest;
+
   volatile @Nullable Heartbeat sentHeartbeat;
   boolean isSentHeartbeatPrompt;
   long sentNanos;
@@ -86,6 +95,22 @@ final class Peer {
     }
     Arrays.sort(values, 0, valueCount);
     return values[valueCount / 2];
+  }
+
+  void recordSignOfLife(long nowNanos) {
+    heardNanos = nowNanos;
+    longestOwnStallNanos = 0;
+    repeatedOwnStallNanos = 0;
+    ownStallNanosBeforeRequest = 0;
+  }
+
+  /** While this node was stalled it could hear nobody, which is no evidence against the peer. */
+  void discountOwnStall(long nowNanos, long stallNanos) {
+    long previousNanos = heardNanos;
+    long discountNanos = Math.min(stallNanos, nowNanos - previousNanos);
+    heardNanos = previousNanos + discountNanos;
+    repeatedOwnStallNanos += Math.min(longestOwnStallNanos, discountNanos);
+    longestOwnStallNanos = Math.max(longestOwnStallNanos, discountNanos);
   }
 
   boolean isLive() {

@@ -56,7 +56,12 @@ final class SuspicionThresholds {
         > getFailoverNanos(heartbeat);
   }
 
-  Liveness computeLiveness(Heartbeat heartbeat, long latenessNanos) {
+  /**
+   * A refusal also counts {@code repeatedOwnStallNanos}, since this node has read its messages
+   * between those stalls. It would otherwise come several times later on a machine that is short of
+   * CPU.
+   */
+  Liveness computeLiveness(Heartbeat heartbeat, long latenessNanos, long repeatedOwnStallNanos) {
     long downNanos =
         Math.max(
             LIVENESS_TIMEOUT_FACTOR * timeout.getMinimumNanos(),
@@ -64,7 +69,9 @@ final class SuspicionThresholds {
     if (latenessNanos > Math.max(downNanos, getFailoverNanos(heartbeat))) {
       return Liveness.DOWN;
     }
-    return latenessNanos > getRefusalNanos() ? Liveness.UNRESPONSIVE : Liveness.RESPONSIVE;
+    return latenessNanos + repeatedOwnStallNanos > getRefusalNanos()
+        ? Liveness.UNRESPONSIVE
+        : Liveness.RESPONSIVE;
   }
 
   long getRefusalNanos() {

@@ -202,8 +202,9 @@ final class SessionLink implements ClientConnection, ProgressSender.Recipient {
     }
     events.scheduleFlush(channel);
     EventLoop loop = channel.eventLoop();
-    if (loop.inEventLoop()
-        && offloader.findTarget(loop.ticker().nanoTime()) instanceof EventLoopGroup target) {
+    EventLoopGroup target =
+        loop.inEventLoop() ? offloader.findTarget(loop.ticker().nanoTime()) : null;
+    if (target != null) {
       loop.execute(() -> moveSocket(target, expectedWriteCount));
     }
   }
