@@ -86,21 +86,25 @@ final class ExpressionOperators {
 
   DistributedRows projectRows(PlanNode.Project node, DistributedRows input) {
     StatementContext statement = task.getStatementContext();
+    boolean needsRowOrder = statement.sequences() != null && SequenceOrder.needsRowOrder(node);
     UnaryOperator<RowSource> operator =
         source ->
-            source.addOperator(
-                consumer -> {
-                  Consumer<RowBatch> projector =
-                      Projection.compile(node.expressions(), input.columns())
-                          .createSplittingConsumer(
-                              input.getRepresentations(), statement, consumer::accept);
-                  return new ForwardingConsumer(consumer) {
-                    @Override
-                    public void accept(RowBatch batch) {
-                      projector.accept(batch);
-                    }
-                  };
-                });
+            needsRowOrder
+                ? DistributedRows.mapBatches(
+                    source, () -> SequenceOrder.compileProjection(node, input.columns(), statement))
+                : source.addOperator(
+                    consumer -> {
+                      Consumer<RowBatch> projector =
+                          Projection.compile(node.expressions(), input.columns())
+                              .createSplittingConsumer(
+                                  input.getRepresentations(), statement, consumer::accept);
+                      return new ForwardingConsumer(consumer) {
+                        @Override
+                        public void accept(RowBatch batch) {
+                          projector.accept(batch);
+                        }
+                      };
+                    });
     return input
         .addOperator(operator)
         .withColumns(

@@ -105,6 +105,9 @@ public final class PlanExecutor implements AutoCloseable {
   /** Runs the plan, passes its rows to the gateway's client, and returns the rows written. */
   public long runPlan() {
     Plan plan = task.getRequest().plan();
+    if (task.getRequest().sequences() != null) {
+      SequenceOrder.checkPlan(plan);
+    }
     scanExecutor.checkRelations();
     new InitPlanExecutor(task, node -> execute(node, Demand.ALL_ROWS)).evaluateInitPlans();
     DistributedRows rows = execute(plan.root(), new Demand(List.of(), null, List.of(), true));

@@ -130,6 +130,8 @@ final class SettingValues {
 
   static String normalizeSearchPath(String name, String value) {
     checkSupported(value.length() <= MAX_SEARCH_PATH_LENGTH, name, value);
+    // Temporary relations are always found first.
+    checkSupported(!value.matches("(?is).*\\bpublic\\b.*\\bpg_temp\\b.*"), name, value);
     return value;
   }
 

@@ -6,6 +6,7 @@ import io.lepanto.common.error.SqlState;
 import io.lepanto.common.type.DataType;
 import io.lepanto.sql.analyzer.query.ExpressionAnalyzer;
 import io.lepanto.sql.analyzer.query.QueryAnalyzer;
+import io.lepanto.sql.analyzer.query.SequenceCalls;
 import io.lepanto.sql.analyzer.result.AnalysisErrors;
 import io.lepanto.sql.analyzer.scope.AnalysisContext;
 import io.lepanto.sql.analyzer.scope.Clause;
@@ -22,6 +23,7 @@ import io.lepanto.sql.plan.Column;
 import io.lepanto.sql.plan.Expression;
 import io.lepanto.sql.plan.Expression.ColumnReference;
 import io.lepanto.sql.plan.Expression.Constant;
+import io.lepanto.sql.plan.Expressions;
 import io.lepanto.sql.plan.PlanNode;
 import io.lepanto.sql.plan.SortKey;
 import io.lepanto.sql.security.Privilege;
@@ -29,6 +31,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Analyzes INSERT. */
 final class InsertAnalyzer {
@@ -145,6 +148,16 @@ final class InsertAnalyzer {
         row.add(new Constant(DataType.BIGINT, (long) rows.size()));
       }
       rows.add(List.copyOf(row));
+    }
+    if (rows.size() == 1
+        && rows.getFirst().stream()
+            .anyMatch(value -> Expressions.callsFunction(value, SequenceCalls.NAMES::contains))) {
+      // As in PostgreSQL, a single row and its defaults are evaluated in the order of the columns.
+      return new QueryResult(
+          RowSource.SINGLE_ROW,
+          IntStream.range(0, outputs.size())
+              .mapToObj(index -> outputs.get(index).withExpression(rows.getFirst().get(index)))
+              .toList());
     }
     return new QueryResult(
         QueryAnalyzer.createValuesPlan(context, List.copyOf(columns), List.copyOf(rows)),
