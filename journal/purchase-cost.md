@@ -131,7 +131,7 @@ In traces from 16 and 64 machines, a failover took 25 to 50 ms from the suspicio
 | Cause | Change |
 | --- | --- |
 | One machine stalled for 70 to 250 ms again and again, with a heartbeat in between. Most of the slow purchases were on its own fragment. | It redirects its terminals for a minute or two. Giving up its roles for that long would leave two fragments without a fast failover and a second reader. |
-| An event loop alone was 202 ms late, and the watchdog covered it. | The watchdog covers only a thread that runs or waits for a core. Whether that loop was waiting in the kernel is unknown. |
+| On 256 machines, 64 of 66 slow purchases fell in three episodes in which a loop got 11 to 18% of its core and was up to 410 ms late. The watchdog covered it. | It covers only a loop that gets 40% of a core, unless the node is idle or busy. The first version asked Linux whether the thread was waiting, which misses a runnable one. |
 | A write of part of a page reads it first, and these machines evict idle pages within seconds. | The register's file and the logs' `end` files are written in whole pages. |
 
 ### Found, and not changed

@@ -2,6 +2,7 @@ package io.lepanto.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lepanto.simulation.SimulatedNode;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -138,7 +139,18 @@ class FailureDetectorTest {
   }
 
   @Test
-  void failsOverAtOnceWhileEventLoopWaitsInKernel() {
+  void keepsRolesAfterAllEventLoopsRepeatedlyGotNoCpuTime() {
+    for (int stallIndex = 0; stallIndex < 3; stallIndex++) {
+      cluster.getSimulation().getNodes().forEach(SimulatedNode::suspendEventLoop);
+      runFor(200);
+      cluster.getSimulation().getNodes().forEach(SimulatedNode::resume);
+      runFor(300);
+    }
+    assertThat(causesFailover(250)).isFalse();
+  }
+
+  @Test
+  void failsOverAtOnceWhileEventLoopGetsNoCpuTime() {
     cluster.getNode(1).suspendEventLoop();
     runFor(120);
     assertThat(getPlacement().getPrimaryNodeId(1)).isEqualTo(2);

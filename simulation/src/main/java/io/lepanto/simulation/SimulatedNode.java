@@ -95,7 +95,7 @@ public final class SimulatedNode implements Clock {
     }
   }
 
-  /** Stops only the event loop until {@link #resume}, as a page fault or a mutex does. */
+  /** Stops only the event loop until {@link #resume}, as a page fault or a full core does. */
   public void suspendEventLoop() {
     if (process != null) {
       process.suspendEventLoop();

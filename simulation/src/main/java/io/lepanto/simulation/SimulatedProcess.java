@@ -16,7 +16,8 @@ final class SimulatedProcess implements EventLoop {
   private boolean isAlive = true;
   private boolean isPaused;
   private boolean isEventLoopBlocked;
-  private boolean isEventLoopSuspended;
+  private boolean isEventLoopComputing;
+  private long computationStartNanos;
   private boolean isInEventLoop;
 
   SimulatedProcess(Simulation simulation) {
@@ -54,17 +55,11 @@ final class SimulatedProcess implements EventLoop {
 
   @Override
   public long getCpuNanos() {
-    return cpuNanos;
-  }
-
-  @Override
-  public boolean isWaiting() {
-    return isEventLoopSuspended;
+    return cpuNanos + (isEventLoopComputing ? simulation.getNanos() - computationStartNanos : 0);
   }
 
   void suspendEventLoop() {
     isEventLoopBlocked = true;
-    isEventLoopSuspended = true;
   }
 
   void addCpuTime(Duration duration) {
@@ -116,13 +111,17 @@ final class SimulatedProcess implements EventLoop {
   }
 
   void blockEventLoop() {
+    cpuNanos = getCpuNanos();
+    computationStartNanos = simulation.getNanos();
+    isEventLoopComputing = true;
     isEventLoopBlocked = true;
   }
 
   void resume() {
     isPaused = false;
     isEventLoopBlocked = false;
-    isEventLoopSuspended = false;
+    cpuNanos = getCpuNanos();
+    isEventLoopComputing = false;
     while (!isPaused && !isEventLoopBlocked && !suspendedTasks.isEmpty()) {
       suspendedTasks.remove().run();
     }

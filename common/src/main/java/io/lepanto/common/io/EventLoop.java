@@ -31,14 +31,8 @@ public interface EventLoop extends Executor {
    */
   void scheduleWatchdog(Duration delay, Runnable task);
 
-  /** Returns the CPU time that the event loop has used. Only the event loop may call it. */
+  /** Returns the CPU time that the event loop has used. */
   long getCpuNanos();
-
-  /**
-   * Returns whether the event loop's thread is waiting in the kernel, rather than running or
-   * waiting for a core. It may read a file of the kernel.
-   */
-  boolean isWaiting();
 
   /** Returns whether the calling thread is the event loop. */
   boolean isInEventLoop();

@@ -116,6 +116,7 @@ public final class FailureDetector {
   private long heartbeatCount;
   private boolean needsLongTimeout;
   private boolean isIdle;
+  private boolean isBusy;
   private OptionalLong departureStartNanos = OptionalLong.empty();
 
   public FailureDetector(
@@ -274,7 +275,7 @@ public final class FailureDetector {
     watchdog.expectTick(
         tickNanos,
         thresholds.getEventLoopGraceNanos(needsLongTimeout) - TICK_NANOS,
-        needsLongTimeout || isIdle);
+        needsLongTimeout || isIdle || isBusy);
   }
 
   private void runTick() {
@@ -287,6 +288,7 @@ public final class FailureDetector {
     lastTickNanos = nowNanos;
     needsLongTimeout = host.needsLongTimeout();
     isIdle = host.isIdle();
+    isBusy = host.isBusy();
     scheduleTick(nowNanos + TICK_NANOS);
     for (int index = 0; index < tickCount; index++) {
       environment.admission().adjustLimits();
@@ -304,7 +306,7 @@ public final class FailureDetector {
     }
     schedule.setHostState(
         host.isSettled() && host.getDiskStallNanos() < SuspicionThresholds.MIN_DISK_GRACE_NANOS,
-        host.isBusy());
+        isBusy);
     for (Peer peer : nearbyPeers) {
       peer.isPartner = peer.distance == 1 || host.isPartner(peer.nodeId);
       visitPeer(peer, nowNanos);

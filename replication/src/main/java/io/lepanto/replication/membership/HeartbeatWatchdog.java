@@ -8,10 +8,9 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Repeats a node's last heartbeats, for a limited time, while its event loop is behind. Moving the
- * load of such a node to its neighbours would spread the overload. A loop that waits for a page or
- * a mutex is not overloaded, and gets no such time while it has keyed requests. It runs on the
- * watchdog's thread, where its own lateness shows a stall of the whole process.
+ * Repeats a node's last heartbeats, for a limited time, while its event loop is behind with its own
+ * work. Moving the load of such a node to its neighbours would spread the overload. A late loop
+ * that gets little CPU time is stalled instead, like the whole process if this thread is late too.
  */
 final class HeartbeatWatchdog {
   private static final long INTERVAL_NANOS = 2 * TICK_NANOS;
@@ -19,13 +18,23 @@ final class HeartbeatWatchdog {
   /** Nearby nodes that are not partners allow a longer delay, so a brief one costs few packets. */
   private static final long NEARBY_DELAY_NANOS = 5 * TICK_NANOS;
 
+  private static final double MIN_WORKING_CPU_SHARE = 0.4;
+
   private final NodeEnvironment environment;
   private final Rpc rpc;
   private final List<Peer> nearbyPeers;
   private final SuspicionTimeout timeout;
   private volatile long nextTickNanos;
   private volatile long maxDelayNanos;
-  private volatile boolean toleratesWaits;
+  private volatile boolean coversStalls;
+
+  // Confined to the watchdog's thread once it has started.
+  private long lastCheckNanos;
+  private long lastCpuNanos;
+  private long observedTickNanos;
+
+  /** The stalls that have delayed the tick of {@link #observedTickNanos}, which count as one. */
+  private long stallNanos;
 
   HeartbeatWatchdog(
       NodeEnvironment environment, Rpc rpc, List<Peer> nearbyPeers, SuspicionTimeout timeout) {
@@ -37,33 +46,59 @@ final class HeartbeatWatchdog {
 
   /** Starts after the first call of {@link #expectTick}. */
   void start() {
-    runCheck(environment.clock().getNanos());
+    lastCheckNanos = environment.clock().getNanos();
+    long startNanos = lastCheckNanos;
+    environment.eventLoop().scheduleWatchdog(Duration.ZERO, () -> runCheck(startNanos));
   }
 
-  /** Announces the event loop's next tick, and for how long a delay of it is tolerated. */
-  void expectTick(long tickNanos, long toleratedDelayNanos, boolean isWaitTolerated) {
-    toleratesWaits = isWaitTolerated;
+  /**
+   * Announces the event loop's next tick, and for how long a delay of it is tolerated.
+   *
+   * @param isStallTolerated whether that also applies to a loop that gets little CPU time
+   */
+  void expectTick(long tickNanos, long toleratedDelayNanos, boolean isStallTolerated) {
+    coversStalls = isStallTolerated;
     maxDelayNanos = toleratedDelayNanos;
     nextTickNanos = tickNanos;
   }
 
   private void runCheck(long scheduledNanos) {
     long nowNanos = environment.clock().getNanos();
-    long delayNanos = nowNanos - nextTickNanos;
+    long tickNanos = nextTickNanos;
+    long delayNanos = nowNanos - tickNanos;
     boolean isBehind = delayNanos >= TICK_NANOS;
     long sleepNanos = isBehind ? INTERVAL_NANOS : INTERVAL_NANOS - delayNanos;
     environment
         .eventLoop()
         .scheduleWatchdog(Duration.ofNanos(sleepNanos), () -> runCheck(nowNanos + sleepNanos));
-    long stallNanos = nowNanos - scheduledNanos;
-    if (stallNanos > TICK_NANOS) {
-      environment.eventLoop().execute(() -> timeout.recordStall(nowNanos, stallNanos));
+    long elapsedNanos = nowNanos - lastCheckNanos;
+    long cpuNanos = environment.eventLoop().getCpuNanos();
+    boolean isStalled =
+        isBehind
+            && !coversStalls
+            && (double) (cpuNanos - lastCpuNanos)
+                < MIN_WORKING_CPU_SHARE * (double) Math.min(elapsedNanos, delayNanos);
+    lastCheckNanos = nowNanos;
+    lastCpuNanos = cpuNanos;
+    if (tickNanos == observedTickNanos) {
+      stallNanos += isStalled ? Math.min(elapsedNanos, delayNanos) : nowNanos - scheduledNanos;
+    } else {
+      reportStall(nowNanos, stallNanos);
+      observedTickNanos = tickNanos;
+      stallNanos = nowNanos - scheduledNanos;
     }
-    if (!isBehind
-        || delayNanos > maxDelayNanos
-        || (!toleratesWaits && environment.eventLoop().isWaiting())) {
-      return;
+    if (isBehind && !isStalled && delayNanos <= maxDelayNanos) {
+      repeatHeartbeats(delayNanos);
     }
+  }
+
+  private void reportStall(long nowNanos, long durationNanos) {
+    if (durationNanos > TICK_NANOS) {
+      environment.eventLoop().execute(() -> timeout.recordStall(nowNanos, durationNanos));
+    }
+  }
+
+  private void repeatHeartbeats(long delayNanos) {
     for (Peer peer : nearbyPeers) {
       Heartbeat heartbeat = peer.sentHeartbeat;
       if (heartbeat != null && (peer.isPartner || delayNanos >= NEARBY_DELAY_NANOS)) {

@@ -47,7 +47,7 @@ final class SuspicionTimeout {
     return usualStallNanos;
   }
 
-  /** Records that no thread of this process ran for {@code durationNanos}. */
+  /** Records that this process or its event loop hardly ran for {@code durationNanos}. */
   void recordStall(long nowNanos, long durationNanos) {
     if (durationNanos > ORDINARY_STALL_NANOS) {
       recentStalls.add(new Stall(nowNanos, durationNanos));

@@ -3,7 +3,6 @@ package io.lepanto.rpc.netty;
 import io.lepanto.common.io.AdmissionController;
 import io.lepanto.common.io.CpuTimes;
 import io.lepanto.common.io.EventLoop;
-import io.lepanto.common.io.KernelThreadState;
 import io.lepanto.common.io.LocalDisk;
 import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.io.SystemClock;
@@ -31,6 +30,7 @@ import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -86,7 +86,7 @@ public final class NettyRuntime implements AutoCloseable {
   private final ExecutorService logThreads;
   private final ExecutorService backgroundThreads;
   private final EventLoop eventLoop = new MainEventLoop();
-  private final KernelThreadState eventLoopState = new KernelThreadState();
+  private final long eventLoopThreadId;
   private volatile boolean isClosed;
 
   /** Starts the threads. {@code fatalErrorHandler} receives whatever a task throws. */
@@ -96,7 +96,8 @@ public final class NettyRuntime implements AutoCloseable {
     int transportThreadCount =
         Math.clamp(PROCESSOR_COUNT / PROCESSORS_PER_TRANSPORT_THREAD, 1, MAX_TRANSPORT_THREADS);
     mainGroup = createGroup(createForegroundFactory(prefix + "event-loop"));
-    mainGroup.execute(eventLoopState::observeCurrentThread);
+    eventLoopThreadId =
+        CompletableFuture.supplyAsync(() -> Thread.currentThread().threadId(), mainGroup).join();
     watchdogGroup = createGroup(createForegroundFactory(prefix + "watchdog"));
     transportGroups =
         IntStream.range(0, transportThreadCount)
@@ -274,13 +275,8 @@ public final class NettyRuntime implements AutoCloseable {
     }
 
     @Override
-    public boolean isWaiting() {
-      return eventLoopState.isWaiting();
-    }
-
-    @Override
     public long getCpuNanos() {
-      return THREADS.getCurrentThreadCpuTime();
+      return THREADS.getThreadCpuTime(eventLoopThreadId);
     }
 
     @Override
