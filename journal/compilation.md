@@ -159,7 +159,7 @@ when it is idle. They are one node's CPU seconds, and each is of one or two runs
 
 What C2 still compiled in a first report had never run in the warm-up: most pairs of an operator and an encoding, direct disk reads, and the strategies that only large inputs choose.
 The warm-up is now the whole cross product of 14 templates and 15 columns under rotating strategies. It scans its rows several times through a view, which costs a hundredth of
-loading more, and waits for the compiler between statements. That replaced the separate, longer warm-up of [large nodes](#four-cores).
+loading more, and on one core waits for the compiler between statements. That replaced the separate, longer warm-up of [large nodes](#four-cores).
 
 | Warm-up | C2 in the first report | Query threads in the first report | All threads |
 | --- | --- | --- | --- |
@@ -169,6 +169,9 @@ loading more, and waits for the compiler between statements. That replaced the s
 | The cross product, `PerMethodTrapLimit=1` (**kept**) | 0.6 | 1.9 | 3.1 |
 
 On 16 one-core machines, a night with the last line still had 1.4 s of C2 and 0.2 s of C1, beside 2.9 s of queries. Before, C2 had 2.1 s there.
+
+On two cores, that wait made the queries take 18.6 s instead of 13.5, and saved C2 0.1 s of a first report that was no faster. Such a node starts in 32 to 38 s on the busy host, of
+which 10 to 15 s are transactions. **That is longer than the 20 to 22 s [before](#two-cores),** though the host's load differed.
 
 ### Code that never deoptimizes is not vectorized
 

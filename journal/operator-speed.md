@@ -45,6 +45,14 @@ allocates 295 MB for each report at sites of at most 6% each, and the nodes stil
 
 A merge join was not built. Indexing and probing dense keys has about 2% of the report, and the sorted filter removes the hashing from the rest of such a join.
 
+## The report's target
+
+**0.35 of DuckDB's time is given up.** After faster kernels, and then a [wider warm-up with vectorized loops](compilation.md#covering-every-operator-and-column), the ratio is about 0.5 warm and 0.9 the first time.
+At 50 million tickets the best warm runs of the ten queries take 1.0 s of CPU time. That is 3.4 times half the [roofline](../docs/benchmarks.md#roofline-of-the-report), and would be 0.25 of DuckDB's time on four busy cores.
+
+The profile is flat: hash tables have 14%, vector kernels 12%, gathers 8%, and copies from the scan cache and from buffers 10%. The larger loss is that the queries keep only about half of the cores busy.
+Its cause was not isolated, because other work shared those cores. The waits between the short stages of a query are the next thing to measure.
+
 ## Functions
 
 Most functions decoded a `String` or a `BigDecimal` for each row, and boxed their result. The same method, with texts of about 40 bytes:

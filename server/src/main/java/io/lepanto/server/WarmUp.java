@@ -79,9 +79,11 @@ final class WarmUp {
     }
   }
 
-  /** A long queue would make the compiler drop or postpone methods. */
+  /** A compiler without its own core would fall behind, and drop or postpone methods. */
   private static boolean awaitCompiler(WarmUpTimer timer) {
-    CompilerThreads.awaitIdle(COMPILER_TIMEOUT);
+    if (Runtime.getRuntime().availableProcessors() == 1) {
+      CompilerThreads.awaitIdle(COMPILER_TIMEOUT);
+    }
     return !timer.hasElapsed(QUERIES_TIMEOUT);
   }
 
