@@ -79,12 +79,15 @@ public final class KeyedStatement {
             ? lookups.getFirst().schema().tableId()
             : NO_TABLE_ID;
     writtenTableIds = writes.stream().map(step -> step.write().table().schema().tableId()).toList();
+    boolean readsAllFragments =
+        lookups.stream().anyMatch(step -> step.getExtent().readsAllFragments());
+    boolean usesOnlyReplicatedTables = !input.hasDistributionKey() && !readsAllFragments;
     traits =
         new Traits(
             summary.isReadOnly(),
             program.writesReplicatedTable()
-                || (!input.hasDistributionKey() && takesExclusiveLocks(program)),
-            lookups.stream().anyMatch(step -> step.getExtent().readsAllFragments()),
+                || (usesOnlyReplicatedTables && takesExclusiveLocks(program)),
+            readsAllFragments,
             program.isSplittable(),
             writes.stream().anyMatch(step -> !step.write().oldKey().isEmpty()));
   }

@@ -74,6 +74,8 @@ class RandomLookupTest {
               | SELECT x, a.s FROM generate_series(<number>, <number>) x <join> <table> a ON a.<column> = x
               | SELECT DISTINCT ON (a.b) a.id, x FROM (VALUES (<number>), (<number>), (NULL)) t (x) JOIN <table> a ON a.<column> = x ORDER BY a.b, a.id
               | UPDATE <table> a SET k = b.k + <scalar> FROM <table> b WHERE b.id = a.<column> AND <filter> RETURNING a.id, a.k
+              | UPDATE <table> a SET k = 7 FROM <table> b WHERE b.<column> = a.<column> RETURNING a.id
+              | DELETE FROM <table> a USING <table> b WHERE b.<column> = a.<column> RETURNING a.id
               | DELETE FROM <table> a WHERE <filter> AND EXISTS (SELECT FROM <table> WHERE <column> = a.k) RETURNING id
               | INSERT INTO <table> (id, v, k) SELECT id + 100, <number>, <scalar> FROM <table> a WHERE <filter>
               | INSERT INTO lookup_1 AS t (id, v) SELECT x, 1 FROM unnest(ARRAY[<number>, 11, 200]) x
