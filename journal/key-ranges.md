@@ -28,3 +28,12 @@ Before, the last three took at best 75, 145 and 44 ms, while tests shared the co
 
 The joins still decode the whole key column, so they stay 3 to 24 times slower than a B-tree. A `LATERAL` subquery with only a lower bound and `LIMIT 1`
 still forms all pairs above that bound, and ranges of text or `numeric` are not searched.
+
+## Keys for each slice, and keyed top rows
+
+Short ranges of an integer distribution key are now enumerated, and each slice seeks only the keys that hash to it. `ORDER BY key LIMIT` and `max(key)`
+became keyed statements that read one end of each slice. [The benchmarks](../docs/benchmarks.md#key-ranges) have the figures.
+
+The joins still miss PostgreSQL's time. Its 1,000 ranges are 1,000 descents to adjacent rows. Hashing turns them into 10,000 separate keys, and at 1 µs
+for each that is already twice PostgreSQL's whole query. In the profile of the join by `BETWEEN`, reading and decoding pages takes 21% of the query threads' time,
+planning the scan 13%, and building the index of ranges 11%.
