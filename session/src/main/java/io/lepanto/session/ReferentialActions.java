@@ -78,6 +78,9 @@ final class ReferentialActions {
   /** For each action that has yet to run, the old and then any new values of its keys. */
   private final SequencedMap<ReferentialAction, RowBatch> pendingKeys = new LinkedHashMap<>();
 
+  /** The actions that were pending when the current one began. */
+  private Set<ReferentialAction> earlierActions = Set.of();
+
   ReferentialActions(
       WorkerStatement.Inputs inputs,
       CatalogSnapshot catalog,
@@ -164,9 +167,18 @@ final class ReferentialActions {
               .filter(index -> isRemoved(keys.getRow(index), keyLength))
               .toArray();
       if (removed.length > 0) {
-        pendingKeys
-            .computeIfAbsent(action, _ -> RowBatch.create(keys.getRepresentations()))
-            .appendSelected(keys, removed, 0, removed.length);
+        if (!action.isDelete() && earlierActions.contains(action)) {
+          throw DatabaseException.createUnsupported(
+              "a cascade that changes referenced columns of \"%s\" a second time"
+                  .formatted(action.parent().name()));
+        }
+        RowBatch pending =
+            pendingKeys.computeIfAbsent(action, _ -> RowBatch.create(keys.getRepresentations()));
+        pending.appendSelected(keys, removed, 0, removed.length);
+        if (!action.isDelete()) {
+          // The children must follow before another cascade changes the same key again.
+          pendingKeys.putFirst(action, pending);
+        }
       }
     }
   }
@@ -181,6 +193,7 @@ final class ReferentialActions {
               .findFirst()
               .orElse(pendingKeys.firstEntry().getKey());
       RowBatch keys = requireNonNull(pendingKeys.remove(action));
+      earlierActions = Set.copyOf(pendingKeys.keySet());
       if (action.getAction() != Action.NO_ACTION) {
         runAction(action, action.getAction(), keys);
       }
@@ -292,7 +305,7 @@ final class ReferentialActions {
               formatPairs(action.child(), key.columns(), newValues, ", "),
               join.apply("FROM"),
               condition);
-    } else if (kind == Action.NO_ACTION && readsKeysTable && !action.isDelete()) {
+    } else if (kind == Action.NO_ACTION && !action.isDelete()) {
       condition +=
           " AND NOT EXISTS (SELECT 1 FROM %s p WHERE p.%s)"
               .formatted(
