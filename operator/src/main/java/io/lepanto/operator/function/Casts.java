@@ -74,27 +74,22 @@ public final class Casts {
   /** Returns the kernel of a conversion that is not the identity, or fails with 42846. */
   public static Kernel createKernel(DataType source, DataType target, boolean isExplicit) {
     if (target.equals(DataType.TEXT) && (isNumber(source) || isDateTime(source))) {
-      return DistinctValueKernel.wrapUnaryKernel(
-          new RowKernel(
-              List.of(source),
-              (call, result, row) -> {
-                call.startResult();
-                call.appendText(0);
-                call.finishResult(result, row);
-              }),
-          target);
+      return new RowKernel(
+          List.of(source),
+          (call, result, row) -> {
+            call.startResult();
+            call.appendText(0);
+            call.finishResult(result, row);
+          });
     } else if (isString(source)
         && !source.containsPadding()
         && source.kind() != TypeKind.CHAR
         && (isNumber(target) || isDateTime(target))) {
-      return DistinctValueKernel.wrapUnaryKernel(
-          new RowKernel(
-              List.of(source),
-              (call, result, row) ->
-                  call.getResultCodec(target)
-                      .parseText(
-                          call.readData(0), call.getStart(0), call.getLength(0), result, row)),
-          target);
+      return new RowKernel(
+          List.of(source),
+          (call, result, row) ->
+              call.getResultCodec(target)
+                  .parseText(call.readData(0), call.getStart(0), call.getLength(0), result, row));
     } else if (isString(target)) {
       return new RowKernel(List.of(source), call -> convertToString(call, target, isExplicit));
     } else if (target.kind().isObjectReference()) {

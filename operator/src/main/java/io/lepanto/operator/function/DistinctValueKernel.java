@@ -1,7 +1,6 @@
 package io.lepanto.operator.function;
 
 import io.lepanto.common.memory.AllocationMeter;
-import io.lepanto.common.type.DataType;
 import io.lepanto.common.type.Representation;
 import io.lepanto.common.vector.BytesVector;
 import io.lepanto.common.vector.ColumnVector;
@@ -62,11 +61,6 @@ final class DistinctValueKernel implements Kernel {
             && call.function().volatility() != FunctionSignature.Volatility.VOLATILE
         ? new DistinctValueKernel(kernel, varyingIndexes[0], call.type().getRepresentation())
         : kernel;
-  }
-
-  /** Wraps {@code kernel}, which has one argument and sees no NULLs. */
-  static Kernel wrapUnaryKernel(Kernel kernel, DataType resultType) {
-    return new DistinctValueKernel(kernel, 0, resultType.getRepresentation());
   }
 
   @Override
