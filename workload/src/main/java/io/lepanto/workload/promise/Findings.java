@@ -4,6 +4,7 @@ import io.lepanto.workload.check.Check;
 import io.lepanto.workload.check.CheckResult;
 import io.lepanto.workload.promise.Attempt.Status;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -31,6 +32,13 @@ final class Findings {
       addViolation(Property.DURABILITY, "missing from the final state: " + write);
     } else if (write.attempt().status() == Status.NOT_APPLIED && isApplied) {
       addViolation(Property.NOT_APPLIED, "present in the final state: " + write);
+    }
+  }
+
+  /** Judges a read of the rows that violate a valid constraint. */
+  void checkNoViolatingRows(Operation<?, List<Long>> read) {
+    if (read.isCommitted() && !read.getResponse().isEmpty()) {
+      addViolation(Property.CONSTRAINTS, read.toString());
     }
   }
 

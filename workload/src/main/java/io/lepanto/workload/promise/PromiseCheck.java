@@ -38,7 +38,8 @@ public final class PromiseCheck {
   private static final Set<String> DOCUMENTED_SQL_STATES =
       Set.of("", "40001", "40003", "40P01", "57P01", "57P03");
 
-  private static final Set<String> CONSTRAINT_SQL_STATES = Set.of("23502", "23505", "23514");
+  private static final Set<String> CONSTRAINT_SQL_STATES =
+      Set.of("23502", "23503", "23505", "23514");
 
   private final ClusterEndpoints endpoints;
   private final Dialect dialect;
@@ -79,7 +80,11 @@ public final class PromiseCheck {
             sales,
             new BulkWorkload(dialect == Dialect.LEPANTO ? endpoints.getNodeCount() : 0),
             new ReceiptWorkload(),
-            new LockingWorkload()));
+            new LockingWorkload(),
+            new SequenceWorkload(),
+            new ForeignKeyWorkload(),
+            new SavepointWorkload(),
+            new JoinWorkload()));
     fragments = new FragmentWorkload(endpoints.getNodeCount());
     if (dialect == Dialect.LEPANTO) {
       // PostgreSQL has no fragments, copies or exchanges, and its DDL does not respect snapshots.
@@ -87,6 +92,7 @@ public final class PromiseCheck {
           List.of(
               fragments,
               new SchemaWorkload(),
+              new MigrationWorkload(),
               new CounterWorkload(),
               new RankingWorkload(),
               new OutcomeWorkload(endpoints.getNodeCount())));

@@ -12,6 +12,8 @@ public enum Property {
   OPACITY("Even an aborted transaction sees one state"),
   SINGLE_SALE("Nothing is sold or paid twice"),
   SEALED_DRAW("A closed draw does not change"),
+  UNIQUE_VALUES("No sequence repeats a value"),
+  CONSTRAINTS("Valid constraints hold for every row"),
   VALID_REJECTION("Every rejection has a cause"),
   AVAILABILITY("Fragments with a live copy keep serving"),
   REFUSAL("Fragments with no live copy are refused with 57P03"),

@@ -113,10 +113,7 @@ final class SchemaWorkload implements Workload {
                 "SELECT version FROM promise_versions WHERE row_id = ?",
                 1 + session.getRandom().nextLong(ROW_COUNT));
     Operation<Long, List<Long>> read =
-        session.runImplicit(
-            "read replaced table",
-            scans ? ROW_COUNT : 1L,
-            connection -> query.fetchRows(connection).stream().map(row -> row.getLong(0)).toList());
+        session.runImplicit("read replaced table", scans ? ROW_COUNT : 1L, query::fetchLongs);
     reads.add(read);
     return read.attempt();
   }

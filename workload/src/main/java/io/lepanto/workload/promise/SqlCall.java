@@ -62,6 +62,11 @@ record SqlCall(String text, List<Object> parameters) {
     return executePipeline(connection, List.of(this)).getFirst();
   }
 
+  /** Returns the first value of each row. */
+  List<Long> fetchLongs(Connection connection) throws SQLException {
+    return fetchRows(connection).stream().map(row -> row.getLong(0)).toList();
+  }
+
   /** Returns the first value of the first row. */
   long fetchLong(Connection connection) throws SQLException {
     return fetchRows(connection).getFirst().getLong(0);
