@@ -30,7 +30,8 @@ final class CallNode extends Node {
       Representation representation,
       BufferAllocator buffers) {
     this.operands = operands.toArray(Node[]::new);
-    this.kernel = kernel;
+    // The memory of a wide expression must not grow with its number of calls.
+    this.kernel = buffers.isSharing() ? kernel.withoutResultCache() : kernel;
     this.nullHandling = nullHandling;
     arguments = new ColumnVector[operands.size()];
     result = buffers.allocateVector(representation);

@@ -102,6 +102,11 @@ final class DistinctValueKernel implements Kernel {
     result.appendSelected(results, resultIndexes, 0, rowCount);
   }
 
+  @Override
+  public Kernel withoutResultCache() {
+    return kernel;
+  }
+
   private void appendResults(
       ColumnVector[] arguments, ColumnVector values, int newCount, StatementContext context) {
     ColumnVector[] newArguments = new ColumnVector[arguments.length];

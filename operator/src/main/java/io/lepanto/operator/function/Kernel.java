@@ -8,6 +8,11 @@ public interface Kernel {
   /** Computes {@code result}, which has just been reset to the size of the arguments. */
   void apply(ColumnVector[] arguments, ColumnVector result, StatementContext context);
 
+  /** Returns an equivalent kernel that keeps no table of earlier results. */
+  default Kernel withoutResultCache() {
+    return this;
+  }
+
   /** What a kernel is given for the rows in which an argument is NULL. */
   enum NullHandling {
     /** Nothing: the result is NULL, and the rows are removed from the arguments. */
