@@ -32,6 +32,7 @@ record PrimaryServices(
     Supervisor supervisor = new Supervisor(term, participants, commits);
     BarrierService barriers = new BarrierService(term, commits, participants.getBackdatingGuard());
     commits.recoverTransactions();
+    supervisor.evictAbandonedParticipants();
     supervisor.ensureRunning();
     term.space().sampleDisks();
     return new PrimaryServices(

@@ -59,6 +59,20 @@ final class Supervisor {
     participants.setEmptyListener(this::cancelTick);
   }
 
+  /**
+   * Evicts the short transactions that an earlier primary prepared for a gateway that is already
+   * silent. If both were one node, a probe would only repeat the wait that the failover has ended.
+   */
+  void evictAbandonedParticipants() {
+    for (Participant participant : List.copyOf(participants.getParticipants())) {
+      if (participant.getPhase() == Phase.PREPARED
+          && !getPrepared(participant).usesRegister()
+          && isGatewaySilent(participant, CONTENDED_SILENCE_TICKS)) {
+        scheduler.execute(() -> evictParticipant(participant, "a silent gateway"));
+      }
+    }
+  }
+
   /** Starts to tick, if there are participants. Ticks stop when the last one ends. */
   void ensureRunning() {
     if (tickTimer == null && !participants.getParticipants().isEmpty()) {

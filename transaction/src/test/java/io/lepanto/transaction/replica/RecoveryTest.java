@@ -75,6 +75,17 @@ class RecoveryTest {
   }
 
   @Test
+  void newPrimaryDoesNotWaitAgainForGatewayThatFailedWithTheOldOne() {
+    cluster.executeCall(cluster.beginTransaction(5), createAppend(DECIDING, 1));
+    cluster.startCommit(0, createAppend(PREPARED, 2), createAppend(DECIDING, 2));
+    cluster.runFor(Duration.ofMillis(50));
+    cluster.getNode(0).pause();
+
+    cluster.awaitWithin(Duration.ofMillis(130), cluster.startCommit(2, createAppend(PREPARED, 3)));
+    assertThat(cluster.readWriters(2, PREPARED)).containsExactly(3);
+  }
+
+  @Test
   void preparedLocksSurviveFailover() {
     Transaction holder = startUndecidedTransaction();
     cluster.getNode(0).kill();
