@@ -147,3 +147,30 @@ about twice the median of 6 ms. Before the report the p99 is 11 to 14 ms. In one
 - **A wrong guess:** that the stalls were syncs of growing log files, since they began when the pre-filled files ran out. Timing each
   write showed two over 15 ms on serving nodes in a whole run, both inside a collector pause. Growing files need more disk requests, and so more interrupts.
 - Traces on a machine with a load average over 100 showed maxima of 500 ms at 2,000 purchases/s, and were useless for anything but causes.
+
+## Third round: single purchases
+
+At bcebc82, pauses had maxima of 141 to 211 ms. A temporary patch made each terminal record the node, start, end and SQLSTATE of every attempt of a slow
+purchase. The purchase of 211 ms itself did not recur in four traced nights, so its cause is inferred.
+
+| Trace | Cause | Change |
+| --- | --- | --- |
+| The hedge got 23505 after 86 ms, but the read of the key began after 138. | The terminal's next purchase had taken the one remaining connection, and waited for the failover. A rejection has three such steps: read, fence and read. | `submitTransaction` holds later purchases back for up to the hedge delay. The gaps in the traces examined were then at most 8 ms. |
+| A suspicion could take 60 to 90 ms. | A heartbeat period of 20 ms, and a tick of 10. | A busy node's heartbeats every 10 ms, and a tick at the deadline. Seven pauses were suspected after 61 to 65 ms. |
+| A hedge alone took 89 and 114 ms, in two of fourteen nights. It ended 84 and 111 ms after the new primary served. | Found by reading. The first attempt had prepared on its gateway's own fragment. The new primary restored it, and then probed that gateway for another 90 ms. | It resolves such a transaction at the takeover. `RecoveryTest` covers it; only the two nights of node 7 ran with it. |
+
+The median of the pauses' maxima fell from 156 to 129 ms, together with all other changes since bcebc82. That of the kills stayed at 132 to 134 ms.
+
+## The healthy night since a870af9
+
+Each figure is one night on 8 nodes, at 15,000 purchases/s without key affinity. The versions alternated.
+
+| | a870af9 | Later |
+| --- | --- | --- |
+| Result time, s; later is 5a7fda9 | 1.60, 2.91 | 1.98, 2.12 |
+| The next three reports of the faster night, s | 1.06, 0.85, 0.93 | 1.09, 1.07, 0.91 |
+| Result time without a warm-up of queries, s; later is 3f6532b | 4.06, 3.67 | 4.06, 4.48 |
+
+At 5a7fda9 the queries waited neither for the disk nor for the idle reserve, which excludes those two suspects. They ran for 10 s, waited 13 s for a core and were
+throttled for 4 to 6 s. In both versions the optimizing compiler used 8 to 11 s of CPU in the 3 s from the close. A warm-up halves the result time, and warm reports are
+equal, so the difference lies in what each warm-up leaves uncompiled. The spread is too large to exclude a smaller cause beside it.

@@ -40,7 +40,7 @@ plot 'failures.csv' using (getNode('pause', -0.12)):'max_ms' linetype 1 title 'P
      200 linetype 3 title 'Limit'
 set ylabel 'Result time, s'
 set yrange [0:*]
-healthySeconds = 2.43
+healthySeconds = 2.32
 plot 'failures.csv' using (getNode('pause', -0.12)):'result_seconds' linetype 1 notitle, \
      '' using (getNode('kill', 0.12)):'result_seconds' linetype 2 notitle, \
      1.5 * healthySeconds linetype 3 title 'Limit: 1.5 times the healthy mean', \
