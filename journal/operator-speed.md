@@ -103,6 +103,7 @@ times suggest, would be faster in both cases, but a group would have to fit one 
 
 After the changes above, the 52 queries that guided them took 0.69 to 0.77 of DuckDB's time at scale factor 10 on 8 cores. **48 new ones took 1.67,** at scale factor 3 on 4 cores, where
 the 52 took 0.92. Those nodes had no warm-up, which explains a part. After the changes below the 48 take 0.70, and 30 more, written afterwards, took 0.73 at their first run.
+These ratios reuse DuckDB's times from other minutes, which moved them by up to a quarter. [The benchmark](../docs/benchmarks.md#analyst-queries) times both systems together.
 
 These are milliseconds, the best of three, on a machine whose speed varied by tens of percent. Each line's queries spent most of their time in the code that it changed, but both builds differ by several changes.
 
@@ -116,6 +117,7 @@ These are milliseconds, the best of three, on a machine whose speed varied by te
 | Regular expressions find the bounds of a match by table | `regex_shop_numbers` | 4,540 | 2,700 |
 
 String functions that write bytes, substrings as views, and casts through the text codecs took `padded_keys` from 11 times DuckDB's time to 1.6, `part_name_words` from 6.2 to 1.8, and `clerk_numbers` from 3.5 to 1.1.
+A cache of values in each cast was removed again, because an expression with 4,000 casts then ran out of memory.
 Resolving a group of a regular expression still scans the text several times. Short queries such as `month_crossings` mostly wait for the compiler in their first runs.
 
 ## Percentiles
