@@ -336,6 +336,40 @@ The same model reviewed the tests that the fixes had changed.
 | `FailureDetectorTest` | Follows a deliberate change of policy: three stalls of 100 ms no longer prevent a failover. Both sides of the new limit are tested. |
 | `keepsRolesWhenAllDisksStallTogether`, `CommitPointTest`, `refusesSnapshotFromTheFuture`, `OverloadTest`, `ResourceLimitsTest`, the terminal client's tests | As strict or stricter. |
 
+## Sequences, foreign keys, savepoints, online DDL and staged joins
+
+A model that wrote none of these features added a workload for each, and planted five bugs in the engine. They were present together in two runs on three nodes,
+without faults.
+
+| Planted bug | Reported as |
+| --- | --- |
+| A node uses one value beyond its block | 85 violations of unique values. |
+| A read of a key range takes no lock | 11 missing parents. |
+| Each stage of a join reads the latest rows | Joins of several versions. |
+| One undo record in twenty is missing | 14 transactions with undone writes. |
+| Online validation omits its second scan | 4 valid constraints with a violating row. |
+
+The first run missed the last two. Its violating rows came and went on a timer, so few met a validation; one now races each `ADD CONSTRAINT`.
+Its savepoint bug affected only large write sets, and why that stayed invisible was not established.
+
+Heaps of 768 MiB, no warm-up, every fault kind but `clock_jumps`, all processes on the given cores of a shared machine. These are all runs of the command.
+
+| Engine | Nodes | Cores | Seed | Transactions | Result |
+| --- | --- | --- | --- | --- | --- |
+| c8981c8 | 3 | 3 | 61 | 144,767 | **Failed** through a defect of the check: two workloads used one table name. Atomicity and unique values cannot be judged; all other properties held. |
+
+The faults found less than a comparison with PostgreSQL 15 did, by about 500 written statements and two random generators.
+
+| Finding | State |
+| --- | --- |
+| From its ninth run on, an `UPDATE ... FROM` or `DELETE ... USING` on small tables skipped rows without an error. | Fixed in 2d84138. |
+| In a dataflow, `currval` returned the last value of the batch instead of its own row's. | Fixed in 6596934. |
+| Two cascades into one composite key, and an upsert that moves a referenced key to another row, failed with 23503. | Fixed in 943e772. |
+| An upsert on a table that is its own parent fails with 23503 if it writes a reference to a key that it removes. PostgreSQL applies `SET NULL` or `SET DEFAULT` to that row too. | Open. |
+
+A separate script held advisory locks 1,504 times through nine kills and six pauses of three nodes. No two holds overlapped, and 871 reads of temporary tables were right.
+Rolling upgrades, key affinity and cursors were not checked under faults.
+
 ## What falls short
 
 - **Latency.** Writes over 200 ms were common, with and without faults. The mix saturates one-core nodes (97% CPU on five
