@@ -53,3 +53,11 @@ With 43 needless failovers in 3.5 minutes on 256 machines, a settlement of sever
 
 It is safe by construction: the lost participant fails the commit unless the gateway replaces it, and the gateway replaces it only just before
 the repetition. `WriteFailoverTest` shows it on real processes. Its gain in time was not measured. A node that dies still aborts the statement.
+
+## Background rounds
+
+The first collector of [session fences](../docs/protocol.md#fencing-a-session) read all fragments at once, five minutes after a node began to serve. On 256 one-core machines,
+event loops were late by 100 to 200 ms at that time. A collection also made every node probe every other. Five times, all nodes stalled together, and 1,300 to 3,200 purchases took over 190 ms.
+Sixteen machines showed nothing, and a healthy night ends before the five minutes.
+
+The probes cannot be relayed, because each must follow the earlier requests on its own connection. Nobody waits for them, so they now go out 50 ms apart, and concurrent collections share a round.

@@ -7,6 +7,7 @@ import io.lepanto.catalog.CatalogRequest.RowChange;
 import io.lepanto.common.codec.RecordCodec;
 import io.lepanto.common.error.DatabaseException;
 import io.lepanto.common.error.SqlState;
+import io.lepanto.common.io.NodeEnvironment;
 import io.lepanto.common.io.StatementThreads;
 import io.lepanto.common.table.TableSchema;
 import io.lepanto.sql.analyzer.result.AnalyzedDefinition;
@@ -22,6 +23,7 @@ import io.lepanto.transaction.ProcedureResult;
 import io.lepanto.transaction.Transaction;
 import io.lepanto.transaction.TransactionManager;
 import io.lepanto.transaction.protocol.Futures;
+import io.lepanto.transaction.protocol.PacedRequests;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -84,11 +86,9 @@ public final class CatalogWriter {
   }
 
   /** Returns the fences that {@code ownerNodeId} has inserted on any fragment. Does not block. */
-  public CompletableFuture<FencePage> listFences(int ownerNodeId) {
-    return Futures.collectAll(
-            createCalls(new CatalogRequest.ListFences(ownerNodeId)).stream()
-                .map(transactions::readApplied)
-                .toList())
+  public CompletableFuture<FencePage> listFences(NodeEnvironment owner) {
+    List<ProcedureCall> calls = createCalls(new CatalogRequest.ListFences(owner.nodeId()));
+    return PacedRequests.sendToAll(owner, id -> transactions.readApplied(calls.get(id)))
         .thenApply(
             results -> {
               List<FencePage> pages =

@@ -9,12 +9,12 @@ import io.lepanto.common.io.TrafficClass;
 import io.lepanto.rpc.RequestType;
 import io.lepanto.rpc.Rpc;
 import io.lepanto.transaction.TransactionManager;
+import io.lepanto.transaction.protocol.PacedRequests;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * Deletes the rows of the {@link SessionFence}s that this node has inserted. First every node ends
@@ -67,7 +67,7 @@ final class FenceCollector {
   private void runCollection() {
     isScheduled = false;
     catalog
-        .listFences(environment.nodeId())
+        .listFences(environment)
         .thenCompose(page -> deleteFences(page.fences()).thenApply(_ -> page.isComplete()))
         .whenComplete(
             (isComplete, failure) -> {
@@ -81,11 +81,11 @@ final class FenceCollector {
     if (fences.isEmpty()) {
       return Session.DONE;
     }
-    return CompletableFuture.allOf(
-            IntStream.range(0, environment.nodeCount())
-                .mapToObj(
-                    nodeId -> rpc.sendRequest(nodeId, END_SESSIONS, new Fences(fences), TIMEOUT))
-                .toArray(CompletableFuture[]::new))
+    // A node may have to finish an earlier flush first.
+    Duration timeout = TIMEOUT.plus(PacedRequests.getRoundTime(environment).multipliedBy(2));
+    return PacedRequests.sendToAll(
+            environment,
+            nodeId -> rpc.sendRequest(nodeId, END_SESSIONS, new Fences(fences), timeout))
         .thenCompose(_ -> catalog.deleteFences(fences));
   }
 

@@ -66,14 +66,11 @@ public final class SessionFaultSimulation implements LongConsumer {
 
   private static void checkFencesAreDeleted(
       TransactionCluster cluster, Map<Integer, SimulatedGateway> gateways) {
-    gateways.forEach(
-        (nodeId, gateway) ->
-            assertThat(
-                    cluster
-                        .awaitResult(gateway.getServices().catalogWriter().listFences(nodeId))
-                        .fences())
-                .as("undeleted fences")
-                .isEmpty());
+    for (SimulatedGateway gateway : gateways.values()) {
+      SessionServices services = gateway.getServices();
+      var page = cluster.awaitResult(services.catalogWriter().listFences(services.environment()));
+      assertThat(page.fences()).as("undeleted fences").isEmpty();
+    }
   }
 
   static TransactionCluster createCluster(long seed, int nodeCount) {

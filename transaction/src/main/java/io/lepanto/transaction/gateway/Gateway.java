@@ -12,13 +12,13 @@ import io.lepanto.transaction.protocol.Messages.Read;
 import io.lepanto.transaction.protocol.Messages.ReadAnswer;
 import io.lepanto.transaction.protocol.Messages.ReadMode;
 import io.lepanto.transaction.protocol.NodeContext;
+import io.lepanto.transaction.protocol.PacedRequests;
 import io.lepanto.transaction.protocol.PrimaryRouter;
 import io.lepanto.transaction.protocol.ReadSet;
 import io.lepanto.transaction.protocol.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /** The coordinating half of a node's transaction layer. */
 public final class Gateway implements TransactionManager {
@@ -26,6 +26,8 @@ public final class Gateway implements TransactionManager {
   private final Scheduler scheduler;
   private final GatewayState state;
   private final SnapshotService snapshots;
+  private CompletableFuture<Void> lastFlush = CompletableFuture.allOf();
+  private boolean isFlushQueued;
 
   public Gateway(NodeContext node) {
     this.node = node;
@@ -90,19 +92,35 @@ public final class Gateway implements TransactionManager {
 
   @Override
   public CompletableFuture<Void> flushCommits() {
-    return scheduler.callOnLoop(() -> state.awaitOpenCommits().thenCompose(_ -> probeAllNodes()));
+    return scheduler.callOnLoop(this::joinNextFlush);
+  }
+
+  /** Calls during a flush share the next one, so that a node probes in one round at a time. */
+  private CompletableFuture<Void> joinNextFlush() {
+    if (!isFlushQueued) {
+      isFlushQueued = true;
+      lastFlush =
+          lastFlush
+              .exceptionally(_ -> null)
+              .thenComposeAsync(
+                  _ -> {
+                    isFlushQueued = false;
+                    return state.awaitOpenCommits().thenCompose(_ -> probeAllNodes());
+                  },
+                  node.environment().eventLoop());
+    }
+    return lastFlush;
   }
 
   /** A probe follows all earlier requests, since messages of one traffic class arrive in order. */
   private CompletableFuture<Void> probeAllNodes() {
     Messages.Probe probe = new Messages.Probe(state.createTransactionId(), false);
-    return CompletableFuture.allOf(
-        IntStream.range(0, node.environment().nodeCount())
-            .mapToObj(
-                nodeId ->
-                    node.rpc()
-                        .sendRequest(nodeId, Messages.PROBE, probe, PrimaryRouter.REQUEST_TIMEOUT))
-            .toArray(CompletableFuture[]::new));
+    return PacedRequests.sendToAll(
+            node.environment(),
+            nodeId ->
+                node.rpc()
+                    .sendRequest(nodeId, Messages.PROBE, probe, PrimaryRouter.REQUEST_TIMEOUT))
+        .thenAccept(_ -> {});
   }
 
   @Override
