@@ -123,7 +123,7 @@ Two nodes with two processors each shared three cores of a busy machine, with 30
 
 ## Four cores
 
-[Draw night at full rate](../docs/benchmarks.md#draw-night-at-full-rate), on eight nodes that share 32 cores, had a median result time of 2.46 s at bcebc82
+[Draw night at full rate](failover-latency.md#the-healthy-night-since-a870af9), on eight nodes that share 32 cores, had a median result time of 2.46 s at bcebc82
 and 1.81 s at a870af9. Three suspects were each changed alone in 4b1f905. The four variants ran in this order, for three rounds, and every night was verified.
 The longer warm-up has 210,000 rows instead of 70,000, up to 33 rounds instead of 11, and a compiler timeout of 3 s instead of 1 s. Its queries are the same.
 

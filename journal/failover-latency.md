@@ -163,7 +163,31 @@ The median of the pauses' maxima fell from 156 to 129 ms, together with all othe
 
 ## The healthy night since a870af9
 
-Each figure is one night on 8 nodes, at 15,000 purchases/s without key affinity. The versions alternated.
+Commits a870af9 and bcebc82 each ran `bin/lepanto bench draw-night --nodes 8 --memory 3g --tickets 100000000 --rate 15000 --terminals 2000` three times,
+alternately, with nothing else on the machine.
+
+| | a870af9 | bcebc82 |
+| --- | --- | --- |
+| Load | 7.4, 6.3, 6.4 s | 6.6, 6.6, 6.8 s |
+| Seal | 0.10, 0.06, 0.08 s | 0.12, 0.10, 0.11 s |
+| Settlement | 0.26, 0.11, 0.13 s | 0.22, 0.15, 0.16 s |
+| Result time | 2.54, 1.63, 1.81 s | 2.76, 2.06, 2.46 s |
+| Achieved purchases/s | 15,006; 14,991; 14,984 | 14,964; 15,003; 14,995 |
+| Purchase p50 | 7.5, 5.4, 5.5 ms | 6.3, 5.4, 5.6 ms |
+| p99 | **27.6**, 17.7, **21.1** ms | **29.2**, 20.0, **24.4** ms |
+| Maximum | 60, 37, 45 ms | 58, 36, 51 ms |
+| Over 200 ms | 0 of 39,689; 25,391; 28,486 | 0 of 43,177; 32,483; 38,598 |
+| Maximum over all sales at the full rate | Not measured | 58, 36, 51 ms |
+| Wait for the host | 43, 0, 0 s | 11, 1, 1 s |
+
+Every result time counts, and no purchase failed. **At bcebc82, the p99 of 20 ms is missed in two runs**, and the third is at the limit.
+
+bcebc82 is slower in every pair. Its median result time is 36% longer, and its median p99 16% higher, though the ranges overlap.
+Repeated reports are about as fast in both, so the likely cause is the warm-up, whose queries resemble the report's only in a870af9. A warm-up that was 6 s longer
+gave result times of 2.53, 2.20 and 2.37 s, against 4.59 (on a busy host), 2.55 and 2.60 s at 4b1f905, and a p99 of **24 to 26 ms** ([compilation](compilation.md#four-cores)).
+One query, `frequent_winners`, takes 0.44 to 0.66 s, against a median of 0.32 s at the [baseline](baseline.md#alternating-runs).
+
+In the next table, each figure is one night on 8 nodes, at 15,000 purchases/s without key affinity. The versions alternated.
 
 | | a870af9 | Later |
 | --- | --- | --- |
@@ -174,3 +198,14 @@ Each figure is one night on 8 nodes, at 15,000 purchases/s without key affinity.
 At 5a7fda9 the queries waited neither for the disk nor for the idle reserve, which excludes those two suspects. They ran for 10 s, waited 13 s for a core and were
 throttled for 4 to 6 s. In both versions the optimizing compiler used 8 to 11 s of CPU in the 3 s from the close. A warm-up halves the result time, and warm reports are
 equal, so the difference lies in what each warm-up leaves uncompiled. The spread is too large to exclude a smaller cause beside it.
+
+## Three slow nights with a fault
+
+Three of sixteen nights exceeded 1.5 times the healthy result time: kills of nodes 5 and 7, and a pause of node 7. All three had much steal time.
+To separate the host from the product, commit 0353810 ran a healthy night and these three cases in rotation, for three rounds.
+[Benchmarks](../docs/benchmarks.md#with-a-failure) has all twelve nights. `/proc/stat` was read at each progress line.
+
+- Rounds 2 and 3 had at most 1.5 s of steal time in a night, and ratios of 1.13 to 1.26. That excludes a fixed cost of these nodes.
+- The healthy night of round 1 was slower than any with a fault, at 6.26 s. The host stole 207 s in the 20 s of sales before the close, and 71 s in the next 8 s.
+- We had assumed that a whole run's steal time describes its report. It does not: one kill of node 7 had a ratio of 1.56 with 0.08 s stolen during the report, and 19 s
+  during the rejoin. Its load time was normal, at 6.1 s. Other tenants can also slow shared cores and caches without steal time, but that was not measured, so a cause in the product remains possible.
