@@ -111,4 +111,21 @@ The variants alternated in slots of 20 s on one warm cluster with 940 purchases/
 
 A duty cycle had worked in a probe whose background work sent nothing. Here the network tunnel and the compiler fill its pauses, so only measured
 idle time helps. It costs more report time than the stolen time that it replaces, because Linux counts idle time in steps of 10 ms and the slowest
-machine decides. The reserve therefore follows the stolen time, ends at 30%, and applies only beside short transactions.
+machine decides. The reserve therefore follows the stolen time, has an upper limit, and applies only beside short transactions.
+
+## What the reserve delays
+
+At first the reserve paused every message of the exchange, so each credit, each request to steal a slice and each end of a stream waited for the busiest machine's
+idle time. The variants below alternated on one warm cluster of 16 one-core machines under sales, mostly once each.
+
+| Variant | Result |
+| --- | --- |
+| **Messages under 8 kB skip the pause** | The report fell from 31 to 20 s, in one pair that also had a floor on the chunk size. |
+| **The reserve ends at 20% instead of 30%** | Kept with the next row, which recovers the latency. |
+| **The exchange's threads run at a lower priority** | The p99 fell from 40 to 31 ms at a nice value of 10. They run at 5. |
+| Chunks of at least 56 or 120 kB | No gain alone. |
+| No feedback from commit times, or a target delay of 3 ms | No gain. |
+| A reserve proportional to the stolen time | No gain. |
+| The exchange is limited to 5 or 8 MB/s | No gain. |
+| The optimizing compiler at a nice value of 19 | No gain. |
+| A node's speed, which divides the hash partitions, is squared or includes its throttled time | No gain. |
