@@ -90,6 +90,12 @@ public final class HeapAccount implements AutoCloseable {
     return usedBytes;
   }
 
+  /** Returns whether this statement is not small, and over half of the budget is used. */
+  public boolean isLargeInBusyBudget() {
+    return budget.getUsedBytes() > budget.getLimitBytes() / 2
+        && getUsedBytes() > HeapBudget.SMALL_STATEMENT_BYTES;
+  }
+
   /** Declares how many of the used bytes are the reservations of operators. */
   public void setOperatorBytes(long byteCount) {
     operatorBytes = byteCount;

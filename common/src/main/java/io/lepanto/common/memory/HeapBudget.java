@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HeapBudget {
   /** A statement of up to this size need not wait while the budget's margin lasts. */
-  private static final long SMALL_STATEMENT_BYTES = 1 << 20;
+  static final long SMALL_STATEMENT_BYTES = 1 << 20;
 
   /** The margin above the limit is this fraction of it. */
   private static final int MARGIN_DIVISOR = 16;

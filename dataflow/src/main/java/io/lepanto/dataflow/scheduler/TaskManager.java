@@ -27,6 +27,7 @@ import io.lepanto.dataflow.task.TaskMessages.TaskDescriptor;
 import io.lepanto.dataflow.task.TaskMessages.TaskFailure;
 import io.lepanto.dataflow.task.TaskMessages.TaskStart;
 import io.lepanto.dataflow.task.TaskState;
+import io.lepanto.operator.memory.MemoryAccount;
 import io.lepanto.operator.memory.MemoryPool;
 import io.lepanto.replication.PlacementMap;
 import io.lepanto.rpc.Rpc;
@@ -255,16 +256,18 @@ final class TaskManager {
     long queryId = descriptor.queryId();
     long requestedBytes = descriptor.request().options().memoryLimitBytes();
     long limitBytes = memoryPool.getLimitBytes();
+    MemoryAccount account =
+        memoryPool.openAccount(requestedBytes == 0 ? limitBytes : requestedBytes);
     return new TaskContext(
         "query-" + Long.toHexString(queryId),
         environment.admission(),
         // A write that waited would only meet more conflicts.
         TableUsage.analyzePlan(descriptor.request().plan()).writesRows()
             ? queue.createExemptEntry(queryId)
-            : queue.addQuery(descriptor.startMicros(), queryId),
+            : queue.addQuery(
+                descriptor.startMicros(), queryId, account.getHeapAccount()::isLargeInBusyBudget),
         driverCount,
-        memoryPool.openAccount(
-            requestedBytes == 0 ? limitBytes : Math.min(requestedBytes, limitBytes)),
+        account,
         new SpillDirectories(
             environment.disk(), SPILL_DIRECTORY + "/" + Long.toHexString(queryId), spilledBytes),
         profiler);

@@ -7,6 +7,7 @@ import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /**
  * Lets a node run only its oldest few large queries, first come first served, so that each gets
@@ -15,12 +16,15 @@ import java.util.concurrent.locks.LockSupport;
  *
  * <p>A query waits only after it has processed {@link #UNQUEUED_BATCH_COUNT} batches here, so small
  * ones never do. One that is blocked, as on a client that reads slowly, keeps nobody waiting after
- * {@link #IDLE_TIMEOUT}. Thread-safe. See journal/query-queue.md.
+ * {@link #IDLE_TIMEOUT}. Both exceptions add running queries, so a query that lacks memory waits
+ * from its next batch, and for {@link #LOW_MEMORY_IDLE_TIMEOUT}. Thread-safe. See
+ * journal/query-queue.md.
  */
 public final class QueryQueue {
   static final int RUNNING_QUERY_LIMIT = 4;
   static final int UNQUEUED_BATCH_COUNT = 256;
   static final Duration IDLE_TIMEOUT = Duration.ofSeconds(1);
+  static final Duration LOW_MEMORY_IDLE_TIMEOUT = Duration.ofSeconds(20);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
@@ -34,29 +38,36 @@ public final class QueryQueue {
     this.clock = clock;
   }
 
-  /** Adds a query that reached its gateway at {@code startMicros}. */
-  public Entry addQuery(long startMicros, long queryId) {
-    Entry entry = new Entry(startMicros, queryId, false);
+  /**
+   * Adds a query that reached its gateway at {@code startMicros}.
+   *
+   * @param lacksMemory tells whether the query adds to a lack of memory on this node
+   */
+  public Entry addQuery(long startMicros, long queryId, BooleanSupplier lacksMemory) {
+    Entry entry = new Entry(startMicros, queryId, lacksMemory, false);
     entries.add(entry);
     return entry;
   }
 
   /** Returns an entry that never waits and keeps nobody waiting. */
   public Entry createExemptEntry(long queryId) {
-    return new Entry(0, queryId, true);
+    return new Entry(0, queryId, () -> false, true);
   }
 
   /** One query's position, shared by its drivers. */
   public final class Entry implements AutoCloseable {
     private final long startMicros;
     private final long queryId;
+    private final BooleanSupplier lacksMemory;
     private final AtomicInteger batchCount = new AtomicInteger();
     private volatile boolean isAdmitted;
+    private volatile boolean isQueued;
     private volatile long lastActiveNanos = clock.getNanos();
 
-    private Entry(long startMicros, long queryId, boolean isAdmitted) {
+    private Entry(long startMicros, long queryId, BooleanSupplier lacksMemory, boolean isAdmitted) {
       this.startMicros = startMicros;
       this.queryId = queryId;
+      this.lacksMemory = lacksMemory;
       this.isAdmitted = isAdmitted;
     }
 
@@ -74,12 +85,18 @@ public final class QueryQueue {
       if (nowNanos - lastActiveNanos > POLL_INTERVAL.toNanos()) {
         lastActiveNanos = nowNanos;
       }
-      if (isAdmitted || batchCount.incrementAndGet() <= UNQUEUED_BATCH_COUNT) {
+      if (isAdmitted) {
         return true;
       }
+      boolean isMemoryLow = lacksMemory.getAsBoolean();
+      if (batchCount.incrementAndGet() <= UNQUEUED_BATCH_COUNT && !isMemoryLow && !isQueued) {
+        return true;
+      }
+      isQueued = true;
+      long timeoutNanos = (isMemoryLow ? LOW_MEMORY_IDLE_TIMEOUT : IDLE_TIMEOUT).toNanos();
       long olderCount =
           entries.headSet(this).stream()
-              .filter(older -> nowNanos - older.lastActiveNanos <= IDLE_TIMEOUT.toNanos())
+              .filter(older -> nowNanos - older.lastActiveNanos <= timeoutNanos)
               .limit(RUNNING_QUERY_LIMIT)
               .count();
       if (olderCount < RUNNING_QUERY_LIMIT) {
@@ -89,7 +106,7 @@ public final class QueryQueue {
     }
 
     boolean isWaiting() {
-      return !isAdmitted && batchCount.get() > UNQUEUED_BATCH_COUNT;
+      return isQueued && !isAdmitted;
     }
 
     @Override

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class QueryQueueTest {
   private long nanos;
+  private boolean lacksMemory;
 
   private final QueryQueue queue =
       new QueryQueue(
@@ -68,6 +69,20 @@ class QueryQueueTest {
   }
 
   @Test
+  void queuesEarlierAndLongerWhileMemoryIsLow() {
+    addLargeQueries(RUNNING_QUERY_LIMIT);
+    Entry entry = queue.addQuery(100, 100, () -> lacksMemory);
+    assertThat(entry.tryStartBatch()).isTrue();
+    lacksMemory = true;
+    assertThat(entry.tryStartBatch()).isFalse();
+    assertThat(entry.isWaiting()).isTrue();
+    nanos += QueryQueue.LOW_MEMORY_IDLE_TIMEOUT.toNanos();
+    assertThat(entry.tryStartBatch()).isFalse();
+    nanos++;
+    assertThat(entry.tryStartBatch()).isTrue();
+  }
+
+  @Test
   void endsAWaitWhenTheQueryIsAborted() {
     Entry entry = addLargeQueries(RUNNING_QUERY_LIMIT + 1).getLast();
     Runnable abortCheck =
@@ -84,7 +99,7 @@ class QueryQueueTest {
 
   /** Returns a query that has used up the batches that it may run without a turn. */
   private Entry addLargeQuery(int startMicros) {
-    Entry entry = queue.addQuery(startMicros, -startMicros);
+    Entry entry = queue.addQuery(startMicros, -startMicros, () -> lacksMemory);
     for (int batch = 0; batch < QueryQueue.UNQUEUED_BATCH_COUNT; batch++) {
       assertThat(entry.tryStartBatch()).isTrue();
     }
