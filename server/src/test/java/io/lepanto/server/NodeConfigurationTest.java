@@ -61,7 +61,7 @@ final class NodeConfigurationTest {
         "tls_directory = | rpc_addresses has the host alpha, which is not loopback",
         "memory_mb = -1 | memory_mb must be between 0",
         "exchange_credit_kb = 8 | exchange_credit_kb must be between 16 and 65536, but is 8",
-        "warm_up = off | warm_up must be one of none, transactions, all, but is \"off\"",
+        "warm_up = off | warm_up must be one of none, transactions, all, background, but is \"off\"",
         "secret_file = | required setting secret_file is missing"
       })
   void rejectsInvalidSettingByName(String line, String expectedMessage) {
