@@ -34,3 +34,18 @@ alternating runs at commit 900c3f5, on reserved cores of a busy machine:
 
 The last analyst finishes at most 1.23 times as late as the first, against 1.34 without the queue. Throughput is the same
 within the noise. Neither spilled at this size, so the gain in memory was not measured.
+
+## Memory
+
+On a saturated machine, one of twenty analysts failed with 53200 on heaps of 512 MiB. The failed query held only 25 of the budget's 205 MiB, so probably many
+were running: a stall of one second makes the older ones look blocked. A trace on a less busy machine showed a second cause. Four queries with 11 drivers each
+hold 106 MiB of vectors, which they allocate after their operators have taken the spillable memory.
+
+These are 48 such queries, 24 at once, on three nodes of a busy machine. None failed in any variant, so the count of shortages stands for the risk.
+
+| Variant | Shortages on each node | Time for 24 queries |
+| --- | --- | --- |
+| Four queries at once; three runs | 103 to 164 | 12 to 15 s |
+| Queries wait earlier and longer while memory is low; three runs | 86 to 182 | 11 to 13 s |
+| Two queries at once, from the budget for each driver; one run, with less other load | 47 to 67 | 8 to 9 s |
+| **Both**; one run, beside the previous one | 14 to 29 | 6 to 8 s |

@@ -93,7 +93,8 @@ final class TaskManager {
     this.memoryPool = memoryPool;
     this.driverCount = driverCount;
     this.maxCreditBytes = maxCreditBytes;
-    queue = new QueryQueue(environment.clock());
+    queue =
+        new QueryQueue(environment.clock(), memoryPool.getBudget().getLimitBytes(), driverCount);
     watchdog = new TaskWatchdog(environment, rpc, placementMap, tasks);
     exchanges =
         new ExchangeService(

@@ -22,6 +22,13 @@ import java.util.function.BooleanSupplier;
  */
 public final class QueryQueue {
   static final int RUNNING_QUERY_LIMIT = 4;
+
+  /** One long query must not keep all others waiting, however small the heap. */
+  private static final int MIN_RUNNING_QUERY_COUNT = 2;
+
+  /** Three times the vectors and buffers of a driver, which cannot spill. */
+  private static final long BUDGET_BYTES_PER_DRIVER = 8 << 20;
+
   static final int UNQUEUED_BATCH_COUNT = 256;
   static final Duration IDLE_TIMEOUT = Duration.ofSeconds(1);
   static final Duration LOW_MEMORY_IDLE_TIMEOUT = Duration.ofSeconds(20);
@@ -29,13 +36,20 @@ public final class QueryQueue {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
   private final Clock clock;
+  private final int runningQueryCount;
   private final NavigableSet<Entry> entries =
       new ConcurrentSkipListSet<>(
           Comparator.<Entry>comparingLong(entry -> entry.startMicros)
               .thenComparingLong(entry -> entry.queryId));
 
-  public QueryQueue(Clock clock) {
+  /** Creates the queue of a node whose statements share {@code budgetBytes}. */
+  public QueryQueue(Clock clock, long budgetBytes, int driverCount) {
     this.clock = clock;
+    runningQueryCount =
+        Math.clamp(
+            budgetBytes / (driverCount * BUDGET_BYTES_PER_DRIVER),
+            MIN_RUNNING_QUERY_COUNT,
+            RUNNING_QUERY_LIMIT);
   }
 
   /**
@@ -97,9 +111,9 @@ public final class QueryQueue {
       long olderCount =
           entries.headSet(this).stream()
               .filter(older -> nowNanos - older.lastActiveNanos <= timeoutNanos)
-              .limit(RUNNING_QUERY_LIMIT)
+              .limit(runningQueryCount)
               .count();
-      if (olderCount < RUNNING_QUERY_LIMIT) {
+      if (olderCount < runningQueryCount) {
         isAdmitted = true;
       }
       return isAdmitted;

@@ -15,19 +15,26 @@ class QueryQueueTest {
   private long nanos;
   private boolean lacksMemory;
 
-  private final QueryQueue queue =
-      new QueryQueue(
-          new Clock() {
-            @Override
-            public long getNanos() {
-              return nanos;
-            }
+  private final Clock clock =
+      new Clock() {
+        @Override
+        public long getNanos() {
+          return nanos;
+        }
 
-            @Override
-            public long getEpochMicros() {
-              return nanos / 1_000;
-            }
-          });
+        @Override
+        public long getEpochMicros() {
+          return nanos / 1_000;
+        }
+      };
+
+  private QueryQueue queue = new QueryQueue(clock, 1L << 30, 8);
+
+  @Test
+  void admitsFewerQueriesIfTheirDriversWouldFillTheBudget() {
+    queue = new QueryQueue(clock, 200 << 20, 11);
+    assertThat(addLargeQueries(20).stream().filter(Entry::tryStartBatch)).hasSize(2);
+  }
 
   @Test
   void admitsLargeQueriesInTheOrderOfTheirStart() {
