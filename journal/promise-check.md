@@ -357,6 +357,9 @@ Heaps of 768 MiB, no warm-up, every fault kind but `clock_jumps`, all processes 
 | Engine | Nodes | Cores | Seed | Transactions | Result |
 | --- | --- | --- | --- | --- | --- |
 | c8981c8 | 3 | 3 | 61 | 144,767 | **Failed** through a defect of the check: two workloads used one table name. Atomicity and unique values cannot be judged; all other properties held. |
+| d7fa78f | 5 | 6 | 64 | 407,709 | Passed. |
+| bcc4bbd | 3 | 3 | 65 | 117,240 | Passed. |
+| bcc4bbd | 5 | 6 | 66 | 314,637 | Passed. |
 
 The faults found less than a comparison with PostgreSQL 15 did, by about 500 written statements and two random generators.
 
@@ -366,6 +369,9 @@ The faults found less than a comparison with PostgreSQL 15 did, by about 500 wri
 | In a dataflow, `currval` returned the last value of the batch instead of its own row's. | Fixed in 6596934. |
 | Two cascades into one composite key, and an upsert that moves a referenced key to another row, failed with 23503. | Fixed in 943e772. |
 | An upsert on a table that is its own parent fails with 23503 if it writes a reference to a key that it removes. PostgreSQL applies `SET NULL` or `SET DEFAULT` to that row too. | Open. |
+
+At bcc4bbd, on four nodes with `table_scan_procedures = aggressive`, 30,923 random requests on 30 data sets gave no wrong row. They included 2,671 writes with `FROM` or `USING`.
+Seven inserts that violated two constraints reported the other one than PostgreSQL. The generators are not in the repository.
 
 A separate script held advisory locks 1,504 times through nine kills and six pauses of three nodes. No two holds overlapped, and 871 reads of temporary tables were right.
 Rolling upgrades, key affinity and cursors were not checked under faults.
