@@ -61,3 +61,4 @@ event loops were late by 100 to 200 ms at that time. A collection also made ever
 Sixteen machines showed nothing, and a healthy night ends before the five minutes.
 
 The probes cannot be relayed, because each must follow the earlier requests on its own connection. Nobody waits for them, so they now go out 50 ms apart, and concurrent collections share a round.
+The next night sold for almost five minutes, beginning about ten minutes after the start, and had no such stall. It did not sell during the first collection.

@@ -133,7 +133,7 @@ Each row is one cold, verified night, in this order. The slow machines differed 
 
 | Variant | Result time | p99 | Maximum | Over 200 ms |
 | --- | --- | --- | --- | --- |
-| An [idle reserve](admission-control.md#an-idle-reserve) of up to 30% (**kept**) | 75 s | 66 ms | 537 ms | 76 |
+| An [idle reserve](admission-control.md#an-idle-reserve) of up to 30% (kept at first) | 75 s | 66 ms | 537 ms | 76 |
 | Of up to 15%; one node alone took 12 s of this night | 80 s | 70 ms | 456 ms | 199 |
 | 30%, and [overloaded nodes are excluded](stragglers.md#spare-cpu-and-excluded-nodes-removed) | 94 s | 60 ms | 389 ms | 165 |
 | No reserve | 52 s | 87 ms | 449 ms | 365 |
@@ -150,9 +150,30 @@ Samples of each thread's CPU time, once a second on every node, show where the f
 On two-core machines, three nights had two to five purchases over 200 ms, none of them during the report. In the one that we traced, they were the last purchases of the run: the load
 generator's two cores were already closing the other terminals' TLS connections. It now closes them after the last purchase.
 
+## Whole log pages and a smaller reserve
+
+These changes took the cold night from 32 to 19 s on one set of 16 machines. Another set then took 13 s, and 256 machines took 31 to 35 s instead of 75 to 87.
+
+| Change | Effect by itself, on 16 machines |
+| --- | --- |
+| [The log writes whole pages](write-ahead-log.md) | The p99 beside a cold scan fell from 57 to 24 ms. |
+| [Short messages skip the idle reserve](admission-control.md#what-the-reserve-delays) | The warm report fell from 31 to 20 s. |
+| The exchange's threads have a lower priority | The p99 fell from 40 to 31 ms. |
+| Terminals choose keys of their gateway's fragment | Sales took 28% of the core instead of 34%. Later a night took 13.8 s with it and 15.1 s without. |
+| Machines with consecutive numbers are far apart in the ring; sales warm up for 60 s instead of 30 | Not measured alone. Both change the conditions, not the engine. |
+
+What still separates 256 nodes from 16:
+
+- The warm report under sales takes 23 to 24 s, against about 11 s on 64. The median core is 46% idle, so stages still wait for their slowest machines.
+- Sales alone take 32% of the core and 621 packets a second, against 21% and 308. The tunnel's datagrams to every peer are the likely cause; we did not separate them.
+- The traced purchases over 200 ms met a machine that ran four to five times slower for about 0.4 s. It still sent heartbeats, so nothing failed over.
+
+Five of the 256 machines disappeared within an hour, for a reason that we could not see. One night therefore began with three missing, lost a fourth to a planned power loss and a fifth
+during its sales. It took 34.2 s and was exact. A node's process held 3.3 of the 4 GiB after that night.
+
 ## What should be tried next
 
-1. Place ring neighbours on different hosts, or give a slice more than two possible readers.
-2. Cut the work that stealing cannot move: compilation, broadcast tables and shared filters.
-3. Cut the cost of sales, which still take a third of a core. The tunnel and its interrupts are a third of that.
+1. Let a purchase pass a primary or backup that is slow but alive, more cheaply than by a failover.
+2. Cut the work that stealing cannot move: compilation, broadcast tables, shared filters and the merging of hash partitions.
+3. Keep all senders' output, so that a failure repeats less. A power loss costs 16 nodes 6 s.
 4. Throttle a node only for its own delays. A slow backup still throttles its primary.
