@@ -175,5 +175,5 @@ during its sales. It took 34.2 s and was exact. A node's process held 3.3 of the
 
 1. Let a purchase pass a primary or backup that is slow but alive, more cheaply than by a failover.
 2. Cut the work that stealing cannot move: compilation, broadcast tables, shared filters and the merging of hash partitions.
-3. Keep all senders' output, so that a failure repeats less. A power loss costs 16 nodes 6 s.
+3. Keep all senders' output, so that a failure repeats less. A power loss costs 16 nodes 5 to 6 s.
 4. Throttle a node only for its own delays. A slow backup still throttles its primary.

@@ -376,6 +376,9 @@ Seven inserts that violated two constraints reported the other one than PostgreS
 A separate script held advisory locks 1,504 times through nine kills and six pauses of three nodes. No two holds overlapped, and 871 reads of temporary tables were right.
 Rolling upgrades, key affinity and cursors were not checked under faults.
 
+At 0353810, the check with these workloads passed on 16 one-core machines without a warm-up, over 268,299 transactions. The faults were power losses of two single nodes, a partition
+of five from eleven, a one-way partition of one node, and a power loss of all.
+
 ## What falls short
 
 - **Latency.** Writes over 200 ms were common, with and without faults. The mix saturates one-core nodes (97% CPU on five
