@@ -209,3 +209,15 @@ To separate the host from the product, commit 0353810 ran a healthy night and th
 - The healthy night of round 1 was slower than any with a fault, at 6.26 s. The host stole 207 s in the 20 s of sales before the close, and 71 s in the next 8 s.
 - We had assumed that a whole run's steal time describes its report. It does not: one kill of node 7 had a ratio of 1.56 with 0.08 s stolen during the report, and 19 s
   during the rejoin. Its load time was normal, at 6.1 s. Other tenants can also slow shared cores and caches without steal time, but that was not measured, so a cause in the product remains possible.
+
+## The cost of the application features
+
+Sequences, foreign keys, savepoints, tagged messages and the audit log arrived between 5a7fda9 and 1c642cb, together with work on speed. The healthy night on 8 nodes ran
+alternately on 32 otherwise idle cores, without key affinity. It is no slower, but these runs do not separate the features' cost from the gains.
+
+| | 5a7fda9 | 1c642cb |
+| --- | --- | --- |
+| Result time | 3.66, 3.00, 2.44 s | 3.53, 2.16, 1.86 s |
+| Purchase p50 | 8.5, 7.3, 6.4 ms | 9.0, 6.6, 5.6 ms |
+| p99 | 28, 29, 24 ms | 31, 23, 23 ms |
+| Wait for the host | 16, 4, 1 s | 16, 1, 1 s |
