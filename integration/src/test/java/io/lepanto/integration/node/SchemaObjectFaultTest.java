@@ -213,7 +213,7 @@ final class SchemaObjectFaultTest {
 
   private void checkDuringCommits(Connection connection, List<Future<Boolean>> writers)
       throws Exception {
-    int expectedCount = commitCount.get() + 200;
+    int expectedCount = commitCount.get() + 600;
     while (commitCount.get() < expectedCount) {
       assertThat(queryValue(connection, ORPHAN_COUNT)).isEqualTo("0");
       for (Future<Boolean> writer : writers) {
