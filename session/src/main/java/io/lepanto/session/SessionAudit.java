@@ -150,12 +150,14 @@ final class SessionAudit {
     List<String> relations = permits == null ? null : permits.getRelationNames();
     List<DataType> types = portal.prepared().shape().parameterTypes();
     List<@Nullable Object> values = new ArrayList<>();
-    int textBytes = summary.text().length();
+    boolean isSecret = summary.isSecret() || (permits != null && permits.insertsPassword());
+    String text = isSecret ? summary.redactedText() : summary.text();
+    int textBytes = text.length();
     for (Object value : portal.parameters()) {
       int length = value instanceof ByteString bytes ? bytes.getLength() : 0;
       if (values.size() == MAX_PARAMETER_COUNT) {
         break;
-      } else if (length > 0 && summary.isSecret()) {
+      } else if (length > 0 && isSecret) {
         values.add(StatementSummary.REDACTED);
       } else if (length > StatementSummary.MAX_VALUE_LENGTH) {
         values.add("<" + length + " bytes>");
@@ -170,13 +172,7 @@ final class SessionAudit {
             category,
             () ->
                 new AuditRecord(
-                    time,
-                    actor,
-                    formatId(id),
-                    summary.text(),
-                    relations,
-                    formatValues(values, types),
-                    null),
+                    time, actor, formatId(id), text, relations, formatValues(values, types), null),
             textBytes);
   }
 

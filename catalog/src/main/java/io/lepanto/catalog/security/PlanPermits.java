@@ -1,5 +1,6 @@
 package io.lepanto.catalog.security;
 
+import io.lepanto.sql.parser.StatementSummary;
 import io.lepanto.sql.security.AccessPolicy;
 import io.lepanto.sql.security.Privilege;
 import io.lepanto.sql.security.Requirement;
@@ -19,6 +20,7 @@ public final class PlanPermits {
   private final List<Requirement> requirements;
   private final List<String> relationNames;
   private final boolean changesExistingRows;
+  private final boolean insertsPassword;
   private volatile AuditDecision auditDecision = new AuditDecision(AccessPolicy.EMPTY, false);
   private volatile Permits permits = new Permits(AccessPolicy.EMPTY, ConcurrentHashMap.newKeySet());
 
@@ -30,6 +32,16 @@ public final class PlanPermits {
             .anyMatch(
                 item ->
                     item.privilege() == Privilege.UPDATE || item.privilege() == Privilege.DELETE);
+    insertsPassword =
+        requirements.stream()
+            .filter(item -> item.privilege() == Privilege.INSERT)
+            .flatMap(item -> item.relation().columns().stream())
+            .anyMatch(column -> StatementSummary.isPasswordName(column.name()));
+  }
+
+  /** Returns whether the plan inserts into a table that has a password column. */
+  public boolean insertsPassword() {
+    return insertsPassword;
   }
 
   public boolean hasRequirements() {

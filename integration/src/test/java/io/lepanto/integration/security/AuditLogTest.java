@@ -122,13 +122,21 @@ final class AuditLogTest {
   void logsFailedLoginsWithoutPasswordsOrForgedLines() throws Exception {
     String forgedName = "x\"}\n{\"time\":\"2020-01-01T00:00:00Z\"}\u0085\u001b[2J";
     executeSql(administrator, "CREATE USER chief SUPERUSER PASSWORD '%s'".formatted(PASSWORD));
-    executeSql(administrator, "CREATE TABLE players (id int PRIMARY KEY, password_hash text)");
+    executeSql(
+        administrator, "CREATE TABLE players (id int PRIMARY KEY, password_hash text, age int)");
     assertFails("28P01", () -> logIn("chief", PASSWORD + "x"));
     assertFails("28P01", () -> logIn(forgedName, PASSWORD));
     try (Connection chief = logIn("chief", PASSWORD);
         PreparedStatement update = chief.prepareStatement("UPDATE players SET password_hash = ?")) {
       update.setString(1, PASSWORD);
       update.execute();
+      try (PreparedStatement upsert =
+          chief.prepareStatement(
+              "INSERT INTO players VALUES (1, '%s'), (2, ?) ON CONFLICT (id) DO UPDATE SET age = 0"
+                  .formatted(PASSWORD))) {
+        upsert.setString(1, PASSWORD);
+        upsert.execute();
+      }
     }
     HttpURLConnection request =
         (HttpURLConnection)
@@ -144,6 +152,7 @@ final class AuditLogTest {
         "login|chief|login|failed with 28P01",
         "login|" + forgedName + "|login|failed with 28P01",
         "superuser|chief|UPDATE players SET password_hash = $1|{<redacted>}|committed",
+        "superuser|chief|INSERT INTO players VALUES (1, <redacted>), (2, $1) ON CONFLICT (id) DO UPDATE SET age = 0|{<redacted>}|committed",
         "login|lepanto|HTTP login|failed with 28P01");
     assertThat(NodeFiles.listFiles(cluster.getDataDirectory(0), ".jsonl"))
         .isNotEmpty()

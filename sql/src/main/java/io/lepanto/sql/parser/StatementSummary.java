@@ -8,16 +8,30 @@ import java.util.Locale;
  * The text of one statement, fit for a log. It has no comments, which could push the statement
  * beyond the length limit, and long constants are abbreviated.
  *
+ * @param redactedText the text without its strings
  * @param isSecret whether a keyword or name mentions a password. The text then has no string.
  */
-public record StatementSummary(String text, boolean isSecret) {
-  public static final StatementSummary EMPTY = new StatementSummary("", false);
+public record StatementSummary(String text, String redactedText, boolean isSecret) {
+  public static final StatementSummary EMPTY = new StatementSummary("", "", false);
   public static final String REDACTED = "<redacted>";
   public static final int MAX_VALUE_LENGTH = 256;
   private static final int MAX_TEXT_LENGTH = 8192;
 
   static StatementSummary summarizeTokens(String source, List<Token> tokens) {
     boolean isSecret = tokens.stream().anyMatch(StatementSummary::mentionsPassword);
+    String text = formatTokens(source, tokens, isSecret);
+    boolean hasStrings =
+        !isSecret && tokens.stream().anyMatch(token -> token.kind() == Kind.STRING);
+    return new StatementSummary(
+        text, hasStrings ? formatTokens(source, tokens, true) : text, isSecret);
+  }
+
+  /** Returns whether a keyword or a column's name stands for a password. */
+  public static boolean isPasswordName(String name) {
+    return name.toLowerCase(Locale.ROOT).contains("passw");
+  }
+
+  private static String formatTokens(String source, List<Token> tokens, boolean isSecret) {
     StringBuilder text = new StringBuilder();
     int previousEnd = tokens.getFirst().startIndex();
     for (Token token : tokens) {
@@ -34,10 +48,10 @@ public record StatementSummary(String text, boolean isSecret) {
         text.append(source, token.startIndex(), end).append(end < token.endIndex() ? "..." : "");
       }
     }
-    return new StatementSummary(text.toString(), isSecret);
+    return text.toString();
   }
 
   private static boolean mentionsPassword(Token token) {
-    return token.kind() != Kind.STRING && token.value().toLowerCase(Locale.ROOT).contains("passw");
+    return token.kind() != Kind.STRING && isPasswordName(token.value());
   }
 }
